@@ -1,0 +1,1 @@
+//! Stored formats of pagefill. This crate performs no I/O.
