@@ -1,0 +1,126 @@
+//! Child processes that log to a file and end with their handle.
+
+use std::collections::BTreeSet;
+use std::fs::{File, read_to_string};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Returns a free loopback address that this process has not handed out before.
+///
+/// Ports are below the ephemeral range, so no outgoing connection takes one during a restart.
+pub fn allocate_address() -> SocketAddr {
+    static ALLOCATED_PORTS: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
+    loop {
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, fastrand::u16(10_000..32_000)));
+        if ALLOCATED_PORTS.lock().insert(address.port()) && TcpListener::bind(address).is_ok() {
+            return address;
+        }
+    }
+}
+
+/// Polls `check` until it returns `Ok(Some(value))`. An error is retried and reported on timeout.
+pub async fn wait_until<T, F: Future<Output = Result<Option<T>>>>(
+    description: &str,
+    timeout: Duration,
+    mut check: impl FnMut() -> F,
+) -> Result<T> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let detail = match check().await {
+            Ok(Some(value)) => return Ok(value),
+            Ok(None) => String::new(),
+            Err(error) => format!(": {error:#}"),
+        };
+        if Instant::now() >= deadline {
+            bail!("timeout of {timeout:?} exceeded while waiting until {description}{detail}");
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// A child process, killed on drop.
+pub struct Process {
+    child: Mutex<Child>,
+    log_path: PathBuf,
+}
+
+impl Process {
+    /// Starts `command` with its standard output and error appended to `log_path`.
+    pub fn spawn(command: &mut Command, log_path: &Path) -> Result<Self> {
+        let log = File::options().create(true).append(true).open(log_path);
+        let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
+        let child = command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot start {:?}", command.get_program()))?;
+        Ok(Self {
+            child: Mutex::new(child),
+            log_path: log_path.to_owned(),
+        })
+    }
+
+    pub fn id(&self) -> u32 {
+        self.child.lock().id()
+    }
+
+    /// Returns the exit status, or `None` while the process runs.
+    pub fn get_exit_status(&self) -> Option<ExitStatus> {
+        self.child.lock().try_wait().ok().flatten()
+    }
+
+    /// Sends `signal`, unless the process has been reaped and its id may have been reused.
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        let mut child = self.child.lock();
+        if child.try_wait()?.is_none() {
+            kill_process(Pid::from_child(&child), signal)?;
+        }
+        Ok(())
+    }
+
+    pub async fn wait_for_exit(&self, timeout: Duration) -> Result<ExitStatus> {
+        let description = format!("the process logging to {} exits", self.log_path.display());
+        wait_until(&description, timeout, || async {
+            Ok(self.get_exit_status())
+        })
+        .await
+    }
+
+    /// Waits until a GET of `url` succeeds. Fails with the end of the log if the process exits.
+    pub(crate) async fn wait_until_ready(&self, url: &str) -> Result<()> {
+        let client = crate::build_http_client(Duration::from_secs(5));
+        let exit_status = wait_until(&format!("{url} answers"), START_TIMEOUT, || async {
+            if let Some(status) = self.get_exit_status() {
+                return Ok(Some(Some(status)));
+            }
+            crate::http::send_request(client.get(url)).await?;
+            Ok(Some(None))
+        })
+        .await?;
+        if let Some(status) = exit_status {
+            let log = read_to_string(&self.log_path).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(20)..].join("\n");
+            bail!("the process for {url} ended with {status}:\n{tail}");
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let child = self.child.get_mut();
+        let _ = child.kill();
+        let _ = child.wait();
+    }
+}
