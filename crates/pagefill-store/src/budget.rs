@@ -1,0 +1,104 @@
+//! Budgets for duplicate requests and retries. See `journal/duplicate-requests.md`.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Tenants are hashed into this many budgets, which bounds their memory.
+const FLOW_BUDGET_COUNT: usize = 1024;
+/// How long a throttled reply suspends duplicates.
+const THROTTLE_SUSPENSION: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+struct TokenBucket {
+    capacity: f64,
+    tokens_per_s: f64,
+    tokens: f64,
+    updated_at: Instant,
+}
+
+impl TokenBucket {
+    fn new(capacity: f64, tokens_per_s: f64) -> Self {
+        Self {
+            capacity,
+            tokens_per_s,
+            tokens: capacity,
+            updated_at: Instant::now(),
+        }
+    }
+
+    fn add_tokens(&mut self, count: f64) {
+        self.tokens = (self.tokens + count).min(self.capacity);
+    }
+
+    fn take_token(&mut self) -> bool {
+        let now = Instant::now();
+        self.add_tokens((now - self.updated_at).as_secs_f64() * self.tokens_per_s);
+        self.updated_at = now;
+        let is_available = self.tokens >= 1.0;
+        self.tokens -= f64::from(is_available);
+        is_available
+    }
+}
+
+pub(crate) struct Budgets {
+    immediate: TokenBucket,
+    /// Keeps one busy tenant from spending the burst that a failover needs.
+    immediate_by_flow: Vec<TokenBucket>,
+    late: TokenBucket,
+    retries: TokenBucket,
+    suspended_until: Instant,
+    /// Moving mean and mean deviation of the latency of small requests, in seconds.
+    latency_mean: f64,
+    latency_deviation: f64,
+}
+
+impl Budgets {
+    pub fn new() -> Self {
+        Self {
+            immediate: TokenBucket::new(4096.0, 100.0),
+            immediate_by_flow: vec![TokenBucket::new(256.0, 5.0); FLOW_BUDGET_COUNT],
+            late: TokenBucket::new(256.0, 2.0),
+            retries: TokenBucket::new(256.0, 50.0),
+            suspended_until: Instant::now(),
+            latency_mean: 0.06,
+            latency_deviation: 0.02,
+        }
+    }
+
+    pub fn take_immediate_duplicate(&mut self, flow: u64) -> bool {
+        Instant::now() >= self.suspended_until
+            && self.immediate_by_flow[flow as usize % FLOW_BUDGET_COUNT].take_token()
+            && self.immediate.take_token()
+    }
+
+    pub fn take_late_duplicate(&mut self) -> bool {
+        Instant::now() >= self.suspended_until && self.late.take_token()
+    }
+
+    pub fn take_retry(&mut self) -> bool {
+        self.retries.take_token()
+    }
+
+    pub fn record_throttle(&mut self) {
+        self.suspended_until = Instant::now() + THROTTLE_SUSPENSION;
+    }
+
+    pub fn record_success(&mut self) {
+        self.late.add_tokens(0.1);
+        self.retries.add_tokens(0.2);
+    }
+
+    pub fn record_latency(&mut self, latency: Duration) {
+        // Clipped, so that the tail does not raise the threshold that is meant to detect it.
+        let limit = 2.0 * self.get_late_threshold().as_secs_f64();
+        let error = latency.as_secs_f64().min(limit) - self.latency_mean;
+        self.latency_mean += error / 32.0;
+        self.latency_deviation += (error.abs() - self.latency_deviation) / 32.0;
+    }
+
+    /// Returns the latency past which a small request counts as late.
+    pub fn get_late_threshold(&self) -> Duration {
+        Duration::from_secs_f64(self.latency_mean + (2.5 * self.latency_deviation).max(0.01))
+    }
+}

@@ -1,0 +1,55 @@
+//! Prioritized object-store client.
+//!
+//! Every call of a [`Store`] names a [`Priority`]. The client admits requests fairly among
+//! tenants, duplicates latency-critical ones, retries transient failures and holds background
+//! reads under a window that follows the observed queueing delay. It uses only `tokio::time` and
+//! `fastrand`, so over an in-process store it is deterministic under a paused runtime.
+
+mod budget;
+mod error;
+mod options;
+mod request;
+mod scheduler;
+mod startup;
+mod store;
+mod window;
+
+pub use error::StoreError;
+pub use options::{Credentials, StoreOptions, Tuning};
+pub use store::{CreateOutcome, ListEntry, Object, Store, Version};
+
+/// The scheduling class of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    /// A client waits for it. Small requests are sent twice at once, within a budget.
+    Urgent,
+    /// The same rank as `Urgent`, but duplicated only when the reply is late.
+    Commit,
+    /// A query will need it within milliseconds.
+    Prefetch,
+    /// Standby upkeep and compaction: under the delay-driven window, ahead of `Fill`.
+    Upkeep,
+    /// Background fill: under the delay-driven window and [`Tuning::fill_mb_per_s`].
+    Fill,
+    /// Import and restore: limited only by the connection count.
+    Bulk,
+}
+
+impl Priority {
+    /// Returns the value of the `priority` label in metrics.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Urgent => "urgent",
+            Self::Commit => "commit",
+            Self::Prefetch => "prefetch",
+            Self::Upkeep => "upkeep",
+            Self::Fill => "fill",
+            Self::Bulk => "bulk",
+        }
+    }
+
+    /// Returns whether a client waits for requests of this class.
+    fn is_foreground(self) -> bool {
+        self <= Self::Prefetch
+    }
+}

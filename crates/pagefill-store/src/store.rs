@@ -1,0 +1,288 @@
+//! The public operations.
+
+use std::{ops::Range, sync::Arc, time::SystemTime};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use object_store::{ObjectStore, PutMode, UpdateVersion, memory::InMemory};
+use parking_lot::Mutex;
+
+use crate::{
+    Priority, StoreError, StoreOptions, Tuning,
+    budget::Budgets,
+    error::Failure,
+    request::{Attempt, Client, Operation, Request},
+    scheduler::Scheduler,
+};
+
+/// The most keys that S3 accepts in one `DeleteObjects` request.
+const DELETE_BATCH_SIZE: usize = 1000;
+
+/// An object's entity tag. On S3, equal contents have equal versions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version(pub(crate) String);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    pub bytes: Bytes,
+    pub version: Version,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CreateOutcome {
+    /// The object holds the caller's bytes, whichever request wrote them.
+    Created,
+    /// The object holds these other bytes.
+    Exists(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListEntry {
+    /// Relative to the store's prefix.
+    pub key: String,
+    pub size: u64,
+    pub modified: SystemTime,
+}
+
+/// A handle to the bucket. Clones share connections, budgets and the scheduler.
+///
+/// The first two segments of a key name the tenant that is charged for the request.
+///
+/// A retried or duplicated write can reach the store after its call has returned. A caller must
+/// therefore tolerate a created object reappearing after its deletion, and must never `replace`
+/// an object with contents that it had before.
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) client: Arc<Client>,
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Store({:?})", self.client.key_prefix)
+    }
+}
+
+impl Store {
+    /// Validates `options` and builds the S3 clients. It sends no request.
+    pub fn connect(options: &StoreOptions, tuning: Tuning) -> Result<Self, StoreError> {
+        if let Some(rate) = tuning.fill_mb_per_s.filter(|r| r.is_nan() || *r <= 0.0) {
+            return Err(StoreError::Configuration(format!(
+                "--fill-mb-per-s must be positive, but is {rate}"
+            )));
+        }
+        let key_prefix = match options.parse_location()?.1 {
+            "" => String::new(),
+            prefix => format!("{prefix}/"),
+        };
+        let backends = [options.build_client()?, options.build_client()?];
+        Ok(Self::new(backends, key_prefix, tuning))
+    }
+
+    pub fn from_object_store(backend: Arc<dyn ObjectStore>, tuning: Tuning) -> Self {
+        Self::new([backend.clone(), backend], String::new(), tuning)
+    }
+
+    pub fn new_in_memory() -> Self {
+        Self::from_object_store(Arc::new(InMemory::new()), Tuning::default())
+    }
+
+    fn new(backends: [Arc<dyn ObjectStore>; 2], key_prefix: String, tuning: Tuning) -> Self {
+        let [urgent_backend, background_backend] = backends;
+        let client = Arc::new(Client {
+            urgent_backend,
+            background_backend,
+            key_prefix,
+            budgets: Mutex::new(Budgets::new()),
+            duplicates_disabled: tuning.duplicates_disabled,
+            scheduler: Scheduler::new(tuning),
+            is_keepalive_running: false.into(),
+        });
+        Self { client }
+    }
+
+    /// Reads a whole object. Its size is unknown in advance, so it is scheduled as a small one.
+    pub async fn get(&self, key: &str, priority: Priority) -> Result<Option<Object>, StoreError> {
+        Request::new(&self.client, Operation::Get, key, 0, priority)?
+            .execute(|attempt| async move { read_current_object(&attempt).await })
+            .await
+    }
+
+    /// Reads exactly the bytes of `range`.
+    pub async fn get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes, StoreError> {
+        let Some(size) = range.end.checked_sub(range.start) else {
+            return Err(StoreError::Rejected {
+                key: key.to_owned(),
+                cause: format!("range {range:?} ends before its start"),
+            });
+        };
+        if size == 0 {
+            return Ok(Bytes::new());
+        }
+        Request::new(&self.client, Operation::Get, key, size, priority)?
+            .execute(move |attempt| {
+                let range = range.clone();
+                async move { Ok(attempt.read_object(Some(range)).await?.0) }
+            })
+            .await
+    }
+
+    /// Writes an object unconditionally. It is never duplicated.
+    pub async fn put(&self, key: &str, bytes: Bytes, priority: Priority) -> Result<(), StoreError> {
+        let size = bytes.len() as u64;
+        Request::new(&self.client, Operation::Put, key, size, priority)?
+            .execute(move |attempt| {
+                let bytes = bytes.clone();
+                async move {
+                    let result = attempt.write_object(bytes, PutMode::Overwrite).await?;
+                    result.map(drop).ok_or_else(describe_conflict)
+                }
+            })
+            .await
+    }
+
+    /// Writes an object unless it exists. After an error the outcome is unknown.
+    pub async fn create(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        priority: Priority,
+    ) -> Result<CreateOutcome, StoreError> {
+        let current = self.compare_and_swap(key, &bytes, None, priority).await?;
+        Ok(match current {
+            Some(object) if object.bytes != bytes => CreateOutcome::Exists(object.bytes),
+            _ => CreateOutcome::Created,
+        })
+    }
+
+    /// Writes an object if its version is `expected`, or if it is absent when that is `None`.
+    ///
+    /// Returns `None` if the condition failed and the object now differs from `bytes`. An earlier
+    /// attempt of this call may still have been applied and then overwritten.
+    pub async fn replace(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        expected: Option<&Version>,
+        priority: Priority,
+    ) -> Result<Option<Version>, StoreError> {
+        let current = self.compare_and_swap(key, &bytes, expected.cloned(), priority);
+        let written = current.await?.filter(|object| object.bytes == bytes);
+        Ok(written.map(|object| object.version))
+    }
+
+    /// Returns the object as the conditional write left it or found it; never `None` for a create.
+    async fn compare_and_swap(
+        &self,
+        key: &str,
+        bytes: &Bytes,
+        expected: Option<Version>,
+        priority: Priority,
+    ) -> Result<Option<Object>, StoreError> {
+        let (size, bytes) = (bytes.len() as u64, bytes.clone());
+        Request::new(&self.client, Operation::ConditionalPut, key, size, priority)?
+            .execute(move |attempt| write_conditionally(attempt, bytes.clone(), expected.clone()))
+            .await
+    }
+
+    /// Lists, in key order, all objects below `prefix`, which consists of whole path segments.
+    pub async fn list(
+        &self,
+        prefix: &str,
+        priority: Priority,
+    ) -> Result<Vec<ListEntry>, StoreError> {
+        let prefix_length = self.client.key_prefix.len();
+        Request::new(&self.client, Operation::List, prefix, 0, priority)?
+            .execute(move |attempt| async move {
+                let mut listing = attempt.start_request("list").list(Some(attempt.get_path()));
+                let mut entries = Vec::new();
+                while let Some(metadata) = attempt.await_progress(listing.next()).await? {
+                    let metadata = metadata?;
+                    let key = metadata.location.as_ref().get(prefix_length..);
+                    entries.extend(key.map(|key| ListEntry {
+                        key: key.to_owned(),
+                        size: metadata.size,
+                        modified: metadata.last_modified.into(),
+                    }));
+                }
+                entries.sort_by(|left, right| left.key.cmp(&right.key));
+                Ok(entries)
+            })
+            .await
+    }
+
+    /// Deletes objects, in no particular order. An absent key is no error.
+    pub async fn delete(&self, keys: &[String], priority: Priority) -> Result<(), StoreError> {
+        for batch in keys.chunks(DELETE_BATCH_SIZE) {
+            let paths = batch.iter().map(|key| self.client.parse_path(key));
+            let paths = paths.collect::<Result<Vec<_>, _>>()?;
+            Request::new(&self.client, Operation::Delete, &batch[0], 0, priority)?
+                .execute(move |attempt| {
+                    let paths = stream::iter(paths.clone()).map(Ok).boxed();
+                    async move {
+                        let mut results = attempt.start_request("delete").delete_stream(paths);
+                        while let Some(result) = attempt.await_progress(results.next()).await? {
+                            match result.map_err(Failure::from) {
+                                Ok(_) | Err(Failure::NotFound) => {}
+                                Err(failure) => return Err(failure),
+                            }
+                        }
+                        Ok(())
+                    }
+                })
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+async fn read_current_object(attempt: &Attempt) -> Result<Option<Object>, Failure> {
+    match attempt.read_object(None).await {
+        Ok((bytes, version)) => attach_version(bytes, version).map(Some),
+        Err(Failure::NotFound) => Ok(None),
+        Err(failure) => Err(failure),
+    }
+}
+
+async fn write_conditionally(
+    attempt: Attempt,
+    bytes: Bytes,
+    expected: Option<Version>,
+) -> Result<Option<Object>, Failure> {
+    let mode = select_put_mode(expected.as_ref());
+    if let Some(result) = attempt.write_object(bytes.clone(), mode).await? {
+        return attach_version(bytes, result.e_tag.map(Version)).map(Some);
+    }
+    if attempt.is_superseded() {
+        return Err(describe_conflict());
+    }
+    // The object may be this call's own, from a duplicate or from an attempt whose reply was lost.
+    let current = read_current_object(&attempt).await?;
+    if current.as_ref().map(|object| &object.version) == expected.as_ref() {
+        // The condition still holds, so the store reported a concurrent write (HTTP 409).
+        return Err(describe_conflict());
+    }
+    Ok(current)
+}
+
+pub(crate) fn select_put_mode(expected: Option<&Version>) -> PutMode {
+    expected.map_or(PutMode::Create, |version| {
+        PutMode::Update(UpdateVersion {
+            e_tag: Some(version.0.clone()),
+            version: None,
+        })
+    })
+}
+
+fn attach_version(bytes: Bytes, version: Option<Version>) -> Result<Object, Failure> {
+    let version = version.ok_or_else(|| Failure::Permanent("reply has no ETag".to_owned()))?;
+    Ok(Object { bytes, version })
+}
+
+fn describe_conflict() -> Failure {
+    Failure::Transient("conflict with a concurrent write".to_owned())
+}
