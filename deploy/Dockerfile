@@ -1,0 +1,21 @@
+# From the repository root: docker build --file deploy/Dockerfile --tag pagefill .
+
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+RUN cargo build --release --locked --package pagefill
+
+FROM debian:bookworm-slim
+RUN apt-get update \
+    && apt-get install --yes --no-install-recommends ca-certificates \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --system --uid 10001 pagefill \
+    && install --directory --owner pagefill --mode 0700 /var/lib/pagefill
+COPY --from=build /source/target/release/pagefill /usr/local/bin/
+USER 10001
+ENV PAGEFILL_DATA_DIR=/var/lib/pagefill PAGEFILL_LOG_FORMAT=json
+VOLUME /var/lib/pagefill
+EXPOSE 8443 8081
+ENTRYPOINT ["pagefill"]
+CMD ["serve"]
