@@ -1,1 +1,29 @@
-//! Stored formats of pagefill. This crate performs no I/O.
+//! Stored formats of pagefill. This crate performs no I/O; `docs/format.md` specifies the bytes.
+//!
+//! Every decoder treats its input as untrusted: it returns an error, never panics, and allocates
+//! in proportion to the input.
+
+pub mod btree;
+mod encoder;
+pub mod envelope;
+mod error;
+pub mod frame;
+mod layer;
+mod layout;
+mod log;
+mod manifest;
+pub mod page_index;
+mod types;
+
+pub use encoder::{LayerEncoder, encode_resident_layer};
+pub use error::FormatError;
+pub use layer::{
+    LayerDescriptor, LayerId, LayerImage, LayerKind, LayerSummary, SEGMENT_BYTES, Subtree,
+};
+pub use layout::{Layout, PageSource, list_tree_level};
+pub use log::{
+    Commit, EpochEnd, HistoryMark, LogRecord, LogState, NodeIdentity, Ownership, Position, Receipt,
+    RequestId, Seal, Successor,
+};
+pub use manifest::{BootPack, ForkPin, Manifest, RestorePoint, TenantLifecycle};
+pub use types::{Epoch, PageNumber, PageSize, TenantName, Txid, compute_checksum};

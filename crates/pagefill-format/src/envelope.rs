@@ -1,0 +1,55 @@
+//! The versioned, checksummed container of every metadata structure.
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{FormatError, compute_checksum};
+
+const MAGIC_BYTES: usize = 4;
+const CHECKSUM_BYTES: usize = 4;
+
+/// A structure stored as magic, version, postcard body and checksum.
+pub trait Envelope: Serialize + DeserializeOwned {
+    const NAME: &'static str;
+    const MAGIC: [u8; MAGIC_BYTES];
+    const VERSION: u8;
+
+    fn encode(&self) -> Bytes {
+        let header = [&Self::MAGIC[..], &[Self::VERSION]].concat();
+        let mut bytes =
+            postcard::to_extend(self, header).expect("serializing to memory cannot fail");
+        bytes.extend(compute_checksum(&[&bytes]).to_le_bytes());
+        bytes.into()
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        FormatError::split_checked(Self::NAME, bytes, MAGIC_BYTES + 1 + CHECKSUM_BYTES)?;
+        let (content, checksum) = bytes
+            .split_last_chunk::<CHECKSUM_BYTES>()
+            .expect("length was checked");
+        FormatError::check_checksum(
+            Self::NAME,
+            u32::from_le_bytes(*checksum),
+            compute_checksum(&[content]),
+        )?;
+        let (magic, version, body) = (
+            &content[..MAGIC_BYTES],
+            content[MAGIC_BYTES],
+            &content[MAGIC_BYTES + 1..],
+        );
+        if magic != Self::MAGIC {
+            return Err(FormatError::malformed(
+                Self::NAME,
+                format!("unexpected magic {magic:02x?}"),
+            ));
+        }
+        if version != Self::VERSION {
+            return Err(FormatError::UnsupportedVersion {
+                structure: Self::NAME,
+                supported: Self::VERSION,
+                actual: version,
+            });
+        }
+        postcard::from_bytes(body).map_err(|error| FormatError::malformed(Self::NAME, error))
+    }
+}

@@ -1,0 +1,109 @@
+//! A frame is the unit of compression and verification: a few pages and their page numbers.
+//!
+//! Frames describe themselves, so any run of whole frames decodes without an index.
+
+use std::cell::RefCell;
+
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::{FormatError, LayerId, PageNumber, PageSize, compute_checksum};
+
+const NAME: &str = "page frame";
+/// Checksum (4), payload length (4) and page count (1).
+const HEADER_BYTES: usize = 9;
+const TARGET_RAW_BYTES: usize = 16 << 10;
+const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+pub fn get_pages_per_frame(page_size: PageSize) -> usize {
+    (TARGET_RAW_BYTES / page_size.get()).max(1)
+}
+
+/// Encodes `page_data`, the concatenated contents of `page_numbers`.
+pub fn encode_frame(layer_id: LayerId, page_numbers: &[PageNumber], page_data: &[u8]) -> Vec<u8> {
+    let payload = COMPRESSOR
+        .with_borrow_mut(|compressor| compressor.compress(page_data))
+        .expect("compressing to memory cannot fail");
+    let mut frame = Vec::with_capacity(HEADER_BYTES + 4 * page_numbers.len() + payload.len());
+    frame.extend([0; 4]);
+    frame.extend((payload.len() as u32).to_le_bytes());
+    frame.push(page_numbers.len() as u8);
+    frame.extend(
+        page_numbers
+            .iter()
+            .flat_map(|page_number| page_number.to_le_bytes()),
+    );
+    frame.extend(payload);
+    let checksum = compute_checksum(&[&layer_id.nonce.to_le_bytes(), &frame[4..]]);
+    frame[..4].copy_from_slice(&checksum.to_le_bytes());
+    frame
+}
+
+/// A frame whose checksum matched its layer.
+pub struct Frame<'a> {
+    page_numbers: &'a [[u8; 4]],
+    payload: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// Verifies and returns every frame of `bytes`, which must hold whole frames only.
+    pub fn parse_all(layer_id: LayerId, mut bytes: &'a [u8]) -> Result<Vec<Self>, FormatError> {
+        let mut frames = Vec::new();
+        while !bytes.is_empty() {
+            let (header, _) = FormatError::split_checked(NAME, bytes, HEADER_BYTES)?;
+            let read_u32 = |offset: usize| u32::from_le_bytes(header.as_chunks().0[offset / 4]);
+            let payload_offset = HEADER_BYTES + 4 * usize::from(header[8]);
+            let (frame, remainder) =
+                FormatError::split_checked(NAME, bytes, payload_offset + read_u32(4) as usize)?;
+            let actual = compute_checksum(&[&layer_id.nonce.to_le_bytes(), &frame[4..]]);
+            FormatError::check_checksum(NAME, read_u32(0), actual)?;
+            frames.push(Self {
+                page_numbers: frame[HEADER_BYTES..payload_offset].as_chunks().0,
+                payload: &frame[payload_offset..],
+            });
+            bytes = remainder;
+        }
+        Ok(frames)
+    }
+
+    pub fn get_stored_length(&self) -> usize {
+        HEADER_BYTES + 4 * self.page_numbers.len() + self.payload.len()
+    }
+
+    pub fn iter_page_numbers(&self) -> impl Iterator<Item = PageNumber> + 'a {
+        self.page_numbers
+            .iter()
+            .map(|bytes| PageNumber::from_le_bytes(*bytes))
+    }
+
+    /// Returns the concatenated contents of the frame's pages.
+    pub fn decompress(&self, page_size: PageSize) -> Result<Vec<u8>, FormatError> {
+        let page_count = self.page_numbers.len();
+        if page_count > get_pages_per_frame(page_size) {
+            return Err(FormatError::malformed(
+                NAME,
+                format!("{page_count} pages exceed the frame limit"),
+            ));
+        }
+        let expected = page_count * page_size.get();
+        let mut page_data = Vec::with_capacity(expected);
+        let actual = DECOMPRESSOR
+            .with_borrow_mut(|decompressor| {
+                decompressor.decompress_to_buffer(self.payload, &mut page_data)
+            })
+            .map_err(|error| FormatError::malformed(NAME, error))?;
+        if actual != expected {
+            return Err(FormatError::Truncated {
+                structure: NAME,
+                expected,
+                actual,
+            });
+        }
+        Ok(page_data)
+    }
+}

@@ -1,0 +1,126 @@
+//! A layer holds the newest version of every page written in a range of transactions.
+//!
+//! Commits, compacted change files and snapshots share this one format. A layer is a byte
+//! stream, in this order: subtree frames, other frames, interior frames, page index, boot frames,
+//! summary. Its *trailer* is the suffix that readers keep in memory.
+
+use std::fmt;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, PageNumber, TenantName, Txid, envelope::Envelope};
+
+/// A layer is stored as objects of this size, the last one shorter.
+pub const SEGMENT_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LayerKind {
+    /// Referenced by a log record.
+    Commit,
+    /// Referenced by a manifest.
+    Merge,
+}
+
+/// Names a layer. It holds everything that garbage collection must know about an unreferenced one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LayerId {
+    pub kind: LayerKind,
+    /// The epoch of the writer.
+    pub epoch: Epoch,
+    pub last_txid: Txid,
+    /// Random; seeds the checksums of the layer's frames and index blocks.
+    pub nonce: u64,
+}
+
+impl LayerId {
+    pub fn generate(kind: LayerKind, epoch: Epoch, last_txid: Txid) -> Self {
+        Self {
+            kind,
+            epoch,
+            last_txid,
+            nonce: fastrand::u64(..),
+        }
+    }
+
+    /// The inverse of `to_string`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let [kind, epoch, last_txid, nonce] = text.split('-').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        Some(Self {
+            kind: match kind {
+                "commit" => LayerKind::Commit,
+                "merge" => LayerKind::Merge,
+                _ => return None,
+            },
+            epoch: epoch.parse().ok()?,
+            last_txid: last_txid.parse().ok()?,
+            nonce: u64::from_str_radix(nonce, 16).ok()?,
+        })
+    }
+}
+
+impl fmt::Display for LayerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = match self.kind {
+            LayerKind::Commit => "commit",
+            LayerKind::Merge => "merge",
+        };
+        write!(
+            formatter,
+            "{kind}-{}-{}-{:016x}",
+            self.epoch, self.last_txid, self.nonce
+        )
+    }
+}
+
+/// What a manifest or log record says about a layer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerDescriptor {
+    pub id: LayerId,
+    /// The tenant that stores the segments, when this tenant is a fork of it.
+    pub origin: Option<TenantName>,
+    pub first_txid: Txid,
+    /// The size of the database after the last transaction.
+    pub database_page_count: u32,
+    /// Zero when the trailer is the whole layer.
+    pub trailer_offset: u64,
+    pub summary_offset: u64,
+    pub length: u64,
+}
+
+/// A layer's descriptor and trailer: all that a reader needs before its first ranged read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerImage {
+    pub descriptor: LayerDescriptor,
+    pub trailer: Bytes,
+}
+
+/// The frames of one lowest interior page, its leaves, and then their overflow pages.
+/// Subtrees are contiguous from offset 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subtree {
+    pub root: PageNumber,
+    pub leaf_length: u64,
+    pub overflow_length: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LayerSummary {
+    pub nonce: u64,
+    pub pages: RoaringBitmap,
+    /// Interior and boot pages: what a standby keeps regardless of traffic.
+    pub skeleton_pages: RoaringBitmap,
+    pub subtrees: Vec<Subtree>,
+    /// The index ends at `boot_offset`. It is empty when every page is a boot page.
+    pub index_offset: u64,
+    pub boot_offset: u64,
+}
+
+impl Envelope for LayerSummary {
+    const NAME: &'static str = "layer summary";
+    const MAGIC: [u8; 4] = *b"PFLS";
+    const VERSION: u8 = 1;
+}

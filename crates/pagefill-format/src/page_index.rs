@@ -1,0 +1,75 @@
+//! The trailer index of a layer: one fixed-width frame location for each stored page.
+//!
+//! Entry N belongs to the page of rank N in the layer's page set. Entries are grouped in
+//! checksummed blocks of equal size, so a lookup reads one block and needs no directory.
+
+use std::ops::Range;
+
+use crate::{FormatError, LayerId, compute_checksum};
+
+const NAME: &str = "page index block";
+const ENTRY_BYTES: u64 = 8;
+const CHECKSUM_BYTES: u64 = 4;
+const LENGTH_BITS: u32 = 20;
+pub const ENTRIES_PER_BLOCK: u64 = 512;
+pub const BLOCK_BYTES: u64 = ENTRIES_PER_BLOCK * ENTRY_BYTES + CHECKSUM_BYTES;
+
+pub(crate) fn pack_entry(offset: u64, length: usize) -> u64 {
+    offset << LENGTH_BITS | length as u64
+}
+
+/// Returns the length of the index of a layer that stores `page_count` pages.
+pub fn get_index_length(page_count: u64) -> u64 {
+    page_count * ENTRY_BYTES + page_count.div_ceil(ENTRIES_PER_BLOCK) * CHECKSUM_BYTES
+}
+
+fn compute_block_checksum(layer_id: LayerId, block_number: u64, entries: &[u8]) -> u32 {
+    compute_checksum(&[
+        &layer_id.nonce.to_le_bytes(),
+        &block_number.to_le_bytes(),
+        entries,
+    ])
+}
+
+pub(crate) fn encode_index(layer_id: LayerId, entries: &[u64], output: &mut Vec<u8>) {
+    for (block_number, block) in (0..).zip(entries.chunks(ENTRIES_PER_BLOCK as usize)) {
+        let start = output.len();
+        output.extend(block.iter().flat_map(|entry| entry.to_le_bytes()));
+        output
+            .extend(compute_block_checksum(layer_id, block_number, &output[start..]).to_le_bytes());
+    }
+}
+
+/// A block whose checksum matched its layer and position.
+pub struct IndexBlock<'a>(&'a [[u8; ENTRY_BYTES as usize]]);
+
+impl<'a> IndexBlock<'a> {
+    pub fn parse(
+        layer_id: LayerId,
+        block_number: u64,
+        bytes: &'a [u8],
+    ) -> Result<Self, FormatError> {
+        let (entries, checksum) = bytes
+            .split_last_chunk()
+            .ok_or_else(|| FormatError::malformed(NAME, "no checksum"))?;
+        let actual = compute_block_checksum(layer_id, block_number, entries);
+        FormatError::check_checksum(NAME, u32::from_le_bytes(*checksum), actual)?;
+        Ok(Self(entries.as_chunks().0))
+    }
+
+    /// Returns the byte range of the frame that holds the page of zero-based `rank`.
+    pub fn get_frame_range(&self, rank: u64) -> Result<Range<u64>, FormatError> {
+        let entry = self
+            .0
+            .get((rank % ENTRIES_PER_BLOCK) as usize)
+            .map_or(0, |bytes| u64::from_le_bytes(*bytes));
+        let (offset, length) = (entry >> LENGTH_BITS, entry & ((1 << LENGTH_BITS) - 1));
+        if length == 0 {
+            return Err(FormatError::malformed(
+                NAME,
+                format!("no entry for rank {rank}"),
+            ));
+        }
+        Ok(offset..offset + length)
+    }
+}
