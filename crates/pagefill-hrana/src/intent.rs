@@ -1,0 +1,94 @@
+//! Predicts the effect of a pipeline from its text, for routing.
+
+use crate::lexer::{StatementKind, classify_statement, split_statements};
+use crate::pragma::PragmaKind;
+use crate::{SqlSource, StoredSql, StreamRequest};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    /// Does not write and, on a new stream, leaves no stream state. The one exception is a
+    /// [`StreamRequest::SpoolBatch`] whose result turns out to exceed one chunk, so check
+    /// [`Session::has_stream_state`](crate::Session::has_stream_state) after executing.
+    ReadOnly,
+    /// Contains a statement that writes or takes the write lock.
+    Write,
+    /// Depends on stream state or may leave some.
+    Stateful,
+}
+
+pub fn classify_requests(requests: &[StreamRequest]) -> Intent {
+    let mut classifier = Classifier::default();
+    for request in requests {
+        classifier.stored_sql.apply_request(request);
+        match request {
+            StreamRequest::Execute { stmt } => classifier.add_source(&stmt.source),
+            StreamRequest::Batch { batch } | StreamRequest::SpoolBatch { batch } => {
+                batch
+                    .steps
+                    .iter()
+                    .for_each(|step| classifier.add_source(&step.stmt.source));
+            }
+            StreamRequest::Sequence(source) => classifier.add_source(source),
+            StreamRequest::Describe(source) => {
+                classifier.needs_state |= classifier.stored_sql.resolve(source).is_err();
+            }
+            StreamRequest::StoreSql { .. } => classifier.creates_state = true,
+            StreamRequest::ReadSpool => classifier.needs_state = true,
+            StreamRequest::Close
+            | StreamRequest::CloseSql { .. }
+            | StreamRequest::GetAutocommit => {}
+        }
+    }
+    let is_closed = matches!(requests.last(), Some(StreamRequest::Close));
+    if classifier.has_write {
+        Intent::Write
+    } else if classifier.needs_state || (classifier.creates_state && !is_closed) {
+        Intent::Stateful
+    } else {
+        Intent::ReadOnly
+    }
+}
+
+#[derive(Default)]
+struct Classifier {
+    stored_sql: StoredSql,
+    has_write: bool,
+    has_begin: bool,
+    needs_state: bool,
+    creates_state: bool,
+}
+
+impl Classifier {
+    fn add_source(&mut self, source: &SqlSource) {
+        if self.has_write {
+            return;
+        }
+        let Ok(sql) = self.stored_sql.resolve(source) else {
+            self.needs_state = true;
+            return;
+        };
+        for statement in split_statements(sql) {
+            match classify_statement(statement) {
+                StatementKind::RowWrite
+                | StatementKind::SchemaWrite
+                | StatementKind::Vacuum
+                | StatementKind::BeginWrite
+                | StatementKind::Pragma {
+                    kind: PragmaKind::Write,
+                    ..
+                } => self.has_write = true,
+                StatementKind::Begin | StatementKind::BeginReadOnly => {
+                    self.has_begin = true;
+                    self.creates_state = true;
+                }
+                StatementKind::Pragma {
+                    kind: PragmaKind::Setting,
+                    ..
+                } => self.creates_state = true,
+                StatementKind::End => self.needs_state |= !self.has_begin,
+                StatementKind::Other => self.needs_state = true,
+                StatementKind::Read | StatementKind::Pragma { .. } => {}
+            }
+        }
+    }
+}

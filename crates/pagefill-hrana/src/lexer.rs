@@ -1,0 +1,177 @@
+//! Splits SQL text into statements and classifies them, without a database.
+
+use crate::pragma::{PragmaKind, classify_pragma};
+
+/// Iterates over tokens, skipping whitespace and comments. Token boundaries agree with SQLite's
+/// wherever they decide whether a semicolon ends a statement.
+#[derive(Clone)]
+struct Tokens<'a> {
+    remainder: &'a str,
+}
+
+impl<'a> Iterator for Tokens<'a> {
+    type Item = &'a str;
+
+    fn next(&mut self) -> Option<&'a str> {
+        loop {
+            let text = self
+                .remainder
+                .trim_start_matches(|c: char| c.is_ascii_whitespace() || c == '\u{feff}');
+            let find_end = |start: usize, terminator: &str| {
+                text[start..]
+                    .find(terminator)
+                    .map_or(text.len(), |index| start + index + terminator.len())
+            };
+            let find_word_end = |start: usize| {
+                start
+                    + text
+                        .bytes()
+                        .skip(start)
+                        .take_while(|&byte| is_word_byte(byte))
+                        .count()
+            };
+            let (length, is_comment) = match text.as_bytes() {
+                [] => {
+                    self.remainder = text;
+                    return None;
+                }
+                [b'-', b'-', ..] => (find_end(2, "\n"), true),
+                [b'/', b'*', ..] => (find_end(2, "*/"), true),
+                [b'\'' | b'"' | b'`', ..] => (find_end(1, &text[..1]), false),
+                [b'[', ..] => (find_end(1, "]"), false),
+                [b'$' | b'@' | b':' | b'#', ..] => match find_word_end(1) {
+                    // A parameter name may end in a Tcl array subscript.
+                    end if text[end..].starts_with('(') => (find_end(end, ")"), false),
+                    end => (end, false),
+                },
+                _ => (find_word_end(0).max(1), false),
+            };
+            self.remainder = &text[length..];
+            if !is_comment {
+                return Some(&text[..length]);
+            }
+        }
+    }
+}
+
+fn is_word_byte(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..)
+}
+
+fn is_any_keyword(token: &str, keywords: &[&str]) -> bool {
+    keywords
+        .iter()
+        .any(|keyword| token.eq_ignore_ascii_case(keyword))
+}
+
+/// Iterates over the non-empty statements of `sql`, without their final semicolons.
+pub(crate) fn split_statements(sql: &str) -> impl Iterator<Item = &str> {
+    let mut tokens = Tokens { remainder: sql };
+    std::iter::from_fn(move || {
+        let first_token = tokens.find(|&token| token != ";")?;
+        let start = sql.len() - tokens.remainder.len() - first_token.len();
+        let is_trigger = Tokens {
+            remainder: &sql[start..],
+        }
+        .find(|token| {
+            !is_any_keyword(
+                token,
+                &["EXPLAIN", "QUERY", "PLAN", "CREATE", "TEMP", "TEMPORARY"],
+            )
+        })
+        .is_some_and(|token| token.eq_ignore_ascii_case("TRIGGER"));
+        let mut previous = ["", first_token];
+        while let Some(token) = tokens.next() {
+            // A trigger's body contains semicolons and ends with `; END`.
+            let is_body_complete = previous[0] == ";" && previous[1].eq_ignore_ascii_case("END");
+            if token == ";" && (!is_trigger || is_body_complete) {
+                return Some(&sql[start..sql.len() - tokens.remainder.len() - 1]);
+            }
+            previous = [previous[1], token];
+        }
+        Some(&sql[start..])
+    })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StatementKind<'a> {
+    Read,
+    /// INSERT, UPDATE, DELETE or REPLACE.
+    RowWrite,
+    /// CREATE, DROP, ALTER, ANALYZE or REINDEX.
+    SchemaWrite,
+    Vacuum,
+    /// A deferred BEGIN, or SAVEPOINT.
+    Begin,
+    /// libSQL's `BEGIN READONLY` or `BEGIN TRANSACTION READONLY`.
+    BeginReadOnly,
+    /// BEGIN IMMEDIATE or BEGIN EXCLUSIVE.
+    BeginWrite,
+    /// COMMIT, END, ROLLBACK or RELEASE.
+    End,
+    Pragma {
+        name: &'a str,
+        kind: PragmaKind,
+    },
+    Other,
+}
+
+pub(crate) fn classify_statement(statement: &str) -> StatementKind<'_> {
+    const READ_KEYWORDS: &[&str] = &["SELECT", "VALUES"];
+    const WRITE_KEYWORDS: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE"];
+
+    let mut tokens = Tokens {
+        remainder: statement,
+    };
+    let mut keyword = tokens.next().unwrap_or_default();
+    if keyword.eq_ignore_ascii_case("WITH") {
+        let mut depth = 0;
+        let is_main_keyword = |token: &&str| {
+            depth += i64::from(*token == "(") - i64::from(*token == ")");
+            depth == 0
+                && (is_any_keyword(token, READ_KEYWORDS) || is_any_keyword(token, WRITE_KEYWORDS))
+        };
+        keyword = tokens.find(is_main_keyword).unwrap_or_default();
+    }
+    let starts_with = |keywords: &[&str]| is_any_keyword(keyword, keywords);
+    let continues_with = |keywords: &[&str]| {
+        tokens
+            .clone()
+            .take(3)
+            .any(|token| is_any_keyword(token, keywords))
+    };
+    match () {
+        () if starts_with(READ_KEYWORDS) => StatementKind::Read,
+        () if starts_with(WRITE_KEYWORDS) => StatementKind::RowWrite,
+        () if starts_with(&["BEGIN"]) && continues_with(&["READONLY"]) => {
+            StatementKind::BeginReadOnly
+        }
+        () if starts_with(&["BEGIN"]) && continues_with(&["IMMEDIATE", "EXCLUSIVE"]) => {
+            StatementKind::BeginWrite
+        }
+        () if starts_with(&["BEGIN", "SAVEPOINT"]) => StatementKind::Begin,
+        () if starts_with(&["COMMIT", "END", "ROLLBACK", "RELEASE"]) => StatementKind::End,
+        () if starts_with(&["CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX"]) => {
+            StatementKind::SchemaWrite
+        }
+        () if starts_with(&["VACUUM"]) => StatementKind::Vacuum,
+        // SQLite applies many pragmas while it prepares them, even under EXPLAIN.
+        () if starts_with(&["EXPLAIN"]) && !continues_with(&["PRAGMA"]) => StatementKind::Read,
+        () if starts_with(&["PRAGMA"]) => parse_pragma(tokens),
+        () => StatementKind::Other,
+    }
+}
+
+fn parse_pragma(mut tokens: Tokens<'_>) -> StatementKind<'_> {
+    let (mut name, mut next_token) = (tokens.next(), tokens.next());
+    if next_token == Some(".") {
+        (name, next_token) = (tokens.next(), tokens.next());
+    }
+    let name = name
+        .unwrap_or_default()
+        .trim_matches(['"', '\'', '`', '[', ']']);
+    StatementKind::Pragma {
+        name,
+        kind: classify_pragma(name, next_token.is_some()),
+    }
+}

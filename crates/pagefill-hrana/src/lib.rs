@@ -1,0 +1,27 @@
+//! The Hrana protocol (versions 1 to 3, JSON) and a sandboxed SQLite session that executes it.
+//!
+//! The crate is synchronous and knows nothing about transports, batons or storage: a [`Session`]
+//! wraps any [`rusqlite::Connection`].
+
+mod cursor;
+mod error;
+mod intent;
+mod lexer;
+mod limits;
+mod math;
+mod pragma;
+mod protocol;
+mod sandbox;
+mod session;
+mod statement;
+mod stored_sql;
+mod value;
+
+pub use error::Error;
+pub use intent::{Intent, classify_requests};
+pub use limits::Limits;
+pub use protocol::*;
+pub use sandbox::Access;
+pub use session::Session;
+pub use stored_sql::StoredSql;
+pub use value::Value;

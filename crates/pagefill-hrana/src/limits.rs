@@ -1,0 +1,36 @@
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::Parser;
+
+/// Resource limits of SQL execution.
+#[derive(Clone, Debug, Parser)]
+#[command(about = None, long_about = None)]
+#[group(id = "sql_limits")]
+pub struct Limits {
+    /// Longest time that one SQL statement may run
+    #[arg(long, env = "PAGEFILL_STATEMENT_TIMEOUT", default_value = "30s", value_parser = humantime::parse_duration)]
+    pub statement_timeout: Duration,
+    /// Largest result of one pipeline request
+    #[arg(long, env = "PAGEFILL_MAX_RESPONSE_SIZE", default_value = "32MiB")]
+    pub max_response_size: ByteSize,
+    /// Largest result of one cursor, which is spooled to a temporary file
+    #[arg(long, env = "PAGEFILL_MAX_CURSOR_SIZE", default_value = "1GiB")]
+    pub max_cursor_size: ByteSize,
+    /// Longest SQL statement
+    #[arg(long, env = "PAGEFILL_MAX_SQL_SIZE", default_value = "8MiB")]
+    pub max_sql_size: ByteSize,
+    /// Largest string, blob or row
+    #[arg(long, env = "PAGEFILL_MAX_VALUE_SIZE", default_value = "16MiB")]
+    pub max_value_size: ByteSize,
+    /// Most memory that SQLite may allocate in this process, page caches included
+    #[arg(long, env = "PAGEFILL_MAX_SQLITE_HEAP_SIZE", default_value = "4GiB")]
+    pub max_sqlite_heap_size: ByteSize,
+}
+
+impl Default for Limits {
+    /// Returns the limits of a command line without flags.
+    fn default() -> Self {
+        Self::parse_from([""])
+    }
+}

@@ -1,0 +1,369 @@
+//! One Hrana stream: a connection and the state that its requests share.
+
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use rusqlite::Connection;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
+
+use crate::cursor::{SpoolReader, SpoolWriter};
+use crate::lexer::{StatementKind, classify_statement, split_statements};
+use crate::statement::{Executor, RowSink, get_single_statement};
+use crate::{
+    Access, Batch, BatchCond, BatchResult, Changes, Col, CursorEntry, Error, Limits, Stmt,
+    StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult, Value,
+};
+
+pub struct Session {
+    executor: Executor,
+    stored_sql: StoredSql,
+    spool: Option<SpoolReader>,
+    is_closed: bool,
+    initial_foreign_keys: bool,
+    /// Estimated size of the current pipeline's response.
+    response_bytes: u64,
+}
+
+impl Session {
+    /// Wraps `connection` without reading any page, and replaces its authorizer, progress handler
+    /// and commit hook. `take_io_error` supplies the cause of an I/O, full or busy error.
+    pub fn new(
+        connection: Connection,
+        limits: Limits,
+        take_io_error: Box<dyn Fn() -> Option<String> + Send>,
+    ) -> rusqlite::Result<Self> {
+        Ok(Self {
+            initial_foreign_keys: connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?,
+            executor: Executor::new(connection, limits, take_io_error)?,
+            stored_sql: StoredSql::default(),
+            spool: None,
+            is_closed: false,
+            response_bytes: 0,
+        })
+    }
+
+    /// Executes every request, also after one has failed.
+    pub fn execute(&mut self, requests: &[StreamRequest], access: Access) -> Vec<StreamResult> {
+        self.executor.access = access;
+        self.response_bytes = 0;
+        requests
+            .iter()
+            .map(|request| self.execute_request(request).into())
+            .collect()
+    }
+
+    /// Runs the queries and writes of `requests` only to make SQLite read the pages that they
+    /// need. Ignores batch conditions and errors, skips every other kind of statement, and rolls
+    /// back. The connection's page and schema caches keep what the VFS returned.
+    pub fn speculate(
+        &mut self,
+        requests: &[StreamRequest],
+        stored: &StoredSql,
+        should_stop: Arc<dyn Fn() -> bool + Send + Sync>,
+    ) {
+        let executor = &mut self.executor;
+        executor.access = Access::ReadWrite;
+        executor.sandbox.lock().should_stop = Some(should_stop.clone());
+        let last_insert_rowid = executor.connection.last_insert_rowid();
+        let mut stored_sql = stored.clone();
+        let mut has_written = false;
+        let no_arguments = Stmt::default();
+        for request in requests {
+            stored_sql.apply_request(request);
+            let stmts = match request {
+                StreamRequest::Execute { stmt } => vec![(&stmt.source, stmt)],
+                StreamRequest::Batch { batch } | StreamRequest::SpoolBatch { batch } => batch
+                    .steps
+                    .iter()
+                    .map(|step| (&step.stmt.source, &step.stmt))
+                    .collect(),
+                StreamRequest::Sequence(source) => vec![(source, &no_arguments)],
+                _ => continue,
+            };
+            for (source, stmt) in stmts {
+                let sql = stored_sql.resolve(source).unwrap_or_default();
+                for statement in split_statements(sql).take_while(|_| !should_stop()) {
+                    match classify_statement(statement) {
+                        StatementKind::Read => {}
+                        StatementKind::RowWrite | StatementKind::SchemaWrite => {
+                            if !std::mem::replace(&mut has_written, true) {
+                                let _ = executor.set_lenient(true);
+                            }
+                            // An error in an earlier statement may have ended the transaction.
+                            if executor.connection.is_autocommit()
+                                && executor.run_internal_sql("BEGIN").is_err()
+                            {
+                                continue;
+                            }
+                        }
+                        _ => continue,
+                    }
+                    let _ = executor.run_statement(statement, stmt, None);
+                }
+            }
+        }
+        let is_restored = !has_written
+            || executor
+                .roll_back()
+                .and(executor.set_lenient(false))
+                .is_ok();
+        let mut sandbox = executor.sandbox.lock();
+        sandbox.should_stop = None;
+        sandbox.is_connection_modified |= !is_restored;
+        drop(sandbox);
+        self.set_last_insert_rowid(last_insert_rowid);
+    }
+
+    pub fn get_stored_sql(&self) -> StoredSql {
+        self.stored_sql.clone()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        !self.executor.connection.is_autocommit()
+    }
+
+    /// Returns whether a later request could tell this session from a new one, other than by
+    /// `last_insert_rowid()`, `changes()` or `total_changes()`. False once the stream is closed.
+    pub fn has_stream_state(&self) -> bool {
+        !self.is_closed
+            && (self.is_in_transaction()
+                || !self.stored_sql.is_empty()
+                || self.spool.is_some()
+                || self.executor.sandbox.lock().is_connection_modified
+                || self
+                    .executor
+                    .connection
+                    .db_config(SQLITE_DBCONFIG_ENABLE_FKEY)
+                    != Ok(self.initial_foreign_keys))
+    }
+
+    pub fn get_last_insert_rowid(&self) -> i64 {
+        self.executor.connection.last_insert_rowid()
+    }
+
+    pub fn set_last_insert_rowid(&mut self, rowid: i64) {
+        // SAFETY: the handle is valid while the connection lives, and `&mut self` excludes other use.
+        unsafe {
+            rusqlite::ffi::sqlite3_set_last_insert_rowid(self.executor.connection.handle(), rowid)
+        }
+    }
+
+    /// Returns whether the connection has ever prepared a statement whose result can depend on
+    /// the size of the database file.
+    pub fn may_reveal_file_size(&self) -> bool {
+        self.executor.sandbox.lock().may_reveal_file_size
+    }
+
+    /// Rolls back and clears the stream's state. Returns false if the session still differs from
+    /// a new one, and so must not serve another stream.
+    pub fn reset(&mut self) -> bool {
+        let is_rolled_back = self.close_stream().is_ok();
+        self.is_closed = false;
+        self.set_last_insert_rowid(0);
+        let connection = &self.executor.connection;
+        is_rolled_back
+            && connection
+                .set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, self.initial_foreign_keys)
+                .is_ok()
+            && !self.has_stream_state()
+    }
+
+    fn close_stream(&mut self) -> rusqlite::Result<()> {
+        self.is_closed = true;
+        self.spool = None;
+        if !self.stored_sql.is_empty() {
+            self.stored_sql = StoredSql::default();
+        }
+        self.executor.roll_back()
+    }
+
+    fn execute_request(&mut self, request: &StreamRequest) -> Result<StreamResponse, Error> {
+        if self.is_closed {
+            return Err(Error::new("STREAM_CLOSED", "the stream is closed"));
+        }
+        // Any request but `ReadSpool` abandons the cursor.
+        let spool = self.spool.take();
+        Ok(match request {
+            StreamRequest::Close => {
+                self.close_stream()?;
+                StreamResponse::Close
+            }
+            StreamRequest::Execute { stmt } => StreamResponse::Execute {
+                result: self.collect_result(stmt)?,
+            },
+            StreamRequest::Batch { batch } => StreamResponse::Batch {
+                result: self.collect_batch_result(batch)?,
+            },
+            StreamRequest::Sequence(source) => {
+                for statement in split_statements(self.stored_sql.resolve(source)?) {
+                    self.executor
+                        .run_statement(statement, &Stmt::default(), None)?;
+                }
+                StreamResponse::Sequence
+            }
+            StreamRequest::Describe(source) => {
+                let statement = get_single_statement(self.stored_sql.resolve(source)?)?;
+                StreamResponse::Describe {
+                    result: self.executor.describe_statement(statement)?,
+                }
+            }
+            StreamRequest::StoreSql { sql_id, sql } => {
+                self.stored_sql.insert(*sql_id, sql)?;
+                StreamResponse::StoreSql
+            }
+            StreamRequest::CloseSql { sql_id } => {
+                self.stored_sql.remove(*sql_id);
+                StreamResponse::CloseSql
+            }
+            StreamRequest::GetAutocommit => StreamResponse::GetAutocommit {
+                is_autocommit: !self.is_in_transaction(),
+            },
+            StreamRequest::SpoolBatch { batch } => {
+                let spool = self.spool_batch(batch)?;
+                self.read_chunk(spool)?
+            }
+            StreamRequest::ReadSpool => self
+                .read_chunk(spool.ok_or_else(|| {
+                    Error::new("STREAM_EXPIRED", "the stream has no open cursor")
+                })?)?,
+        })
+    }
+
+    fn run_stmt(&mut self, stmt: &Stmt, sink: &mut dyn RowSink) -> Result<Changes, Error> {
+        let statement = get_single_statement(self.stored_sql.resolve(&stmt.source)?)?;
+        self.executor.run_statement(statement, stmt, Some(sink))
+    }
+
+    fn collect_result(&mut self, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let mut collector = RowCollector {
+            result: StmtResult::default(),
+            response_bytes: self.response_bytes,
+            max_size: self.executor.limits.max_response_size,
+        };
+        collector.result.changes = self.run_stmt(stmt, &mut collector)?;
+        self.response_bytes = collector.response_bytes;
+        Ok(collector.result)
+    }
+
+    /// Calls `run_step` with the index of each step whose condition holds; it returns whether the
+    /// step succeeded.
+    fn run_batch(
+        &mut self,
+        batch: &Batch,
+        mut run_step: impl FnMut(&mut Self, usize, &Stmt) -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        for (index, step) in batch.steps.iter().enumerate() {
+            step.condition
+                .iter()
+                .try_for_each(|condition| validate_condition(condition, index))?;
+        }
+        let mut outcomes = Vec::with_capacity(batch.steps.len());
+        for (index, step) in batch.steps.iter().enumerate() {
+            let is_enabled = step
+                .condition
+                .as_ref()
+                .is_none_or(|condition| self.evaluate_condition(condition, &outcomes));
+            outcomes.push(if is_enabled {
+                Some(run_step(self, index, &step.stmt)?)
+            } else {
+                None
+            });
+        }
+        Ok(())
+    }
+
+    fn evaluate_condition(&self, condition: &BatchCond, outcomes: &[Option<bool>]) -> bool {
+        let evaluate = |condition| self.evaluate_condition(condition, outcomes);
+        match condition {
+            BatchCond::Ok { step } => outcomes[*step] == Some(true),
+            BatchCond::Error { step } => outcomes[*step] == Some(false),
+            BatchCond::Not { cond } => !evaluate(cond),
+            BatchCond::And { conds } => conds.iter().all(evaluate),
+            BatchCond::Or { conds } => conds.iter().any(evaluate),
+            BatchCond::IsAutocommit => !self.is_in_transaction(),
+        }
+    }
+
+    fn collect_batch_result(&mut self, batch: &Batch) -> Result<BatchResult, Error> {
+        let step_count = batch.steps.len();
+        let mut result = BatchResult {
+            step_results: vec![None; step_count],
+            step_errors: vec![None; step_count],
+        };
+        self.run_batch(batch, |session, index, stmt| {
+            match session.collect_result(stmt) {
+                Ok(step_result) => result.step_results[index] = Some(step_result),
+                Err(error) => result.step_errors[index] = Some(error),
+            }
+            Ok(result.step_errors[index].is_none())
+        })?;
+        Ok(result)
+    }
+
+    fn spool_batch(&mut self, batch: &Batch) -> Result<SpoolReader, Error> {
+        let mut writer = SpoolWriter::new(self.executor.limits.max_cursor_size);
+        self.run_batch(batch, |session, step, stmt| {
+            writer.step = step;
+            let entry = match session.run_stmt(stmt, &mut writer) {
+                Ok(changes) => CursorEntry::StepEnd(changes),
+                Err(error) => CursorEntry::StepError { step, error },
+            };
+            writer.write_entry(&entry)?;
+            Ok(matches!(entry, CursorEntry::StepEnd(_)))
+        })?;
+        writer.into_reader()
+    }
+
+    fn read_chunk(&mut self, mut spool: SpoolReader) -> Result<StreamResponse, Error> {
+        let chunk = spool.read_chunk()?;
+        self.spool = (!chunk.is_last).then_some(spool);
+        Ok(StreamResponse::CursorChunk(chunk))
+    }
+}
+
+/// Checks that `condition` refers only to steps before `step_index`.
+fn validate_condition(condition: &BatchCond, step_index: usize) -> Result<(), Error> {
+    match condition {
+        BatchCond::Ok { step } | BatchCond::Error { step } if *step >= step_index => {
+            let message = format!(
+                "the condition of step {step_index} refers to step {step}, which does not precede it"
+            );
+            Err(Error::new("BATCH_COND_INVALID", message))
+        }
+        BatchCond::Not { cond } => validate_condition(cond, step_index),
+        BatchCond::And { conds } | BatchCond::Or { conds } => conds
+            .iter()
+            .try_for_each(|condition| validate_condition(condition, step_index)),
+        _ => Ok(()),
+    }
+}
+
+struct RowCollector {
+    result: StmtResult,
+    response_bytes: u64,
+    max_size: ByteSize,
+}
+
+impl RowSink for RowCollector {
+    fn set_columns(&mut self, cols: Vec<Col>) -> Result<(), Error> {
+        self.result.cols = cols;
+        Ok(())
+    }
+
+    fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error> {
+        self.response_bytes += row.iter().map(Value::estimate_bytes).sum::<u64>();
+        if self.response_bytes > self.max_size.as_u64() {
+            let message = format!(
+                "the result exceeds max-response-size {}; use LIMIT or a cursor",
+                self.max_size
+            );
+            return Err(Error::new("RESPONSE_TOO_LARGE", message));
+        }
+        self.result.rows.push(row);
+        Ok(())
+    }
+}

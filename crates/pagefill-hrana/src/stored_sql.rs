@@ -1,0 +1,67 @@
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use crate::{Error, SqlSource, StreamRequest};
+
+const MAX_TEXT_COUNT: usize = 1000;
+const MAX_TOTAL_BYTES: usize = 32 << 20;
+
+/// SQL texts stored by a client. Clones share their memory until one is modified.
+#[derive(Clone, Debug, Default)]
+pub struct StoredSql {
+    texts: Arc<HashMap<i32, Arc<str>>>,
+    total_bytes: usize,
+}
+
+impl StoredSql {
+    pub fn is_empty(&self) -> bool {
+        self.texts.is_empty()
+    }
+
+    pub fn insert(&mut self, sql_id: i32, sql: &str) -> Result<(), Error> {
+        if self.texts.contains_key(&sql_id) {
+            return Err(Error::new(
+                "SQL_ID_IN_USE",
+                format!("sql_id {sql_id} is already in use"),
+            ));
+        }
+        if self.texts.len() == MAX_TEXT_COUNT || self.total_bytes + sql.len() > MAX_TOTAL_BYTES {
+            let message = format!(
+                "stored SQL is limited to {MAX_TEXT_COUNT} texts and {MAX_TOTAL_BYTES} bytes"
+            );
+            return Err(Error::new("SQL_STORE_TOO_MANY", message));
+        }
+        self.total_bytes += sql.len();
+        Arc::make_mut(&mut self.texts).insert(sql_id, sql.into());
+        Ok(())
+    }
+
+    pub fn remove(&mut self, sql_id: i32) {
+        if let Some(sql) = Arc::make_mut(&mut self.texts).remove(&sql_id) {
+            self.total_bytes -= sql.len();
+        }
+    }
+
+    /// Returns the text that `source` contains or refers to.
+    pub fn resolve<'a>(&'a self, source: &'a SqlSource) -> Result<&'a str, Error> {
+        match (&source.sql, source.sql_id) {
+            (Some(sql), None) => Ok(sql),
+            (None, Some(sql_id)) => self.texts.get(&sql_id).map(|sql| &**sql).ok_or_else(|| {
+                Error::new("SQL_ID_NOT_FOUND", format!("sql_id {sql_id} is not stored"))
+            }),
+            _ => Err(Error::new(
+                "SQL_SOURCE_INVALID",
+                "exactly one of sql and sql_id is required",
+            )),
+        }
+    }
+
+    /// Applies `request` if it is `store_sql` or `close_sql`, ignoring errors.
+    pub(crate) fn apply_request(&mut self, request: &StreamRequest) {
+        match request {
+            StreamRequest::StoreSql { sql_id, sql } => drop(self.insert(*sql_id, sql)),
+            StreamRequest::CloseSql { sql_id } => self.remove(*sql_id),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! SQLite values and their JSON encoding.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
+use rusqlite::types::ValueRef;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::Error;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Value {
+    Null,
+    Integer {
+        #[serde(
+            serialize_with = "serialize_integer",
+            deserialize_with = "deserialize_integer"
+        )]
+        value: i64,
+    },
+    Float {
+        value: f64,
+    },
+    Text {
+        value: String,
+    },
+    Blob {
+        #[serde(
+            rename = "base64",
+            serialize_with = "serialize_blob",
+            deserialize_with = "deserialize_blob"
+        )]
+        value: Vec<u8>,
+    },
+}
+
+impl Value {
+    /// Estimates the length of the JSON encoding, escape sequences aside.
+    pub(crate) fn estimate_bytes(&self) -> u64 {
+        let payload_bytes = match self {
+            Self::Text { value } => value.len(),
+            Self::Blob { value } => value.len() / 3 * 4,
+            _ => 0,
+        };
+        32 + payload_bytes as u64
+    }
+
+    pub(crate) fn as_sqlite_value(&self) -> ValueRef<'_> {
+        match self {
+            Self::Null => ValueRef::Null,
+            Self::Integer { value } => ValueRef::Integer(*value),
+            Self::Float { value } => ValueRef::Real(*value),
+            Self::Text { value } => ValueRef::Text(value.as_bytes()),
+            Self::Blob { value } => ValueRef::Blob(value),
+        }
+    }
+}
+
+impl TryFrom<ValueRef<'_>> for Value {
+    type Error = Error;
+
+    fn try_from(value: ValueRef<'_>) -> Result<Self, Error> {
+        Ok(match value {
+            ValueRef::Null => Self::Null,
+            ValueRef::Integer(value) => Self::Integer { value },
+            ValueRef::Real(value) if value.is_finite() => Self::Float { value },
+            ValueRef::Real(value) => {
+                let message = format!("JSON cannot represent the float {value}; cast it to TEXT");
+                return Err(Error::new("VALUE_NOT_REPRESENTABLE", message));
+            }
+            ValueRef::Text(bytes) => Self::Text {
+                value: String::from_utf8_lossy(bytes).into_owned(),
+            },
+            ValueRef::Blob(bytes) => Self::Blob {
+                value: bytes.to_vec(),
+            },
+        })
+    }
+}
+
+fn serialize_integer<S: Serializer>(value: &i64, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(value)
+}
+
+fn deserialize_integer<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {
+    String::deserialize(deserializer)?
+        .parse()
+        .map_err(|error| D::Error::custom(format_args!("invalid 64-bit integer value: {error}")))
+}
+
+fn serialize_blob<S: Serializer>(value: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&STANDARD_NO_PAD.encode(value))
+}
+
+fn deserialize_blob<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    STANDARD_NO_PAD
+        .decode(String::deserialize(deserializer)?.trim_end_matches('='))
+        .map_err(|error| D::Error::custom(format_args!("invalid base64 value: {error}")))
+}
