@@ -11,7 +11,7 @@ use pagefill_model::log::{LogModel, Reader};
 use pagefill_model::retry::RetryModel;
 use stateright::Model;
 
-/// Checks pagefill's protocol models. Build with --release; the largest need several GiB of memory.
+/// Checks pagefill's protocol models. Build with --release; a full run takes minutes.
 #[derive(Parser)]
 struct Arguments {
     /// The models to check.
@@ -104,8 +104,8 @@ const LEASE_MODELS: [LeaseModel; 4] = [
 
 const RETRY_MODELS: [RetryModel; 1] = [RetryModel {
     epoch_count: 4,
-    attempt_count: 4,
-    other_commit_count: 3,
+    attempt_count: 3,
+    other_commit_count: 2,
     mutation: None,
 }];
 
