@@ -1,0 +1,97 @@
+mod intent;
+mod protocol;
+mod sandbox;
+mod speculation;
+
+use pagefill_hrana::*;
+use rusqlite::Connection;
+use tempfile::TempDir;
+
+struct Database {
+    directory: TempDir,
+}
+
+impl Database {
+    /// Creates a database whose table `t` has the rows (1, 'a') and (2, 'b').
+    fn new() -> Self {
+        let database = Self {
+            directory: TempDir::new().unwrap(),
+        };
+        let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT CHECK (name != 'invalid'));
+                      INSERT INTO t VALUES (1, 'a'), (2, 'b')";
+        database.connect().execute_batch(schema).unwrap();
+        database
+    }
+
+    fn connect(&self) -> Connection {
+        let connection = Connection::open(self.directory.path().join("test.db")).unwrap();
+        connection
+            .execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF")
+            .unwrap();
+        connection
+    }
+
+    fn open_session(&self) -> Session {
+        self.open_limited_session(Limits::default())
+    }
+
+    fn open_limited_session(&self, limits: Limits) -> Session {
+        Session::new(self.connect(), limits, Box::new(|| None)).unwrap()
+    }
+
+    fn count_rows(&self) -> i64 {
+        self.connect()
+            .query_one("SELECT count(*) FROM t", [], |row| row.get(0))
+            .unwrap()
+    }
+}
+
+fn create_request(sql: &str) -> StreamRequest {
+    StreamRequest::Execute {
+        stmt: Stmt::new(sql, Vec::new()),
+    }
+}
+
+fn create_batch(statements: &[&str]) -> Batch {
+    let create_step = |sql: &&str| BatchStep {
+        condition: None,
+        stmt: Stmt::new(sql, Vec::new()),
+    };
+    Batch {
+        steps: statements.iter().map(create_step).collect(),
+    }
+}
+
+fn send_request(
+    session: &mut Session,
+    request: StreamRequest,
+    access: Access,
+) -> Result<StreamResponse, Error> {
+    match session.execute(&[request], access).remove(0) {
+        StreamResult::Ok { response } => Ok(response),
+        StreamResult::Error { error } => Err(error),
+    }
+}
+
+fn run_sql(session: &mut Session, sql: &str) -> Result<StmtResult, Error> {
+    match send_request(session, create_request(sql), Access::ReadWrite)? {
+        StreamResponse::Execute { result } => Ok(result),
+        response => panic!("unexpected response {response:?}"),
+    }
+}
+
+/// Returns the first value of the result as text.
+fn query_text(session: &mut Session, sql: &str) -> String {
+    match run_sql(session, sql).unwrap().rows.remove(0).remove(0) {
+        Value::Integer { value } => value.to_string(),
+        Value::Text { value } => value,
+        value => panic!("unexpected value {value:?}"),
+    }
+}
+
+fn get_error_code(session: &mut Session, sql: &str) -> String {
+    run_sql(session, sql).expect_err(sql).code
+}
+
+const ENDLESS_QUERY: &str =
+    "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT i FROM n";
