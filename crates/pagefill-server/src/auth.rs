@@ -1,0 +1,167 @@
+//! Token claims and their verification.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::http::{HeaderMap, StatusCode, header};
+use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use pagefill_format::TenantName;
+use pagefill_hrana::Access;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::{ApiError, RootKey};
+
+/// The cache of verified tokens is cleared when it reaches this size.
+const MAX_CACHED_TOKEN_COUNT: usize = 65_536;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Permission {
+    #[serde(rename = "ro")]
+    ReadOnly,
+    #[serde(rename = "rw")]
+    ReadWrite,
+}
+
+/// The claims of a token. `id`, `a` and `exp` have the meaning that libsql-server gives them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Claims {
+    /// The tenant whose SQL endpoints accept the token.
+    #[serde(rename = "id", skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
+    /// The permission on `tenant`; read-write if absent.
+    #[serde(rename = "a", skip_serializing_if = "Option::is_none")]
+    pub tenant_permission: Option<Permission>,
+    /// The permission on the admin API; none if absent.
+    #[serde(rename = "admin", skip_serializing_if = "Option::is_none")]
+    pub admin_permission: Option<Permission>,
+    #[serde(rename = "exp", skip_serializing_if = "Option::is_none")]
+    pub expiry_unix_seconds: Option<u64>,
+}
+
+/// Decides what a request's token permits.
+#[derive(Clone)]
+pub struct Authenticator(Option<Arc<Verifier>>);
+
+impl Authenticator {
+    pub fn new(key: &RootKey) -> Self {
+        let mut validation = Validation::new(Algorithm::EdDSA);
+        validation.required_spec_claims.clear();
+        // `verify_token` checks the expiry on every use, cached tokens included.
+        validation.validate_exp = false;
+        let key = key.derive_decoding_key();
+        Self(Some(Arc::new(Verifier {
+            key,
+            validation,
+            cache: RwLock::default(),
+        })))
+    }
+
+    /// Returns an authenticator that permits every request.
+    pub fn disabled() -> Self {
+        Self(None)
+    }
+
+    pub fn is_disabled(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// Returns the access that `token` grants to `tenant` now.
+    ///
+    /// Signatures are verified once and cached, so a WebSocket can call this for each request.
+    pub fn authorize_tenant(
+        &self,
+        token: Option<&str>,
+        tenant: &TenantName,
+    ) -> Result<Access, ApiError> {
+        let Some(verifier) = &self.0 else {
+            return Ok(Access::ReadWrite);
+        };
+        let claims = verifier.verify_token(token)?;
+        if claims.tenant.as_deref() != Some(tenant.as_str()) {
+            return Err(create_forbidden_error(format!(
+                "the token is not valid for tenant {tenant}; create one with `pagefill token {tenant}`"
+            )));
+        }
+        Ok(match claims.tenant_permission {
+            Some(Permission::ReadOnly) => Access::ReadOnly,
+            Some(Permission::ReadWrite) | None => Access::ReadWrite,
+        })
+    }
+
+    /// Checks that `token` grants at least `required` on the admin API.
+    pub fn authorize_admin(
+        &self,
+        token: Option<&str>,
+        required: Permission,
+    ) -> Result<(), ApiError> {
+        let Some(verifier) = &self.0 else {
+            return Ok(());
+        };
+        match verifier.verify_token(token)?.admin_permission {
+            Some(granted) if granted >= required => Ok(()),
+            Some(_) => Err(create_forbidden_error("the admin token is read-only")),
+            None => Err(create_forbidden_error(
+                "the token is not an admin token; create one with `pagefill token --admin`",
+            )),
+        }
+    }
+}
+
+/// Returns the token of an `Authorization: Bearer` header.
+pub fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers
+        .get(header::AUTHORIZATION)?
+        .to_str()
+        .ok()?
+        .split_once(' ')?;
+    scheme
+        .eq_ignore_ascii_case("bearer")
+        .then_some(token.trim())
+}
+
+struct Verifier {
+    key: DecodingKey,
+    validation: Validation,
+    cache: RwLock<HashMap<String, Arc<Claims>>>,
+}
+
+impl Verifier {
+    fn verify_token(&self, token: Option<&str>) -> Result<Arc<Claims>, ApiError> {
+        let create_error = |code, message| ApiError::new(StatusCode::UNAUTHORIZED, code, message);
+        let token = token.ok_or_else(|| {
+            create_error(
+                "AUTH_JWT_REQUIRED",
+                "a bearer token is required; see `pagefill token`",
+            )
+        })?;
+        let claims = self.decode_claims(token.trim()).ok_or_else(|| {
+            let message = "the token is malformed or was not signed with this cluster's key";
+            create_error("AUTH_JWT_INVALID", message)
+        })?;
+        match claims.expiry_unix_seconds {
+            Some(expiry) if expiry <= jsonwebtoken::get_current_timestamp() => {
+                Err(create_error("AUTH_JWT_EXPIRED", "the token has expired"))
+            }
+            _ => Ok(claims),
+        }
+    }
+
+    fn decode_claims(&self, token: &str) -> Option<Arc<Claims>> {
+        if let Some(claims) = self.cache.read().get(token) {
+            return Some(claims.clone());
+        }
+        let decoded = jsonwebtoken::decode::<Claims>(token, &self.key, &self.validation).ok()?;
+        let claims = Arc::new(decoded.claims);
+        let mut cache = self.cache.write();
+        if cache.len() >= MAX_CACHED_TOKEN_COUNT {
+            cache.clear();
+        }
+        cache.insert(token.to_owned(), claims.clone());
+        Some(claims)
+    }
+}
+
+fn create_forbidden_error(message: impl ToString) -> ApiError {
+    ApiError::new(StatusCode::FORBIDDEN, "FORBIDDEN", message)
+}

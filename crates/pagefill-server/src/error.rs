@@ -1,0 +1,64 @@
+//! Error responses, which have the shape of a Hrana error on every endpoint.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+
+use crate::{ErrorKind, RequestError};
+
+/// An HTTP error response with the body `{"message": ..., "code": ...}`.
+#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    #[serde(skip)]
+    pub status: StatusCode,
+    pub code: &'static str,
+    pub message: String,
+}
+
+impl ApiError {
+    pub fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
+        Self {
+            status,
+            code,
+            message: message.to_string(),
+        }
+    }
+
+    pub fn invalid_request(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "INVALID_REQUEST", message)
+    }
+}
+
+impl From<RequestError> for ApiError {
+    fn from(error: RequestError) -> Self {
+        let (status, code) = match error.kind {
+            ErrorKind::InvalidRequest => return Self::invalid_request(error.message),
+            ErrorKind::TenantNotFound => (StatusCode::NOT_FOUND, "TENANT_NOT_FOUND"),
+            ErrorKind::TenantExists => (StatusCode::CONFLICT, "TENANT_EXISTS"),
+            ErrorKind::StreamExpired => (StatusCode::BAD_REQUEST, "STREAM_EXPIRED"),
+            ErrorKind::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "OVERLOADED"),
+            ErrorKind::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "UNAVAILABLE"),
+            // Not 502 to 504, which proxies retry: the write may have been applied.
+            ErrorKind::OutcomeUnknown => (StatusCode::INTERNAL_SERVER_ERROR, "OUTCOME_UNKNOWN"),
+            ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "INTERNAL"),
+        };
+        Self::new(status, code, error.message)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(&self)).into_response();
+        if self.status == StatusCode::UNAUTHORIZED {
+            let challenge = HeaderValue::from_static("Bearer");
+            response
+                .headers_mut()
+                .insert(header::WWW_AUTHENTICATE, challenge);
+        }
+        // The request log reads the error from here.
+        response.extensions_mut().insert(self);
+        response
+    }
+}

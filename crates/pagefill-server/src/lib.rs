@@ -1,0 +1,69 @@
+//! The HTTP front end of a pagefill server.
+
+mod auth;
+mod backend;
+mod error;
+mod key;
+mod listener;
+mod middleware;
+mod sql;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tower_http::cors::{AllowHeaders, CorsLayer};
+
+pub use auth::{Authenticator, Claims, Permission, get_bearer_token};
+pub use backend::{Backend, ErrorKind, RequestError};
+pub use error::ApiError;
+pub use key::RootKey;
+pub use listener::Listener;
+
+/// The state shared by all connections.
+#[derive(Clone)]
+pub struct AppState {
+    pub backend: Arc<dyn Backend>,
+    pub authenticator: Authenticator,
+    /// Cancelled when connections must finish their current requests and close.
+    pub shutdown: CancellationToken,
+    /// The connections, WebSockets included, that shutdown waits for.
+    pub tasks: TaskTracker,
+}
+
+impl AppState {
+    pub fn new(backend: Arc<dyn Backend>, authenticator: Authenticator) -> Self {
+        Self {
+            backend,
+            authenticator,
+            shutdown: CancellationToken::new(),
+            tasks: TaskTracker::new(),
+        }
+    }
+}
+
+/// Returns the SQL endpoints and `admin_router`, behind the common middleware.
+pub fn build_router(state: AppState, admin_router: Router) -> Router {
+    // The wildcard does not cover `Authorization`, so the requested headers are echoed.
+    let cors = CorsLayer::permissive().allow_headers(AllowHeaders::mirror_request());
+    sql::build_router()
+        .with_state(state.clone())
+        .layer(cors)
+        .merge(admin_router)
+        .fallback(reject_unknown_path)
+        .layer(from_fn_with_state(state.clone(), middleware::check_origin))
+        .layer(map_response_with_state(
+            state,
+            middleware::close_on_shutdown,
+        ))
+        .layer(from_fn(middleware::record_request))
+}
+
+async fn reject_unknown_path(method: Method, uri: Uri) -> ApiError {
+    let path = uri.path();
+    let message = format!("no endpoint {method} {path}; a tenant's base URL is /t/TENANT/");
+    ApiError::new(StatusCode::NOT_FOUND, "NOT_FOUND", message)
+}
