@@ -1,0 +1,168 @@
+//! First-in-first-out links in virtual time.
+//!
+//! A link stores only the time at which its queue becomes empty. A response enters the queue at
+//! the stream rate without backpressure, as in a network with deep buffers, and each chunk is
+//! sent at the departure time computed for it.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::mpsc, time::Instant};
+
+use crate::reply::{CHUNK_SIZE, Chunk, Payload};
+
+/// Link bytes charged for the status line and headers of a response.
+const HEADER_SIZE: u64 = 256;
+/// Chunks that one response can have queued: 128 MiB of a stored object.
+const WINDOW_CHUNK_COUNT: usize = 512;
+/// A transfer that was scheduled late by less than this catches up, so timer error costs no rate.
+const MAX_CATCH_UP: Duration = Duration::from_millis(20);
+/// An upload is not suspended for less than the timer's resolution.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+
+/// Sleeps until `deadline`. Unlike Tokio's timer, does not wait for a tick if it has passed.
+pub async fn wait_until(deadline: Instant) {
+    if deadline > Instant::now() {
+        tokio::time::sleep_until(deadline).await;
+    }
+}
+
+fn compute_transfer_time(byte_count: u64, mb_per_s: f64) -> Duration {
+    match mb_per_s {
+        0.0 => Duration::ZERO,
+        _ => Duration::from_secs_f64(byte_count as f64 / (mb_per_s * 1e6)),
+    }
+}
+
+/// Usage of one capped link.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LinkStats {
+    /// Time spent transmitting. Its difference over an interval gives that interval's utilisation.
+    pub busy_seconds: f64,
+    /// `busy_seconds` as a fraction of the link's lifetime.
+    pub utilisation: f64,
+    /// Queueing delay of a byte that arrives now.
+    pub queue_seconds: f64,
+}
+
+/// One direction of a link.
+pub struct Link {
+    mb_per_s: f64,
+    created_at: Instant,
+    queue: Mutex<Queue>,
+}
+
+struct Queue {
+    empty_at: Instant,
+    reserved_time: Duration,
+}
+
+impl Link {
+    /// Returns `None` if `mb_per_s` is 0.
+    pub fn new(mb_per_s: f64) -> Option<Arc<Self>> {
+        let created_at = Instant::now();
+        let queue = Mutex::new(Queue {
+            empty_at: created_at,
+            reserved_time: Duration::ZERO,
+        });
+        (mb_per_s > 0.0).then(|| {
+            Arc::new(Self {
+                mb_per_s,
+                created_at,
+                queue,
+            })
+        })
+    }
+
+    /// Returns the times at which the first and the last of the bytes leave.
+    fn enqueue_bytes(&self, arrival: Instant, byte_count: u64) -> (Instant, Instant) {
+        let transfer_time = compute_transfer_time(byte_count, self.mb_per_s);
+        let mut queue = self.queue.lock();
+        let start = queue.empty_at.max(arrival);
+        queue.empty_at = start + transfer_time;
+        queue.reserved_time += transfer_time;
+        (start, queue.empty_at)
+    }
+
+    pub fn get_stats(&self) -> LinkStats {
+        let queue = self.queue.lock();
+        let now = Instant::now();
+        let queue_time = queue.empty_at.saturating_duration_since(now);
+        let busy_time = queue.reserved_time.saturating_sub(queue_time);
+        LinkStats {
+            busy_seconds: busy_time.as_secs_f64(),
+            utilisation: busy_time.div_duration_f64(now - self.created_at),
+            queue_seconds: queue_time.as_secs_f64(),
+        }
+    }
+}
+
+/// One body's passage through the stream cap and a series of links.
+pub struct Transfer {
+    stream_mb_per_s: f64,
+    /// The shared link, then the client's link.
+    links: [Option<Arc<Link>>; 2],
+    /// The earliest time at which the next byte can enter the first link.
+    ready_at: Instant,
+}
+
+impl Transfer {
+    pub fn new(stream_mb_per_s: f64, links: [Option<Arc<Link>>; 2], ready_at: Instant) -> Self {
+        Self {
+            stream_mb_per_s,
+            links,
+            ready_at,
+        }
+    }
+
+    /// Queues `byte_count` bytes on every link and returns the time of their delivery.
+    fn schedule_bytes(&mut self, byte_count: u64) -> Instant {
+        let mut arrival = self.ready_at.max(Instant::now() - MAX_CATCH_UP);
+        self.ready_at = arrival + compute_transfer_time(byte_count, self.stream_mb_per_s);
+        let mut delivery = self.ready_at;
+        for link in self.links.iter().flatten() {
+            let (start, end) = link.enqueue_bytes(arrival, byte_count);
+            arrival = start;
+            delivery = delivery.max(end);
+        }
+        delivery
+    }
+
+    /// Delays an upload, which has one chunk queued at a time.
+    pub async fn receive_bytes(&mut self, byte_count: usize) {
+        self.ready_at = self.schedule_bytes(byte_count as u64);
+        wait_until(self.ready_at - TIMER_RESOLUTION).await;
+    }
+
+    /// Waits until the response headers are delivered, then returns the paced body.
+    pub async fn send_payload(mut self, payload: Payload) -> BoxStream<'static, io::Result<Bytes>> {
+        wait_until(self.ready_at).await;
+        let header_delivery = self.schedule_bytes(HEADER_SIZE);
+        let Payload { length, mut chunks } = payload;
+        let (sender, mut receiver) = mpsc::channel(WINDOW_CHUNK_COUNT);
+        tokio::spawn(async move {
+            while let Some(Some(chunk)) = tokio::select! {
+                chunk = chunks.next() => Some(chunk),
+                () = sender.closed() => None,
+            } {
+                let delivery = self.schedule_bytes(chunk.as_ref().map_or(0, Chunk::get_length));
+                if sender.send((chunk, delivery)).await.is_ok() && length > CHUNK_SIZE {
+                    wait_until(self.ready_at).await;
+                }
+            }
+        });
+        wait_until(header_delivery).await;
+        stream::poll_fn(move |context| receiver.poll_recv(context))
+            .then(|(chunk, delivery)| async move {
+                wait_until(delivery).await;
+                chunk?.load_bytes().await
+            })
+            .boxed()
+    }
+}

@@ -1,0 +1,186 @@
+//! The listener, and the lifetime of a store.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use hyper::{server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tempfile::TempDir;
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    runtime::Runtime,
+    signal::unix::{SignalKind, signal},
+};
+
+use crate::{Config, Fault, Stats, StoreArgs, service::Service, storage::Storage};
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 65_535;
+/// More threads than this add contention and no throughput.
+const MAX_THREAD_COUNT: usize = 16;
+/// Many stores of one test process run at the same time.
+const EMBEDDED_THREAD_COUNT: usize = 4;
+
+/// A running store. Dropping it stops the store.
+pub struct Handle {
+    address: SocketAddr,
+    url: String,
+    service: Arc<Service>,
+    runtime: Option<Runtime>,
+    _temporary_directory: Option<TempDir>,
+}
+
+impl Handle {
+    /// Returns the endpoint, `http://IP:PORT`.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Returns the statistics of this process; `GET /_stats` adds those of the other shards.
+    pub fn get_stats(&self) -> Stats {
+        self.service.get_stats()
+    }
+
+    /// Replaces the faults of this process and ends all stalls; `PUT /_faults` reaches all shards.
+    ///
+    /// # Panics
+    /// If a fault has an invalid `probability` or `method`.
+    pub fn set_faults(&self, faults: Vec<Fault>) {
+        faults
+            .iter()
+            .try_for_each(Fault::validate)
+            .expect("invalid fault");
+        self.service.faults.set_faults(faults);
+    }
+
+    pub fn clear_faults(&self) {
+        self.set_faults(Vec::new());
+    }
+
+    /// Closes all connections. On return, another store can use the address and the directory.
+    pub async fn shutdown(mut self) {
+        let stop = move || {
+            drop(self.runtime.take());
+            drop(self);
+        };
+        tokio::task::spawn_blocking(stop)
+            .await
+            .expect("shutdown does not panic");
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Starts a store on its own threads, so that a blocked caller does not delay it.
+pub async fn start(config: Config) -> anyhow::Result<Handle> {
+    tokio::task::spawn_blocking(|| open_store(config, EMBEDDED_THREAD_COUNT)).await?
+}
+
+/// Runs a store until SIGINT or SIGTERM. Its URL is the first line on standard output.
+pub async fn run(args: StoreArgs) -> anyhow::Result<()> {
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    let handle = tokio::task::spawn_blocking(|| open_store(args, MAX_THREAD_COUNT)).await??;
+    println!("{}", handle.url());
+    tokio::select! {
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    handle.shutdown().await;
+    Ok(())
+}
+
+fn open_store(config: Config, max_thread_count: usize) -> anyhow::Result<Handle> {
+    config.validate()?;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .context("cannot raise the open file limit")?;
+
+    let is_gateway = config.shard.is_none() && !config.shards.is_empty();
+    let temporary_directory = (config.dir.is_none() && !is_gateway)
+        .then(|| TempDir::with_prefix("pagefill-store-"))
+        .transpose()?;
+    let directory = config
+        .dir
+        .as_deref()
+        .or(temporary_directory.as_ref().map(TempDir::path));
+    let storage = directory.filter(|_| !is_gateway).map(|directory| {
+        Storage::open(directory, !config.no_fsync, config.shard.is_some())
+            .with_context(|| format!("cannot open --dir {}", directory.display()))
+    });
+    let listen_address = config.listen;
+    let service = Arc::new(Service::new(config, storage.transpose()?)?);
+
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(
+            std::thread::available_parallelism()?
+                .get()
+                .min(max_thread_count),
+        )
+        .thread_name("s3sim")
+        .enable_all()
+        .build()?;
+    let listener = {
+        let _context = runtime.enter();
+        bind_listener(listen_address)
+            .with_context(|| format!("cannot listen on {listen_address}"))?
+    };
+    let address = listener.local_addr()?;
+    runtime.spawn(accept_connections(listener, service.clone()));
+    Ok(Handle {
+        address,
+        url: format!("http://{address}"),
+        service,
+        runtime: Some(runtime),
+        _temporary_directory: temporary_directory,
+    })
+}
+
+fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit this option.
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
+    loop {
+        match listener.accept().await {
+            Ok((socket, source)) => {
+                let service = service.clone();
+                let handler =
+                    service_fn(move |request| service.clone().handle_request(source.ip(), request));
+                tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(socket), handler));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+    }
+}
