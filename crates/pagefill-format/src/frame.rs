@@ -44,6 +44,25 @@ pub fn encode_frame(layer_id: LayerId, page_numbers: &[PageNumber], page_data: &
     frame
 }
 
+fn split_frame(bytes: &[u8]) -> Result<(&[u8], &[u8]), FormatError> {
+    let (header, _) = FormatError::split_checked(NAME, bytes, HEADER_BYTES)?;
+    let payload_length = u32::from_le_bytes(header.as_chunks().0[1]) as usize;
+    FormatError::split_checked(
+        NAME,
+        bytes,
+        HEADER_BYTES + 4 * usize::from(header[8]) + payload_length,
+    )
+}
+
+/// Returns the length of `bytes` without a last frame that is cut short.
+pub fn measure_whole_frames(bytes: &[u8]) -> usize {
+    let mut remainder = bytes;
+    while let Ok((_, rest)) = split_frame(remainder) {
+        remainder = rest;
+    }
+    bytes.len() - remainder.len()
+}
+
 /// A frame whose checksum matched its layer.
 pub struct Frame<'a> {
     page_numbers: &'a [[u8; 4]],
@@ -55,13 +74,10 @@ impl<'a> Frame<'a> {
     pub fn parse_all(layer_id: LayerId, mut bytes: &'a [u8]) -> Result<Vec<Self>, FormatError> {
         let mut frames = Vec::new();
         while !bytes.is_empty() {
-            let (header, _) = FormatError::split_checked(NAME, bytes, HEADER_BYTES)?;
-            let read_u32 = |offset: usize| u32::from_le_bytes(header.as_chunks().0[offset / 4]);
-            let payload_offset = HEADER_BYTES + 4 * usize::from(header[8]);
-            let (frame, remainder) =
-                FormatError::split_checked(NAME, bytes, payload_offset + read_u32(4) as usize)?;
+            let (frame, remainder) = split_frame(bytes)?;
+            let payload_offset = HEADER_BYTES + 4 * usize::from(frame[8]);
             let actual = compute_checksum(&[&layer_id.nonce.to_le_bytes(), &frame[4..]]);
-            FormatError::check_checksum(NAME, read_u32(0), actual)?;
+            FormatError::check_checksum(NAME, u32::from_le_bytes(frame.as_chunks().0[0]), actual)?;
             frames.push(Self {
                 page_numbers: frame[HEADER_BYTES..payload_offset].as_chunks().0,
                 payload: &frame[payload_offset..],

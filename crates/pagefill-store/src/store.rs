@@ -195,22 +195,39 @@ impl Store {
         prefix: &str,
         priority: Priority,
     ) -> Result<Vec<ListEntry>, StoreError> {
+        self.list_before(prefix, "\u{10ffff}", priority).await
+    }
+
+    /// Like `list`, for the keys that sort before `end_key`. Later pages are not requested.
+    pub async fn list_before(
+        &self,
+        prefix: &str,
+        end_key: &str,
+        priority: Priority,
+    ) -> Result<Vec<ListEntry>, StoreError> {
+        let end_key = Arc::<str>::from(end_key);
         let prefix_length = self.client.key_prefix.len();
         Request::new(&self.client, Operation::List, prefix, 0, priority)?
-            .execute(move |attempt| async move {
-                let mut listing = attempt.start_request("list").list(Some(attempt.get_path()));
-                let mut entries = Vec::new();
-                while let Some(metadata) = attempt.await_progress(listing.next()).await? {
-                    let metadata = metadata?;
-                    let key = metadata.location.as_ref().get(prefix_length..);
-                    entries.extend(key.map(|key| ListEntry {
-                        key: key.to_owned(),
-                        size: metadata.size,
-                        modified: metadata.last_modified.into(),
-                    }));
+            .execute(move |attempt| {
+                let end_key = end_key.clone();
+                async move {
+                    let mut listing = attempt.start_request("list").list(Some(attempt.get_path()));
+                    let mut entries = Vec::new();
+                    while let Some(metadata) = attempt.await_progress(listing.next()).await? {
+                        let metadata = metadata?;
+                        let key = metadata.location.as_ref().get(prefix_length..);
+                        if key.is_some_and(|key| key >= &*end_key) {
+                            break;
+                        }
+                        entries.extend(key.map(|key| ListEntry {
+                            key: key.to_owned(),
+                            size: metadata.size,
+                            modified: metadata.last_modified.into(),
+                        }));
+                    }
+                    entries.sort_by(|left, right| left.key.cmp(&right.key));
+                    Ok(entries)
                 }
-                entries.sort_by(|left, right| left.key.cmp(&right.key));
-                Ok(entries)
             })
             .await
     }

@@ -1,0 +1,188 @@
+//! The bucket layout, and access to a tenant's manifest.
+
+use pagefill_format::{
+    FormatError, LayerId, Manifest, Position, TenantLifecycle, TenantName, compute_checksum,
+    envelope::Envelope,
+};
+use pagefill_store::{Priority, Store, Version};
+
+use crate::StorageError;
+
+const REGISTRY_PREFIX: &str = "tenants/";
+const DELETED_PREFIX: &str = "deleted/";
+/// A reply that fails verification is requested again, as the damage may have happened in transit.
+const MAX_CORRUPT_READ_COUNT: usize = 4;
+
+/// Calls `read` until it returns something other than `StorageError::Corrupt`, a few times at most.
+pub(crate) async fn retry_corrupt_read<T, F: Future<Output = Result<T, StorageError>>>(
+    read: impl Fn() -> F,
+) -> Result<T, StorageError> {
+    for _ in 1..MAX_CORRUPT_READ_COUNT {
+        match read().await {
+            Err(error @ StorageError::Corrupt { .. }) => {
+                metrics::counter!("pagefill_corrupt_reads_total").increment(1);
+                tracing::warn!(%error, "reading again");
+            }
+            result => return result,
+        }
+    }
+    read().await
+}
+
+pub(crate) fn blame_object(key: &str) -> impl Fn(FormatError) -> StorageError {
+    move |cause| StorageError::Corrupt {
+        key: key.to_owned(),
+        cause,
+    }
+}
+
+async fn list_names(
+    store: &Store,
+    prefix: &str,
+    priority: Priority,
+) -> Result<Vec<TenantName>, StorageError> {
+    let entries = store.list(prefix, priority).await?;
+    Ok(entries
+        .iter()
+        .filter_map(|entry| entry.key.strip_prefix(prefix)?.parse().ok())
+        .collect())
+}
+
+/// Lists the tenants that were created and not deleted.
+pub async fn list_registered_tenants(store: &Store) -> Result<Vec<TenantName>, StorageError> {
+    list_names(store, REGISTRY_PREFIX, Priority::Commit).await
+}
+
+/// Lists the tenants whose deletion may have left objects behind.
+pub async fn list_deleted_tenants(store: &Store) -> Result<Vec<TenantName>, StorageError> {
+    list_names(store, DELETED_PREFIX, Priority::Upkeep).await
+}
+
+/// The part of the bucket that belongs to one tenant.
+#[derive(Clone)]
+pub struct TenantBucket {
+    pub store: Store,
+    pub tenant: TenantName,
+}
+
+impl TenantBucket {
+    pub fn new(store: &Store, tenant: &TenantName) -> Self {
+        Self {
+            store: store.clone(),
+            tenant: tenant.clone(),
+        }
+    }
+
+    /// Tenants are spread over 256 first key segments, because stores limit request rates by prefix.
+    pub(crate) fn format_key(&self, name: impl std::fmt::Display) -> String {
+        let hash = compute_checksum(&[self.tenant.as_str().as_bytes()]) as u8;
+        format!("{hash:02x}/{}/{name}", self.tenant)
+    }
+
+    pub(crate) fn format_record_key(&self, position: Position) -> String {
+        self.format_key(format_args!("log/{position}"))
+    }
+
+    pub(crate) fn format_segment_key(&self, layer_id: LayerId, segment_number: u64) -> String {
+        self.format_key(format_args!("layers/{layer_id}.{segment_number}"))
+    }
+
+    pub(crate) fn format_registry_key(&self) -> String {
+        format!("{REGISTRY_PREFIX}{}", self.tenant)
+    }
+
+    pub(crate) fn format_deletion_key(&self) -> String {
+        format!("{DELETED_PREFIX}{}", self.tenant)
+    }
+
+    /// Asks for a later sweep of whatever a deletion leaves behind.
+    pub async fn request_sweep(&self) -> Result<(), StorageError> {
+        Ok(self
+            .store
+            .put(
+                &self.format_deletion_key(),
+                Default::default(),
+                Priority::Commit,
+            )
+            .await?)
+    }
+
+    pub(crate) async fn read_object<T: Envelope>(
+        &self,
+        key: &str,
+        priority: Priority,
+    ) -> Result<Option<(T, Version)>, StorageError> {
+        retry_corrupt_read(|| async {
+            let Some(object) = self.store.get(key, priority).await? else {
+                return Ok(None);
+            };
+            Ok(Some((
+                T::decode(&object.bytes).map_err(blame_object(key))?,
+                object.version,
+            )))
+        })
+        .await
+    }
+
+    pub(crate) async fn read_manifest(
+        &self,
+        priority: Priority,
+    ) -> Result<Option<Manifest>, StorageError> {
+        Ok(self
+            .read_object(&self.format_key("manifest"), priority)
+            .await?
+            .map(|(manifest, _)| manifest))
+    }
+
+    pub async fn read_active_manifest(&self, priority: Priority) -> Result<Manifest, StorageError> {
+        let manifest = self.read_manifest(priority).await?;
+        let manifest = manifest.filter(|manifest| manifest.lifecycle == TenantLifecycle::Active);
+        manifest.ok_or_else(|| StorageError::TenantNotFound(self.tenant.clone()))
+    }
+
+    /// Replaces the manifest by compare-and-swap, and returns the new one.
+    ///
+    /// `change` may be given a manifest that already holds its own change, when a reply was lost.
+    pub(crate) async fn replace_manifest(
+        &self,
+        change: impl Fn(Option<Manifest>) -> Result<Manifest, StorageError>,
+    ) -> Result<Manifest, StorageError> {
+        let key = self.format_key("manifest");
+        loop {
+            let (current, version) = self
+                .read_object::<Manifest>(&key, Priority::Commit)
+                .await?
+                .unzip();
+            let revision = current.as_ref().map_or(1, |manifest| manifest.revision + 1);
+            let manifest = Manifest {
+                revision,
+                ..change(current)?
+            };
+            if self
+                .store
+                .replace(&key, manifest.encode(), version.as_ref(), Priority::Commit)
+                .await?
+                .is_some()
+            {
+                return Ok(manifest);
+            }
+        }
+    }
+
+    /// Like `replace_manifest`, for a manifest that must exist.
+    pub(crate) async fn update_manifest(
+        &self,
+        change: impl Fn(&mut Manifest) -> Result<(), StorageError>,
+    ) -> Result<Manifest, StorageError> {
+        self.replace_manifest(|manifest| {
+            let mut manifest =
+                manifest.ok_or_else(|| StorageError::TenantNotFound(self.tenant.clone()))?;
+            change(&mut manifest).map(|()| manifest)
+        })
+        .await
+    }
+
+    pub(crate) fn report_superseded(&self) -> StorageError {
+        StorageError::Superseded(self.tenant.clone())
+    }
+}

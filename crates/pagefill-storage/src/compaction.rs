@@ -1,0 +1,372 @@
+//! Merges the log tail and layers into fewer layers. A snapshot is the merge of all of them.
+//!
+//! A merge reads backup objects only, so it runs the same on an incomplete database.
+
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+
+use pagefill_format::{
+    BootPack, Epoch, LayerDescriptor, LayerId, LayerKind, LogState, Manifest, PageSource,
+    TenantLifecycle, Txid, envelope::Envelope,
+};
+use pagefill_store::Priority;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{
+    Layer, LayerStack, Log, LogHead, StorageError, get_unix_time_ms,
+    image::Image,
+    retention::{add_restore_point, count_expired_points},
+};
+
+const MAX_TAIL_RECORD_COUNT: u64 = 12;
+const MAX_TAIL_PAGE_COUNT: u64 = 2048;
+/// The tail merge absorbs older layers up to this size; beyond it the tail would wait too long.
+const MAX_ABSORBED_PAGE_COUNT: u64 = 1024;
+/// A layer is merged with all newer ones once they are this many times its size.
+const TIER_RATIO: u64 = 3;
+const MAX_LAYER_COUNT: usize = 20;
+/// A snapshot is due once change files hold this fraction of the database's pages.
+const SNAPSHOT_CHANGE_RATIO: f64 = 0.3;
+/// When trailers in the manifest exceed this, they move to the boot pack.
+const MAX_MANIFEST_TRAILER_BYTES: usize = 128 << 10;
+pub(crate) const MIN_TAIL_LENGTH_HINT: u32 = MAX_TAIL_RECORD_COUNT as u32 + 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CompactionGoal {
+    /// Whatever the size thresholds call for, apart from the tail.
+    DueLayers,
+    /// The tail, if it has reached a threshold.
+    DueTail,
+    /// The tail, whatever its length.
+    Tail,
+    /// The tail and every change file.
+    ChangeFiles,
+    Snapshot,
+}
+
+/// Runs the compactions and collections of one epoch's owner.
+pub struct Compactor {
+    pub(crate) log: Arc<Log>,
+    pub(crate) epoch: Epoch,
+    pub(crate) retention: Duration,
+    scratch_directory: PathBuf,
+    layout_hint: Arc<dyn PageSource>,
+    /// The output of each running job, and whether the job includes the tail. Jobs never overlap:
+    /// a new one starts above all of them.
+    pub(crate) running_jobs: Mutex<BTreeMap<LayerId, bool>>,
+    /// Orders this owner's manifest changes, so that they do not fail each other's conditions.
+    pub(crate) publish_lock: tokio::sync::Mutex<()>,
+}
+
+pub struct CompactionJob {
+    compactor: Arc<Compactor>,
+    output_id: LayerId,
+    input: LayerStack,
+    /// The new floor, when the input includes the tail.
+    floor: Option<LogState>,
+    tail_record_count: u64,
+}
+
+fn count_pages(layers: &[Arc<Layer>]) -> u64 {
+    layers.iter().map(|layer| layer.pages.len()).sum()
+}
+
+/// Returns the index of the oldest layer to merge with all newer ones, at or above `first_free`.
+fn choose_due_layers(layers: &[Arc<Layer>], first_free: usize) -> Option<usize> {
+    let snapshot_threshold = (layers[0].pages.len() as f64 * SNAPSHOT_CHANGE_RATIO) as u64;
+    if first_free == 0
+        && count_pages(&layers[1..]) > snapshot_threshold.max(MAX_ABSORBED_PAGE_COUNT)
+    {
+        return Some(0);
+    }
+    let mut candidates = first_free.max(1)..layers.len().saturating_sub(1);
+    let last_resort = candidates
+        .clone()
+        .nth_back(TIER_RATIO as usize)
+        .filter(|_| layers.len() > MAX_LAYER_COUNT);
+    let is_due = |index: &usize| {
+        let newer_page_count = count_pages(&layers[index + 1..]);
+        newer_page_count >= (TIER_RATIO * layers[*index].pages.len()).max(MAX_ABSORBED_PAGE_COUNT)
+    };
+    candidates.find(is_due).or(last_resort)
+}
+
+/// Extends a merge that starts at `first` over small older layers, down to `first_free`.
+fn absorb_small_layers(layers: &[Arc<Layer>], mut first: usize, first_free: usize) -> usize {
+    let mut pages = layers[first..]
+        .iter()
+        .fold(roaring::RoaringBitmap::new(), |pages, layer| {
+            pages | &layer.pages
+        });
+    while first > first_free.max(1) && first < layers.len() {
+        let older_pages = &layers[first - 1].pages;
+        if older_pages.len() > 2 * pages.len()
+            || older_pages.union_len(&pages) > MAX_ABSORBED_PAGE_COUNT
+        {
+            break;
+        }
+        pages |= older_pages;
+        first -= 1;
+    }
+    first
+}
+
+impl Compactor {
+    pub fn new(
+        log: Arc<Log>,
+        epoch: Epoch,
+        retention: Duration,
+        scratch_directory: PathBuf,
+        layout_hint: Arc<dyn PageSource>,
+    ) -> Arc<Self> {
+        let (running_jobs, publish_lock) = Default::default();
+        Arc::new(Self {
+            log,
+            epoch,
+            retention,
+            scratch_directory,
+            layout_hint,
+            running_jobs,
+            publish_lock,
+        })
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.running_jobs.lock().is_empty()
+    }
+
+    /// Claims the input of a job. Returns `None` when there is nothing to do, or when running jobs hold it.
+    pub fn plan(self: &Arc<Self>, goal: CompactionGoal) -> Option<CompactionJob> {
+        let mut running_jobs = self.running_jobs.lock();
+        let head = self.log.lock_head();
+        let LogHead {
+            stack,
+            manifest,
+            state,
+            ..
+        } = &*head;
+        if state.position.epoch != self.epoch
+            || running_jobs.values().any(|includes_tail| *includes_tail)
+        {
+            return None;
+        }
+        let claimed_txid = running_jobs
+            .keys()
+            .map(|id| id.last_txid)
+            .max()
+            .unwrap_or(0);
+        let first_free = stack.layers.len() - stack.get_layers_after(claimed_txid).len();
+        let (tail_start, tail_record_count) = (manifest.layers.len(), head.count_tail_records());
+        let is_tail_due = tail_record_count >= MAX_TAIL_RECORD_COUNT
+            || manifest.state.position.epoch != self.epoch
+            || count_pages(&stack.layers[tail_start..]) >= MAX_TAIL_PAGE_COUNT;
+        let first = match goal {
+            CompactionGoal::DueLayers => {
+                choose_due_layers(&stack.layers[..tail_start], first_free)?
+            }
+            CompactionGoal::DueTail if !is_tail_due => return None,
+            CompactionGoal::Tail if tail_record_count == 0 => return None,
+            CompactionGoal::DueTail | CompactionGoal::Tail => {
+                absorb_small_layers(&stack.layers, tail_start, first_free)
+            }
+            CompactionGoal::ChangeFiles | CompactionGoal::Snapshot if first_free > 0 => {
+                return None;
+            }
+            CompactionGoal::ChangeFiles => 1,
+            CompactionGoal::Snapshot => 0,
+        };
+        let includes_tail = matches!(goal, CompactionGoal::DueTail | CompactionGoal::Tail);
+        let layers = stack.layers[first..if includes_tail {
+            stack.layers.len()
+        } else {
+            tail_start
+        }]
+            .to_vec();
+        if !includes_tail && layers.len() < 2 {
+            return None;
+        }
+        let last_txid = if includes_tail {
+            state.txid
+        } else {
+            manifest.state.txid
+        };
+        let output_id = LayerId::generate(LayerKind::Merge, self.epoch, last_txid);
+        running_jobs.insert(output_id, includes_tail);
+        Some(CompactionJob {
+            compactor: self.clone(),
+            output_id,
+            input: LayerStack {
+                page_size: stack.page_size,
+                layers,
+            },
+            floor: includes_tail.then(|| state.clone()),
+            tail_record_count,
+        })
+    }
+
+    /// Changes the manifest unless a later owner has, and moves the log head onto the result.
+    pub(crate) async fn publish(
+        &self,
+        new_layer: Option<Arc<Layer>>,
+        change: impl Fn(&mut Manifest) -> Result<(), StorageError>,
+    ) -> Result<Manifest, StorageError> {
+        let sent_at = Instant::now();
+        let manifest = self.log.bucket.update_manifest(|manifest| {
+            if manifest.writer_epoch > self.epoch || manifest.lifecycle != TenantLifecycle::Active {
+                return Err(self.log.bucket.report_superseded());
+            }
+            manifest.writer_epoch = self.epoch;
+            change(manifest)?;
+            manifest
+                .restore_points
+                .drain(..count_expired_points(manifest, self.retention, get_unix_time_ms()));
+            Ok(())
+        });
+        let manifest = manifest.await?;
+        self.log
+            .adopt_manifest(manifest.clone(), sent_at, new_layer, Priority::Commit)
+            .await?;
+        Ok(manifest)
+    }
+}
+
+/// Replaces the layers that cover the same txids as `merged`. Returns false if none line up with it.
+fn replace_layers(layers: &mut Vec<LayerDescriptor>, merged: &LayerDescriptor) -> bool {
+    let find_boundary = |txid: Txid| layers.partition_point(|layer| layer.id.last_txid <= txid);
+    let (start, end) = (
+        find_boundary(merged.first_txid - 1),
+        find_boundary(merged.id.last_txid),
+    );
+    let is_aligned = layers[..start].last().map_or(0, |layer| layer.id.last_txid) + 1
+        == merged.first_txid
+        && layers
+            .get(end)
+            .is_none_or(|layer| layer.first_txid == merged.id.last_txid + 1);
+    if is_aligned {
+        layers.splice(start..end, [merged.clone()]);
+    }
+    is_aligned
+}
+
+impl CompactionJob {
+    /// Returns the most scratch disk space that the job needs.
+    pub fn get_scratch_bytes(&self) -> u64 {
+        self.input
+            .page_size
+            .to_byte_count(count_pages(&self.input.layers).min(self.input.get_page_count().into()))
+    }
+
+    async fn merge_layers(&self, first_txid: Txid) -> Result<Arc<Layer>, StorageError> {
+        let (compactor, bucket) = (&self.compactor, &self.compactor.log.bucket);
+        // A long tail slows every open, so a small tail merge does not queue behind bulk traffic.
+        let is_urgent =
+            self.floor.is_some() && count_pages(&self.input.layers) <= MAX_TAIL_PAGE_COUNT;
+        let priority = if is_urgent {
+            Priority::Commit
+        } else {
+            Priority::Upkeep
+        };
+        let mut image = Image::create_scratch(&compactor.scratch_directory, self.input.page_size)?;
+        image.layout_hint = Some(compactor.layout_hint.clone());
+        image.apply(&self.input, priority, &|_, _| {}).await?;
+        let merged = image
+            .upload(bucket, self.output_id, first_txid, priority, &|_, _| {})
+            .await?;
+        let kind = if first_txid == 1 {
+            "snapshot"
+        } else {
+            "change_file"
+        };
+        metrics::counter!("pagefill_compaction_bytes_total", "kind" => kind)
+            .increment(merged.descriptor.length);
+        Layer::new(bucket, self.input.page_size, merged)
+    }
+
+    pub async fn run(self) -> Result<(), StorageError> {
+        let (compactor, bucket) = (&self.compactor, &self.compactor.log.bucket);
+        let merged = match self.input.layers.first() {
+            Some(first) => Some(self.merge_layers(first.descriptor.first_txid).await?),
+            None => None,
+        };
+        let _publishing = compactor.publish_lock.lock().await;
+        let manifest = compactor.publish(merged.clone(), |manifest| {
+            if let Some(floor) = self
+                .floor
+                .as_ref()
+                .filter(|floor| floor.position > manifest.state.position)
+            {
+                add_restore_point(manifest);
+                manifest.state = floor.clone();
+                manifest.tail_length_hint =
+                    (self.tail_record_count as u32 * 5 / 4).max(MIN_TAIL_LENGTH_HINT);
+            }
+            if let Some(merged) = merged
+                .as_ref()
+                .filter(|merged| !manifest.layers.contains(&merged.descriptor))
+            {
+                replace_layers(&mut manifest.layers, &merged.descriptor)
+                    .then_some(())
+                    .ok_or_else(|| bucket.report_superseded())?;
+                manifest
+                    .trailers
+                    .push((merged.get_id(), merged.trailer.clone()));
+            }
+            manifest
+                .trailers
+                .retain(|(id, _)| manifest.layers.iter().any(|layer| layer.id == *id));
+            Ok(())
+        });
+        let manifest = manifest.await?;
+        if manifest
+            .trailers
+            .iter()
+            .map(|(_, trailer)| trailer.len())
+            .sum::<usize>()
+            > MAX_MANIFEST_TRAILER_BYTES
+        {
+            self.move_trailers_to_boot_pack().await?;
+        }
+        Ok(())
+    }
+
+    async fn move_trailers_to_boot_pack(&self) -> Result<(), StorageError> {
+        let log = &self.compactor.log;
+        let stack = log.lock_head().stack.clone();
+        let layers = stack
+            .layers
+            .iter()
+            .filter(|layer| layer.get_id().kind == LayerKind::Merge);
+        let boot_pack = BootPack {
+            trailers: layers
+                .map(|layer| (layer.get_id(), layer.trailer.clone()))
+                .collect(),
+        };
+        log.bucket
+            .store
+            .put(
+                &log.bucket.format_key("boot"),
+                boot_pack.encode(),
+                Priority::Commit,
+            )
+            .await?;
+        let forget_trailers = |manifest: &mut Manifest| {
+            manifest.trailers.retain(|(id, _)| {
+                boot_pack
+                    .trailers
+                    .iter()
+                    .all(|(packed_id, _)| packed_id != id)
+            });
+            Ok(())
+        };
+        self.compactor
+            .publish(None, forget_trailers)
+            .await
+            .map(drop)
+    }
+}
+
+impl Drop for CompactionJob {
+    fn drop(&mut self) {
+        self.compactor.running_jobs.lock().remove(&self.output_id);
+    }
+}

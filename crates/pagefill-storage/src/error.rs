@@ -1,0 +1,39 @@
+use std::{io, path::Path};
+
+use pagefill_format::{FormatError, TenantName};
+use pagefill_store::StoreError;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("object {key} is corrupt: {cause}")]
+    Corrupt { key: String, cause: FormatError },
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error("{path}: {cause}")]
+    File { path: String, cause: String },
+    #[error("tenant {0} does not exist")]
+    TenantNotFound(TenantName),
+    #[error("tenant {0} already exists")]
+    TenantExists(TenantName),
+    #[error("another writer has changed the manifest of tenant {0}")]
+    Superseded(TenantName),
+    #[error("no restore point at {target}; {nearest}")]
+    NoRestorePoint { target: String, nearest: String },
+}
+
+impl StorageError {
+    /// Returns a converter from an I/O error on `path`.
+    pub fn for_path(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |error| Self::File {
+            path: path.display().to_string(),
+            cause: error.to_string(),
+        }
+    }
+
+    /// Returns whether an object was absent, as a layer is once it has been compacted and collected.
+    pub fn is_object_missing(&self) -> bool {
+        matches!(self, Self::Store(StoreError::NotFound { .. }))
+    }
+}

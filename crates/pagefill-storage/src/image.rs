@@ -1,0 +1,257 @@
+//! Moves pages between layers and local files: the common step of restore, compaction and import.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagefill_format::{
+    FormatError, LayerEncoder, LayerId, LayerImage, PageNumber, PageSize, PageSource, Txid,
+};
+use pagefill_store::Priority;
+use roaring::RoaringBitmap;
+
+use crate::{Layer, LayerStack, Progress, StorageError, TenantBucket, run_blocking};
+
+/// Writes `pages`, which ascend, with one system call for each run of consecutive pages.
+pub fn write_pages(
+    file: &File,
+    page_size: PageSize,
+    pages: &[(PageNumber, Bytes)],
+) -> io::Result<()> {
+    for run in pages.chunk_by(|left, right| left.0 + 1 == right.0) {
+        let offset = page_size.to_byte_offset(run[0].0);
+        match run {
+            [(_, page)] => file.write_all_at(page, offset)?,
+            _ => file.write_all_at(
+                &run.iter()
+                    .map(|(_, page)| &page[..])
+                    .collect::<Vec<_>>()
+                    .concat(),
+                offset,
+            )?,
+        }
+    }
+    Ok(())
+}
+
+/// Encodes and uploads a layer. Nothing refers to it until a manifest or log record does.
+pub async fn upload_layer(
+    bucket: &TenantBucket,
+    id: LayerId,
+    create_encoder: impl FnOnce() -> LayerEncoder + Send + 'static,
+    priority: Priority,
+    report_pages: Progress<'_>,
+) -> Result<LayerImage, StorageError> {
+    let concurrency = if priority == Priority::Upkeep { 4 } else { 16 };
+    let mut encoder = run_blocking(create_encoder).await;
+    let mut uploads = tokio::task::JoinSet::new();
+    for segment_number in 0.. {
+        let segment;
+        (segment, encoder) = run_blocking(move || (encoder.encode_segment(), encoder)).await;
+        let Some(segment) = segment? else { break };
+        let (store, key) = (
+            bucket.store.clone(),
+            bucket.format_segment_key(id, segment_number),
+        );
+        uploads.spawn(async move { store.put(&key, segment, priority).await });
+        if uploads.len() >= concurrency
+            && let Some(upload) = uploads.join_next().await
+        {
+            upload.expect("an upload task does not panic")?;
+        }
+        let (done_count, total_count) = encoder.get_progress();
+        report_pages(done_count, total_count);
+    }
+    uploads
+        .join_all()
+        .await
+        .into_iter()
+        .collect::<Result<(), _>>()?;
+    Ok(encoder.into_image().expect("the last segment was encoded"))
+}
+
+/// Reads the current version of each page of `pages` that `stack` holds, and passes it to `consume`.
+/// Returns the pages that were read.
+pub(crate) async fn stream_pages(
+    stack: &LayerStack,
+    pages: RoaringBitmap,
+    priority: Priority,
+    consume: impl Fn(Vec<(PageNumber, Bytes)>) -> Result<(), StorageError> + Send + Sync + 'static,
+    progress: Progress<'_>,
+) -> Result<RoaringBitmap, StorageError> {
+    let concurrency = if priority == Priority::Bulk { 192 } else { 32 };
+    let (assignments, _) = stack.assign_pages(pages);
+    let expected = assignments
+        .iter()
+        .fold(RoaringBitmap::new(), |union, (_, pages)| union | pages);
+    let (consume, done_count) = (Arc::new(consume), AtomicU64::new(0));
+    let actual = parking_lot::Mutex::new(RoaringBitmap::new());
+
+    let plan_layer = |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
+        let (ranges, pages) = (
+            layer.plan_bulk_reads(&pages, priority).await?,
+            Arc::new(pages),
+        );
+        Ok::<_, StorageError>(stream::iter(
+            ranges
+                .into_iter()
+                .map(move |range| Ok((layer.clone(), pages.clone(), range))),
+        ))
+    };
+    // Newest layers come first: compaction replaces those soonest.
+    let reads = stream::iter(assignments)
+        .map(plan_layer)
+        .buffered(concurrency)
+        .try_flatten()
+        .boxed();
+    reads
+        .try_for_each_concurrent(concurrency, |(layer, pages, range)| {
+            let (consume, done_count, actual, total_count) =
+                (consume.clone(), &done_count, &actual, expected.len());
+            async move {
+                let frames = layer.read_frames(range, 0, priority).await?;
+                let page_numbers = run_blocking(move || {
+                    let decoded = frames.decode(|page_number| pages.contains(page_number))?;
+                    let page_numbers: Vec<_> = decoded
+                        .iter()
+                        .map(|(page_number, _)| *page_number)
+                        .collect();
+                    consume(decoded).map(|()| page_numbers)
+                })
+                .await?;
+                let page_count = page_numbers.len() as u64;
+                actual.lock().extend(page_numbers);
+                let done_count = (done_count.fetch_add(page_count, Ordering::Relaxed) + page_count)
+                    .min(total_count);
+                progress(
+                    stack.page_size.to_byte_count(done_count),
+                    stack.page_size.to_byte_count(total_count),
+                );
+                Ok::<_, StorageError>(())
+            }
+        })
+        .await?;
+    check_coverage(&expected, &actual.into_inner())?;
+    Ok(expected)
+}
+
+pub(crate) fn check_coverage(
+    expected: &RoaringBitmap,
+    actual: &RoaringBitmap,
+) -> Result<(), FormatError> {
+    match (expected - actual).min() {
+        Some(page_number) => Err(FormatError::UnreadablePage {
+            page_number,
+            reason: "no layer stores it".into(),
+        }),
+        None => Ok(()),
+    }
+}
+
+/// A local file that holds a known set of pages at their database offsets.
+pub(crate) struct Image {
+    file: Arc<File>,
+    path: PathBuf,
+    page_size: PageSize,
+    pub page_count: u32,
+    pub pages: RoaringBitmap,
+    /// Consulted for pages outside `pages`, which steer the layout and are never stored.
+    pub layout_hint: Option<Arc<dyn PageSource>>,
+}
+
+impl Image {
+    /// `path` names the file in errors.
+    pub fn new(file: File, path: &Path, page_size: PageSize) -> Self {
+        Self {
+            file: file.into(),
+            path: path.into(),
+            page_size,
+            page_count: 0,
+            pages: RoaringBitmap::new(),
+            layout_hint: None,
+        }
+    }
+
+    pub fn create_scratch(directory: &Path, page_size: PageSize) -> Result<Self, StorageError> {
+        let file = tempfile::tempfile_in(directory).map_err(StorageError::for_path(directory))?;
+        Ok(Self::new(file, directory, page_size))
+    }
+
+    /// Writes the pages of `stack` over the image.
+    pub async fn apply(
+        &mut self,
+        stack: &LayerStack,
+        priority: Priority,
+        progress: Progress<'_>,
+    ) -> Result<(), StorageError> {
+        self.page_count = stack.get_page_count();
+        self.pages &= stack.list_pages();
+        self.file
+            .set_len(self.page_size.to_byte_count(self.page_count))
+            .map_err(StorageError::for_path(&self.path))?;
+        let (file, path, page_size) = (self.file.clone(), self.path.clone(), self.page_size);
+        let write = move |pages: Vec<_>| {
+            write_pages(&file, page_size, &pages).map_err(StorageError::for_path(&path))
+        };
+        self.pages |= stream_pages(stack, stack.list_pages(), priority, write, progress).await?;
+        Ok(())
+    }
+
+    /// Fails unless the image holds every page of the database.
+    pub fn check_completeness(&self) -> Result<(), FormatError> {
+        let mut expected = RoaringBitmap::new();
+        expected.insert_range(1..=self.page_count);
+        check_coverage(&expected, &self.pages)
+    }
+
+    /// Uploads the image as one layer. A layer that starts at txid 1 is a snapshot, and must be whole.
+    pub async fn upload(
+        self,
+        bucket: &TenantBucket,
+        id: LayerId,
+        first_txid: Txid,
+        priority: Priority,
+        progress: Progress<'_>,
+    ) -> Result<LayerImage, StorageError> {
+        if first_txid == 1 {
+            self.check_completeness()?;
+        }
+        let (page_size, page_count, pages) = (self.page_size, self.page_count, self.pages.clone());
+        let create_encoder =
+            move || LayerEncoder::new(id, first_txid, page_count, page_size, pages, Arc::new(self));
+        let report_pages = |done: u64, total: u64| {
+            progress(
+                page_size.to_byte_count(done),
+                page_size.to_byte_count(total),
+            )
+        };
+        upload_layer(bucket, id, create_encoder, priority, &report_pages).await
+    }
+}
+
+impl PageSource for Image {
+    fn read_page(&self, page_number: PageNumber) -> Result<Vec<u8>, String> {
+        if !self.pages.contains(page_number) {
+            return self
+                .layout_hint
+                .as_ref()
+                .ok_or("the page is absent")?
+                .read_page(page_number);
+        }
+        let mut page = vec![0; self.page_size.get()];
+        let offset = self.page_size.to_byte_offset(page_number);
+        self.file
+            .read_exact_at(&mut page, offset)
+            .map_err(|error| format!("{}: {error}", self.path.display()))?;
+        Ok(page)
+    }
+}

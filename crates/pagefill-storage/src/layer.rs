@@ -1,0 +1,554 @@
+//! Reads pages of one layer by ranged requests, located through its page index.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    fs::File,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use pagefill_format::{
+    FormatError, LayerDescriptor, LayerId, LayerImage, LayerSummary, PageNumber, PageSize,
+    SEGMENT_BYTES,
+    envelope::Envelope,
+    frame::{Frame, measure_whole_frames},
+    page_index::{BLOCK_BYTES, ENTRIES_PER_BLOCK, IndexBlock, get_index_length},
+};
+use pagefill_store::Priority;
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+
+use crate::{
+    StorageError, TenantBucket,
+    bucket::{blame_object, retry_corrupt_read},
+    reads::coalesce_ranges,
+    run_blocking,
+};
+
+const MAX_CACHED_BLOCK_COUNT: usize = 128;
+const INDEX_READ_BYTES: u64 = 256 * BLOCK_BYTES;
+const INDEX_READ_CONCURRENCY: usize = 16;
+const PAGES_PER_PLANNING_BATCH: usize = 1 << 17;
+/// The size of a bulk read: small enough that it never holds a link for long.
+const BULK_READ_BYTES: u64 = 1 << 20;
+
+/// Where the pages below one lowest interior page are stored.
+#[derive(Clone, Copy, Debug)]
+pub struct SubtreeExtent {
+    root: PageNumber,
+    pub start: u64,
+    /// The end of the root and its leaves, and the start of their overflow pages.
+    pub leaf_end: u64,
+    pub end: u64,
+}
+
+pub struct Layer {
+    pub descriptor: LayerDescriptor,
+    pub pages: RoaringBitmap,
+    pub skeleton_pages: RoaringBitmap,
+    pub(crate) trailer: Bytes,
+    bucket: TenantBucket,
+    page_size: PageSize,
+    /// Sorted by root.
+    subtrees: Vec<SubtreeExtent>,
+    index_range: Range<u64>,
+    boot_frames: HashMap<PageNumber, Range<u64>>,
+    index_file: OnceLock<File>,
+    cached_blocks: Mutex<BTreeMap<u64, Bytes>>,
+}
+
+/// Whole frames of one layer, with verified checksums.
+pub struct FrameRun {
+    layer_id: LayerId,
+    page_size: PageSize,
+    bytes: Bytes,
+}
+
+impl FrameRun {
+    /// Decompresses the pages that `is_needed` selects, and returns them by page number.
+    pub fn decode(
+        &self,
+        is_needed: impl Fn(PageNumber) -> bool,
+    ) -> Result<Vec<(PageNumber, Bytes)>, FormatError> {
+        let mut pages = Vec::new();
+        for frame in Frame::parse_all(self.layer_id, &self.bytes)? {
+            if frame.iter_page_numbers().any(&is_needed) {
+                let mut page_data = Bytes::from(frame.decompress(self.page_size)?);
+                let frame_pages = frame
+                    .iter_page_numbers()
+                    .map(|number| (number, page_data.split_to(self.page_size.get())));
+                pages.extend(frame_pages.filter(|(page_number, _)| is_needed(*page_number)));
+            }
+        }
+        pages.sort_unstable_by_key(|(page_number, _)| *page_number);
+        pages.dedup_by_key(|(page_number, _)| *page_number);
+        Ok(pages)
+    }
+}
+
+fn get_origin_bucket(bucket: &TenantBucket, descriptor: &LayerDescriptor) -> TenantBucket {
+    TenantBucket::new(
+        &bucket.store,
+        descriptor.origin.as_ref().unwrap_or(&bucket.tenant),
+    )
+}
+
+async fn read_segments(
+    bucket: &TenantBucket,
+    layer_id: LayerId,
+    range: Range<u64>,
+    priority: Priority,
+) -> Result<Bytes, StorageError> {
+    let read_segment = async |segment_number: u64| {
+        let base = segment_number * SEGMENT_BYTES;
+        let range = range.start.saturating_sub(base)..(range.end - base).min(SEGMENT_BYTES);
+        bucket
+            .store
+            .get_range(
+                &bucket.format_segment_key(layer_id, segment_number),
+                range,
+                priority,
+            )
+            .await
+    };
+    let segment_numbers = range.start / SEGMENT_BYTES..range.end.div_ceil(SEGMENT_BYTES);
+    let mut parts = try_join_all(segment_numbers.map(read_segment)).await?;
+    Ok(if parts.len() == 1 {
+        parts.remove(0)
+    } else {
+        parts.concat().into()
+    })
+}
+
+impl Layer {
+    /// Opens a layer from `trailer`, or else from the trailer in its last segments.
+    pub(crate) async fn load(
+        bucket: &TenantBucket,
+        page_size: PageSize,
+        descriptor: &LayerDescriptor,
+        trailer: Option<&Bytes>,
+        priority: Priority,
+    ) -> Result<Arc<Self>, StorageError> {
+        let open = |trailer| {
+            Self::new(
+                bucket,
+                page_size,
+                LayerImage {
+                    descriptor: descriptor.clone(),
+                    trailer,
+                },
+            )
+        };
+        if let Some(trailer) = trailer {
+            return open(Bytes::copy_from_slice(trailer));
+        }
+        let (origin, range) = (
+            get_origin_bucket(bucket, descriptor),
+            descriptor.trailer_offset..descriptor.length,
+        );
+        retry_corrupt_read(|| async {
+            open(read_segments(&origin, descriptor.id, range.clone(), priority).await?)
+        })
+        .await
+    }
+
+    pub fn new(
+        bucket: &TenantBucket,
+        page_size: PageSize,
+        image: LayerImage,
+    ) -> Result<Arc<Self>, StorageError> {
+        let bucket = get_origin_bucket(bucket, &image.descriptor);
+        let key = bucket.format_segment_key(
+            image.descriptor.id,
+            image.descriptor.trailer_offset / SEGMENT_BYTES,
+        );
+        Self::parse(bucket, page_size, image)
+            .map(Arc::new)
+            .map_err(blame_object(&key))
+    }
+
+    fn parse(
+        bucket: TenantBucket,
+        page_size: PageSize,
+        image: LayerImage,
+    ) -> Result<Self, FormatError> {
+        let LayerImage {
+            descriptor,
+            trailer,
+        } = image;
+        let reject =
+            || FormatError::malformed("layer trailer", "its offsets disagree with its descriptor");
+        let get_section = |range: Range<u64>| {
+            let to_index =
+                |offset: u64| usize::try_from(offset.checked_sub(descriptor.trailer_offset)?).ok();
+            trailer.get(to_index(range.start)?..to_index(range.end)?)
+        };
+        let summary = LayerSummary::decode(
+            get_section(descriptor.summary_offset..descriptor.length).ok_or_else(reject)?,
+        )?;
+
+        let mut boot_frames = HashMap::new();
+        let mut offset = summary.boot_offset;
+        for frame in Frame::parse_all(
+            descriptor.id,
+            get_section(offset..descriptor.summary_offset).ok_or_else(reject)?,
+        )? {
+            let range = offset..offset + frame.get_stored_length() as u64;
+            offset = range.end;
+            boot_frames.extend(
+                frame
+                    .iter_page_numbers()
+                    .map(|page_number| (page_number, range.clone())),
+            );
+        }
+
+        let mut subtrees = Vec::with_capacity(summary.subtrees.len());
+        let mut end = 0u64;
+        for subtree in &summary.subtrees {
+            let (start, leaf_end) = (end, end.saturating_add(subtree.leaf_length));
+            end = leaf_end.saturating_add(subtree.overflow_length);
+            subtrees.push(SubtreeExtent {
+                root: subtree.root,
+                start,
+                leaf_end,
+                end,
+            });
+        }
+        subtrees.sort_unstable_by_key(|subtree| subtree.root);
+
+        let is_consistent = summary.nonce == descriptor.id.nonce
+            && end <= summary.index_offset
+            && !summary.pages.contains(0)
+            && summary.pages.max() <= Some(descriptor.database_page_count)
+            && match summary.boot_offset.checked_sub(summary.index_offset) {
+                Some(0) => summary
+                    .pages
+                    .iter()
+                    .all(|page_number| boot_frames.contains_key(&page_number)),
+                index_length => index_length == Some(get_index_length(summary.pages.len())),
+            };
+        is_consistent.then_some(()).ok_or_else(reject)?;
+        Ok(Self {
+            descriptor,
+            pages: summary.pages,
+            skeleton_pages: summary.skeleton_pages,
+            trailer,
+            bucket,
+            page_size,
+            subtrees,
+            index_range: summary.index_offset..summary.boot_offset,
+            boot_frames,
+            index_file: OnceLock::new(),
+            cached_blocks: Mutex::default(),
+        })
+    }
+
+    pub fn get_id(&self) -> LayerId {
+        self.descriptor.id
+    }
+
+    pub fn find_subtree(&self, root: PageNumber) -> Option<SubtreeExtent> {
+        self.subtrees
+            .binary_search_by_key(&root, |subtree| subtree.root)
+            .ok()
+            .map(|index| self.subtrees[index])
+    }
+
+    /// Returns whether the pages are grouped by subtree, as they are in every layer of some size.
+    pub fn has_subtrees(&self) -> bool {
+        !self.subtrees.is_empty()
+    }
+
+    /// Returns the range of all frames that the trailer does not hold.
+    pub fn get_frame_range(&self) -> Range<u64> {
+        0..self.index_range.start
+    }
+
+    /// Returns `coalesce_ranges` of `frames`, with no range across the index.
+    pub fn coalesce_frames(
+        &self,
+        frames: Vec<Range<u64>>,
+        max_gap: u64,
+        max_length: u64,
+    ) -> Vec<Range<u64>> {
+        let (boot, others): (Vec<_>, _) = frames
+            .into_iter()
+            .partition(|frame| frame.start >= self.index_range.end);
+        [boot, others]
+            .into_iter()
+            .flat_map(|frames| coalesce_ranges(frames, max_gap, max_length))
+            .collect()
+    }
+
+    fn get_trailer_bytes(&self, range: &Range<u64>) -> Option<Bytes> {
+        let start = range.start.checked_sub(self.descriptor.trailer_offset)?;
+        let end = range.end.checked_sub(self.descriptor.trailer_offset)?;
+        (end <= self.trailer.len() as u64).then(|| self.trailer.slice(start as usize..end as usize))
+    }
+
+    fn to_frame_run(&self, bytes: Bytes) -> FrameRun {
+        FrameRun {
+            layer_id: self.get_id(),
+            page_size: self.page_size,
+            bytes,
+        }
+    }
+
+    pub fn is_boot_page(&self, page_number: PageNumber) -> bool {
+        self.boot_frames.contains_key(&page_number)
+    }
+
+    /// Returns the frame of a page that the trailer holds.
+    pub fn get_boot_frame(&self, page_number: PageNumber) -> Option<FrameRun> {
+        self.get_trailer_bytes(self.boot_frames.get(&page_number)?)
+            .map(|bytes| self.to_frame_run(bytes))
+    }
+
+    /// Returns every frame, when the trailer is the whole layer.
+    pub fn get_resident_frames(&self) -> Option<FrameRun> {
+        let is_resident = self.index_range.end == 0;
+        self.get_trailer_bytes(&(0..self.descriptor.summary_offset))
+            .filter(|_| is_resident)
+            .map(|bytes| self.to_frame_run(bytes))
+    }
+
+    async fn read_verified(
+        &self,
+        range: Range<u64>,
+        priority: Priority,
+        verify: impl Fn(&[u8]) -> Result<(), FormatError>,
+    ) -> Result<Bytes, StorageError> {
+        retry_corrupt_read(|| async {
+            let bytes = match self.get_trailer_bytes(&range) {
+                Some(bytes) => bytes,
+                None => read_segments(&self.bucket, self.get_id(), range.clone(), priority).await?,
+            };
+            verify(&bytes)
+                .map(|()| bytes)
+                .map_err(|cause| StorageError::Corrupt {
+                    key: self
+                        .bucket
+                        .format_segment_key(self.get_id(), range.start / SEGMENT_BYTES),
+                    cause,
+                })
+        })
+        .await
+    }
+
+    /// Reads `range`, which starts and ends at frame boundaries, and the frames in `extra_bytes` after it.
+    pub async fn read_frames(
+        &self,
+        range: Range<u64>,
+        extra_bytes: u64,
+        priority: Priority,
+    ) -> Result<FrameRun, StorageError> {
+        let end = (range.end + extra_bytes)
+            .min(self.index_range.start)
+            .max(range.end);
+        let measure =
+            |bytes: &[u8]| measure_whole_frames(bytes).max((range.end - range.start) as usize);
+        let verify =
+            |bytes: &[u8]| Frame::parse_all(self.get_id(), &bytes[..measure(bytes)]).map(drop);
+        let bytes = self
+            .read_verified(range.start..end, priority, verify)
+            .await?;
+        Ok(self.to_frame_run(bytes.slice(..measure(&bytes))))
+    }
+
+    fn get_block_range(&self, block_number: u64) -> Range<u64> {
+        let start = self.index_range.start + block_number * BLOCK_BYTES;
+        start..(start + BLOCK_BYTES).min(self.index_range.end)
+    }
+
+    /// Reads whole index blocks, and returns each with its number.
+    async fn read_blocks(
+        &self,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Vec<(u64, Bytes)>, StorageError> {
+        let first_block_number = (range.start - self.index_range.start) / BLOCK_BYTES;
+        let verify = |bytes: &[u8]| {
+            let mut blocks = (first_block_number..).zip(bytes.chunks(BLOCK_BYTES as usize));
+            blocks.try_for_each(|(number, block)| {
+                IndexBlock::parse(self.get_id(), number, block).map(drop)
+            })
+        };
+        let bytes = self.read_verified(range, priority, verify).await?;
+        Ok((first_block_number..)
+            .zip(
+                bytes
+                    .chunks(BLOCK_BYTES as usize)
+                    .map(Bytes::copy_from_slice),
+            )
+            .collect())
+    }
+
+    fn get_local_block(&self, block_number: u64) -> Option<Bytes> {
+        let range = self.get_block_range(block_number);
+        let read_from_file = || {
+            let mut block = vec![0; (range.end - range.start) as usize];
+            self.index_file
+                .get()?
+                .read_exact_at(&mut block, block_number * BLOCK_BYTES)
+                .ok()?;
+            IndexBlock::parse(self.get_id(), block_number, &block)
+                .is_ok()
+                .then(|| block.into())
+        };
+        let read_from_cache = || self.cached_blocks.lock().get(&block_number).cloned();
+        self.get_trailer_bytes(&range)
+            .or_else(read_from_file)
+            .or_else(read_from_cache)
+    }
+
+    /// Returns whether `locate_pages` needs no request.
+    pub fn is_index_local(&self) -> bool {
+        self.index_range.start >= self.descriptor.trailer_offset || self.index_file.get().is_some()
+    }
+
+    /// Returns the disk space that the index occupies.
+    pub fn get_index_file_length(&self) -> u64 {
+        self.index_file
+            .get()
+            .map_or(0, |_| self.index_range.end - self.index_range.start)
+    }
+
+    /// Copies the index to an unlinked file in `directory`, so that later lookups need no request.
+    pub async fn download_index(
+        &self,
+        directory: &Path,
+        priority: Priority,
+    ) -> Result<(), StorageError> {
+        if self.is_index_local() {
+            return Ok(());
+        }
+        let file =
+            Arc::new(tempfile::tempfile_in(directory).map_err(StorageError::for_path(directory))?);
+        let copy_blocks = async |start: u64| {
+            let range = start..(start + INDEX_READ_BYTES).min(self.index_range.end);
+            let (blocks, file) = (self.read_blocks(range, priority).await?, file.clone());
+            let write = move || {
+                blocks
+                    .iter()
+                    .try_for_each(|(number, block)| file.write_all_at(block, number * BLOCK_BYTES))
+            };
+            run_blocking(write)
+                .await
+                .map_err(StorageError::for_path(directory))
+        };
+        let starts = self.index_range.clone().step_by(INDEX_READ_BYTES as usize);
+        stream::iter(starts)
+            .map(Ok)
+            .try_for_each_concurrent(INDEX_READ_CONCURRENCY, copy_blocks)
+            .await?;
+        if let Some(file) = Arc::into_inner(file) {
+            self.index_file.get_or_init(|| file);
+        }
+        self.cached_blocks.lock().clear();
+        Ok(())
+    }
+
+    /// Returns the frames that hold `pages`, which must be in this layer and ascending.
+    /// The index blocks that are not local are read in one round of requests.
+    pub async fn locate_pages(
+        &self,
+        pages: &[PageNumber],
+        priority: Priority,
+    ) -> Result<Vec<Range<u64>>, StorageError> {
+        let mut frames = Vec::with_capacity(pages.len());
+        let mut ranks = Vec::with_capacity(pages.len());
+        let mut cursor: Option<(PageNumber, u64)> = None;
+        for &page_number in pages {
+            let rank = match cursor {
+                Some((previous, rank)) if previous + 1 == page_number => rank + 1,
+                _ => self.pages.rank(page_number) - 1,
+            };
+            cursor = Some((page_number, rank));
+            match self.boot_frames.get(&page_number) {
+                Some(frame) => frames.push(frame.clone()),
+                None => ranks.push(rank),
+            }
+        }
+        let group_ranks =
+            || ranks.chunk_by(|left, right| left / ENTRIES_PER_BLOCK == right / ENTRIES_PER_BLOCK);
+        let mut blocks = BTreeMap::new();
+        let mut remote_ranges = Vec::new();
+        for block_number in group_ranks().map(|ranks| ranks[0] / ENTRIES_PER_BLOCK) {
+            match self.get_local_block(block_number) {
+                Some(block) => blocks.extend([(block_number, block)]),
+                None => remote_ranges.push(self.get_block_range(block_number)),
+            }
+        }
+        let reads = coalesce_ranges(remote_ranges, 16 * BLOCK_BYTES, INDEX_READ_BYTES);
+        for (block_number, block) in try_join_all(
+            reads
+                .into_iter()
+                .map(|range| self.read_blocks(range, priority)),
+        )
+        .await?
+        .concat()
+        {
+            let mut cached_blocks = self.cached_blocks.lock();
+            if cached_blocks.len() >= MAX_CACHED_BLOCK_COUNT {
+                cached_blocks.clear();
+            }
+            cached_blocks.insert(block_number, block.clone());
+            blocks.insert(block_number, block);
+        }
+        for ranks in group_ranks() {
+            let block_number = ranks[0] / ENTRIES_PER_BLOCK;
+            let block = IndexBlock::parse(self.get_id(), block_number, &blocks[&block_number])?;
+            for rank in ranks {
+                frames.push(block.get_frame_range(*rank)?);
+            }
+        }
+        Ok(frames)
+    }
+
+    /// Returns reads of about `BULK_READ_BYTES` or less that cover `pages`, in storage order.
+    pub async fn plan_bulk_reads(
+        &self,
+        pages: &RoaringBitmap,
+        priority: Priority,
+    ) -> Result<Vec<Range<u64>>, StorageError> {
+        let mut page_numbers = pages.iter();
+        let batches = std::iter::from_fn(move || {
+            Some(
+                page_numbers
+                    .by_ref()
+                    .take(PAGES_PER_PLANNING_BATCH)
+                    .collect::<Vec<_>>(),
+            )
+            .filter(|batch| !batch.is_empty())
+        });
+        let locate_batch =
+            |batch: Vec<PageNumber>| async move { self.locate_pages(&batch, priority).await };
+        let concurrency = if self.is_index_local() {
+            1
+        } else {
+            INDEX_READ_CONCURRENCY
+        };
+        let mut located = stream::iter(batches)
+            .map(locate_batch)
+            .buffer_unordered(concurrency)
+            .boxed();
+        let mut reads = BTreeMap::<_, Range<u64>>::new();
+        while let Some(frames) = located.try_next().await? {
+            for frame in frames {
+                // The index lies between the other frames and the boot frames, so no read spans both.
+                let key = (
+                    frame.start >= self.index_range.end,
+                    frame.start / BULK_READ_BYTES,
+                );
+                let read = reads.entry(key).or_insert(frame.clone());
+                *read = read.start.min(frame.start)..read.end.max(frame.end);
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(reads.into_values().collect())
+    }
+}

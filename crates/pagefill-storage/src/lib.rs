@@ -1,0 +1,28 @@
+//! A tenant's backup in the bucket: its commit log, layers and manifest, and everything that
+//! reads or rewrites them without running SQL.
+
+mod bucket;
+mod collection;
+mod compaction;
+mod creation;
+mod error;
+mod image;
+mod layer;
+mod log;
+mod reads;
+mod restore;
+mod retention;
+mod stack;
+mod task;
+
+pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants};
+pub use collection::{Garbage, finish_deletion, sweep_deleted_tenant};
+pub use compaction::{CompactionGoal, CompactionJob, Compactor};
+pub use creation::{create_empty_tenant, fork_tenant, import_database};
+pub use error::StorageError;
+pub use image::{upload_layer, write_pages};
+pub use layer::{FrameRun, Layer, SubtreeExtent};
+pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, ReceiptLookup};
+pub use restore::{BackupReport, RestoreTarget, restore_database, verify_tenant};
+pub use stack::LayerStack;
+pub use task::{Progress, get_unix_time_ms, run_blocking};

@@ -1,0 +1,364 @@
+//! Eager restore and verification, with no server.
+
+use std::{
+    fmt,
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use futures::{StreamExt, stream};
+use pagefill_format::{
+    FormatError, LogRecord, LogState, Manifest, PageSize, RestorePoint, TenantName, Txid,
+};
+use pagefill_store::{Priority, Store, StoreError};
+
+use crate::{
+    Layer, LayerStack, Log, Progress, StorageError, TenantBucket,
+    image::{Image, check_coverage, stream_pages},
+    task::to_unix_time_ms,
+};
+
+const REPLAY_CONCURRENCY: usize = 64;
+const MAX_REPLAY_BATCH_BYTES: u64 = 64 << 20;
+/// An attempt fails when the owner compacts and collects a layer before it is read.
+const MAX_ATTEMPT_COUNT: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestoreTarget {
+    Latest,
+    Txid(Txid),
+    /// The last transaction committed at or before this time.
+    Timestamp(SystemTime),
+}
+
+impl RestoreTarget {
+    fn includes(self, txid: Txid, timestamp_ms: u64) -> bool {
+        match self {
+            Self::Latest => true,
+            Self::Txid(target) => txid <= target,
+            Self::Timestamp(target) => timestamp_ms <= to_unix_time_ms(target),
+        }
+    }
+
+    fn refuse(self, nearest: String) -> StorageError {
+        StorageError::NoRestorePoint {
+            target: self.to_string(),
+            nearest,
+        }
+    }
+}
+
+impl fmt::Display for RestoreTarget {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Latest => formatter.write_str("the latest txid"),
+            Self::Txid(txid) => write!(formatter, "txid {txid}"),
+            Self::Timestamp(time) => {
+                humantime::format_rfc3339_millis((*time).max(SystemTime::UNIX_EPOCH)).fmt(formatter)
+            }
+        }
+    }
+}
+
+fn describe_point(txid: Txid, timestamp_ms: u64) -> String {
+    format!(
+        "txid {txid} at {}",
+        RestoreTarget::Timestamp(SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp_ms))
+    )
+}
+
+/// Describes the database state that an operation read or created.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupReport {
+    pub txid: Txid,
+    pub page_size: PageSize,
+    pub page_count: u32,
+    pub layer_count: usize,
+    pub stored_bytes: u64,
+}
+
+impl BackupReport {
+    pub(crate) fn new(stack: &LayerStack) -> Self {
+        Self {
+            txid: stack.get_txid(),
+            page_size: stack.page_size,
+            page_count: stack.get_page_count(),
+            layer_count: stack.layers.len(),
+            stored_bytes: stack.get_stored_bytes(),
+        }
+    }
+}
+
+pub(crate) async fn retry_collected<T, F: Future<Output = Result<T, StorageError>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T, StorageError> {
+    for _ in 1..MAX_ATTEMPT_COUNT {
+        match attempt().await {
+            Err(error) if error.is_object_missing() => tracing::debug!(%error, "starting again"),
+            result => return result,
+        }
+    }
+    attempt().await
+}
+
+/// A restore point and the part of the log between it and a target.
+pub(crate) struct RestorePlan {
+    bucket: TenantBucket,
+    target: RestoreTarget,
+    point: RestorePoint,
+    /// The end of the log when the plan was made.
+    end: LogState,
+    pub base: LayerStack,
+    /// The layers after `base`, when the log head already holds them.
+    tail: Option<LayerStack>,
+}
+
+impl RestorePlan {
+    pub async fn new(bucket: &TenantBucket, target: RestoreTarget) -> Result<Self, StorageError> {
+        let log = Log::open_current(bucket.clone(), Priority::Commit).await?;
+        let (manifest, end, stack): (std::sync::Arc<Manifest>, _, _) = {
+            let head = log.lock_head();
+            (
+                head.manifest.clone(),
+                head.state.clone(),
+                head.stack.clone(),
+            )
+        };
+        if end.is_deleted {
+            return Err(StorageError::TenantNotFound(bucket.tenant.clone()));
+        }
+        let is_in_future = match target {
+            RestoreTarget::Latest => false,
+            RestoreTarget::Txid(txid) => txid > end.txid,
+            RestoreTarget::Timestamp(time) => time > SystemTime::now() + Duration::from_secs(1),
+        };
+        if is_in_future {
+            return Err(target.refuse(format!(
+                "the newest is {}",
+                describe_point(end.txid, end.timestamp_ms)
+            )));
+        }
+        let points = [&manifest.restore_points[..], &[manifest.get_floor_point()]].concat();
+        let Some(point) = points
+            .iter()
+            .rfind(|point| target.includes(point.txid, point.timestamp_ms))
+            .cloned()
+        else {
+            return Err(target.refuse(format!(
+                "the oldest is {}",
+                describe_point(points[0].txid, points[0].timestamp_ms)
+            )));
+        };
+        let base = LayerStack::load(
+            bucket,
+            stack.page_size,
+            &point.layers,
+            &stack.layers,
+            &[],
+            Priority::Commit,
+        )
+        .await?;
+        let tail = LayerStack {
+            page_size: stack.page_size,
+            layers: stack.get_layers_after(point.txid).to_vec(),
+        };
+        let tail = target.includes(end.txid, end.timestamp_ms).then_some(tail);
+        Ok(Self {
+            bucket: bucket.clone(),
+            target,
+            point,
+            end,
+            base,
+            tail,
+        })
+    }
+
+    /// Writes the commits between the restore point and the target over `image`, and returns the last txid.
+    pub async fn replay(&self, image: &mut Image) -> Result<Txid, StorageError> {
+        let mut apply = async |batch: &LayerStack| match batch.layers.is_empty() {
+            true => Ok(()),
+            false => image.apply(batch, Priority::Bulk, &|_, _| {}).await,
+        };
+        if let Some(tail) = &self.tail {
+            return apply(tail).await.map(|()| self.end.txid);
+        }
+        let RestorePoint {
+            position,
+            txid,
+            timestamp_ms,
+            ..
+        } = self.point;
+        let mut state = LogState {
+            position,
+            txid,
+            timestamp_ms,
+            ..LogState::default()
+        };
+        let mut batch = LayerStack {
+            page_size: self.base.page_size,
+            layers: Vec::new(),
+        };
+        let mut batch_bytes = 0;
+        'log: while self.target != RestoreTarget::Txid(state.txid) {
+            let (start, bucket) = (state.position, &self.bucket);
+            let read_slot =
+                move |index| Log::read_record(bucket, start.add_slots(index), Priority::Bulk);
+            let mut records = stream::iter(0..)
+                .map(read_slot)
+                .buffered(REPLAY_CONCURRENCY)
+                .boxed();
+            while state.position.epoch == start.epoch {
+                let key = bucket.format_record_key(state.position);
+                let record = records
+                    .next()
+                    .await
+                    .transpose()?
+                    .flatten()
+                    .ok_or(StoreError::NotFound { key: key.clone() })?;
+                let is_first_seal =
+                    |end: &pagefill_format::EpochEnd| end.seal_position == state.position;
+                let is_history_known = self
+                    .end
+                    .history
+                    .front()
+                    .is_none_or(|end| end.seal_position.epoch <= start.epoch);
+                if matches!(record, LogRecord::Seal(_))
+                    && is_history_known
+                    && !self.end.history.iter().any(is_first_seal)
+                {
+                    // A stale successor created this seal in the slot of a collected commit.
+                    return Err(StoreError::NotFound { key }.into());
+                }
+                let previous = (state.txid, state.timestamp_ms);
+                state.apply(&record)?;
+                if !self.target.includes(state.txid, state.timestamp_ms) {
+                    if matches!(self.target, RestoreTarget::Txid(txid) if txid != previous.0) {
+                        let (before, after) = (
+                            describe_point(previous.0, previous.1),
+                            describe_point(state.txid, state.timestamp_ms),
+                        );
+                        return Err(self.target.refuse(format!(
+                            "it was committed in a group; the nearest are {before} and {after}"
+                        )));
+                    }
+                    state.txid = previous.0;
+                    break 'log;
+                }
+                if let LogRecord::Commit(pagefill_format::Commit {
+                    layer: Some(image), ..
+                }) = record
+                {
+                    batch_bytes += image.trailer.len() as u64;
+                    batch
+                        .layers
+                        .push(Layer::new(bucket, batch.page_size, image)?);
+                }
+                if batch_bytes > MAX_REPLAY_BATCH_BYTES {
+                    apply(&batch).await?;
+                    (batch.layers, batch_bytes) = Default::default();
+                }
+            }
+        }
+        apply(&batch).await.map(|()| state.txid)
+    }
+}
+
+/// Restores a tenant to a new SQLite file at `path`. The file appears only when it is whole.
+pub async fn restore_database(
+    store: &Store,
+    tenant: &TenantName,
+    path: &Path,
+    target: RestoreTarget,
+    progress: Progress<'_>,
+) -> Result<BackupReport, StorageError> {
+    let to_error = StorageError::for_path(path);
+    let absolute_path = std::path::absolute(path).map_err(&to_error)?;
+    let directory = absolute_path.parent().unwrap_or(&absolute_path);
+    retry_collected(|| async {
+        let plan = RestorePlan::new(&TenantBucket::new(store, tenant), target).await?;
+        let output = tempfile::Builder::new()
+            .prefix(".pagefill-")
+            .suffix(".incomplete")
+            .tempfile_in(directory)
+            .map_err(&to_error)?;
+        let mut image = Image::new(
+            output.as_file().try_clone().map_err(&to_error)?,
+            path,
+            plan.base.page_size,
+        );
+        image.apply(&plan.base, Priority::Bulk, progress).await?;
+        let txid = plan.replay(&mut image).await?;
+        image.check_completeness()?;
+        output.as_file().sync_all().map_err(&to_error)?;
+        output
+            .persist_noclobber(path)
+            .map_err(|error| to_error(error.error))?;
+        std::fs::File::open(directory)
+            .and_then(|directory| directory.sync_all())
+            .map_err(&to_error)?;
+        Ok(BackupReport {
+            txid,
+            page_count: image.page_count,
+            ..BackupReport::new(&plan.base)
+        })
+    })
+    .await
+}
+
+async fn read_every_layer(stack: &LayerStack, progress: Progress<'_>) -> Result<(), StorageError> {
+    let total_bytes = stack.page_size.to_byte_count(
+        stack
+            .layers
+            .iter()
+            .map(|layer| layer.pages.len())
+            .sum::<u64>(),
+    );
+    let mut done_bytes = 0;
+    for layer in stack.layers.iter().rev() {
+        let single = LayerStack {
+            page_size: stack.page_size,
+            layers: vec![layer.clone()],
+        };
+        let report = |layer_bytes: u64, _| progress(done_bytes + layer_bytes, total_bytes);
+        stream_pages(
+            &single,
+            layer.pages.clone(),
+            Priority::Bulk,
+            |_| Ok(()),
+            &report,
+        )
+        .await?;
+        done_bytes += stack.page_size.to_byte_count(layer.pages.len());
+    }
+    Ok(())
+}
+
+/// Checks the txid chain, every index block and frame of every current layer, and that each page is stored.
+pub async fn verify_tenant(
+    store: &Store,
+    tenant: &TenantName,
+    progress: Progress<'_>,
+) -> Result<BackupReport, StorageError> {
+    retry_collected(|| async {
+        let RestorePlan {
+            mut base,
+            tail,
+            end,
+            ..
+        } = RestorePlan::new(&TenantBucket::new(store, tenant), RestoreTarget::Latest).await?;
+        base.layers
+            .extend(tail.into_iter().flat_map(|tail| tail.layers));
+        if base.get_txid() != end.txid {
+            let reason = format!(
+                "layers end at txid {}, expected {}",
+                base.get_txid(),
+                end.txid
+            );
+            return Err(FormatError::malformed("layer chain", reason).into());
+        }
+        check_coverage(&base.assign_pages(base.list_pages()).1, &Default::default())?;
+        read_every_layer(&base, progress).await?;
+        Ok(BackupReport::new(&base))
+    })
+    .await
+}

@@ -1,0 +1,51 @@
+//! Chooses which restore points a manifest keeps.
+
+use std::time::Duration;
+
+use pagefill_format::{Manifest, RestorePoint};
+
+const MAX_POINT_COUNT: usize = 32;
+/// Replaying this many transactions is cheaper than retaining one more set of layers.
+const MIN_TXID_DISTANCE: u64 = 256;
+
+/// Keeps the floor as a restore point, before the floor advances.
+pub(crate) fn add_restore_point(manifest: &mut Manifest) {
+    let floor = manifest.get_floor_point();
+    let (floor_txid, points) = (floor.txid, &mut manifest.restore_points);
+    if points
+        .last()
+        .is_none_or(|last| floor_txid >= last.txid + MIN_TXID_DISTANCE)
+    {
+        points.push(floor);
+    }
+    // Points thin out with age: the one to go leaves the smallest gap relative to its age.
+    let get_relative_gap = |[before, point, after]: &[RestorePoint; 3]| {
+        (after.txid - before.txid) * 1000 / (floor_txid - point.txid + 1)
+    };
+    if points.len() > MAX_POINT_COUNT
+        && let Some((index, _)) = points
+            .array_windows()
+            .enumerate()
+            .min_by_key(|(_, window)| get_relative_gap(window))
+    {
+        points.remove(index + 1);
+    }
+}
+
+/// Returns how many of the oldest restore points no state within `retention` needs.
+pub(crate) fn count_expired_points(manifest: &Manifest, retention: Duration, now_ms: u64) -> usize {
+    let cutoff_ms = if retention.is_zero() {
+        u64::MAX
+    } else {
+        now_ms.saturating_sub(retention.as_millis() as u64)
+    };
+    let timestamps = manifest
+        .restore_points
+        .iter()
+        .map(|point| point.timestamp_ms)
+        .chain([manifest.state.timestamp_ms]);
+    timestamps
+        .skip(1)
+        .take_while(|next_timestamp_ms| *next_timestamp_ms <= cutoff_ms)
+        .count()
+}

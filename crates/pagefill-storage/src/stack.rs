@@ -1,0 +1,117 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use pagefill_format::{FormatError, LayerDescriptor, LayerId, PageNumber, PageSize, Txid};
+use pagefill_store::Priority;
+use roaring::RoaringBitmap;
+
+use crate::{Layer, StorageError, TenantBucket};
+
+/// Layers that cover consecutive txids, oldest first. A page's version is the one in the newest
+/// layer that holds it.
+///
+/// A commit that grows the database holds every new page, so no version from before a truncation
+/// can show through.
+#[derive(Clone)]
+pub struct LayerStack {
+    pub page_size: PageSize,
+    pub layers: Vec<Arc<Layer>>,
+}
+
+impl LayerStack {
+    /// Opens `descriptors`, which must start at txid 1, reusing `known_layers` and `trailers`.
+    pub(crate) async fn load(
+        bucket: &TenantBucket,
+        page_size: PageSize,
+        descriptors: &[LayerDescriptor],
+        known_layers: &[Arc<Layer>],
+        trailers: &[(LayerId, Bytes)],
+        priority: Priority,
+    ) -> Result<Self, StorageError> {
+        let mut expected_txid = 1;
+        for LayerDescriptor { id, first_txid, .. } in descriptors {
+            if *first_txid != expected_txid {
+                let reason =
+                    format!("layer {id} starts at txid {first_txid}, expected {expected_txid}");
+                return Err(FormatError::malformed("layer chain", reason).into());
+            }
+            expected_txid = id.last_txid.saturating_add(1);
+        }
+        let layers = descriptors.iter().map(|descriptor| async move {
+            if let Some(layer) = known_layers
+                .iter()
+                .find(|layer| layer.descriptor == *descriptor)
+            {
+                return Ok(layer.clone());
+            }
+            let trailer = trailers
+                .iter()
+                .find(|(id, _)| *id == descriptor.id)
+                .map(|(_, trailer)| trailer);
+            Layer::load(bucket, page_size, descriptor, trailer, priority).await
+        });
+        Ok(Self {
+            page_size,
+            layers: try_join_all(layers).await?,
+        })
+    }
+
+    pub fn get_txid(&self) -> Txid {
+        self.layers
+            .last()
+            .map_or(0, |layer| layer.get_id().last_txid)
+    }
+
+    pub fn get_page_count(&self) -> u32 {
+        self.layers
+            .last()
+            .map_or(0, |layer| layer.descriptor.database_page_count)
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.layers
+            .iter()
+            .map(|layer| layer.descriptor.length)
+            .sum()
+    }
+
+    /// Returns the layer that holds the current version of a page.
+    pub fn find_layer(&self, page_number: PageNumber) -> Option<&Arc<Layer>> {
+        let mut layers = self.layers.iter().rev();
+        layers
+            .find(|layer| layer.pages.contains(page_number))
+            .filter(|_| page_number <= self.get_page_count())
+    }
+
+    /// Returns the layers that hold any transaction after `txid`.
+    pub fn get_layers_after(&self, txid: Txid) -> &[Arc<Layer>] {
+        &self.layers[self
+            .layers
+            .partition_point(|layer| layer.get_id().last_txid <= txid)..]
+    }
+
+    /// Returns every page number of the database.
+    pub fn list_pages(&self) -> RoaringBitmap {
+        let mut pages = RoaringBitmap::new();
+        pages.insert_range(1..=self.get_page_count());
+        pages
+    }
+
+    /// Divides `pages` among the layers that hold their current versions, newest layer first.
+    /// Returns also the pages that no layer holds.
+    pub fn assign_pages(
+        &self,
+        mut pages: RoaringBitmap,
+    ) -> (Vec<(Arc<Layer>, RoaringBitmap)>, RoaringBitmap) {
+        let mut assignments = Vec::new();
+        for layer in self.layers.iter().rev() {
+            let layer_pages = &pages & &layer.pages;
+            if !layer_pages.is_empty() {
+                pages -= &layer_pages;
+                assignments.push((layer.clone(), layer_pages));
+            }
+        }
+        (assignments, pages)
+    }
+}

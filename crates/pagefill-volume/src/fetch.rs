@@ -1,0 +1,260 @@
+//! The miss path: fetches pages that a query needs, in as few serial round trips as possible.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared, try_join_all},
+};
+use pagefill_format::{LayerId, PageNumber};
+use pagefill_storage::{FrameRun, Layer, LayerStack, run_blocking};
+use pagefill_store::Priority;
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+
+use crate::{Volume, VolumeError};
+
+/// A missing lowest interior page is read together with its leaves, up to this size.
+const MAX_DESCENT_BYTES: u64 = 2 << 20;
+pub(crate) const MAX_READ_BYTES: u64 = 2 << 20;
+/// More misses than this at once are a bulk access: they are coalesced widely and sent as prefetch.
+const MAX_URGENT_PAGE_COUNT: usize = 128;
+const URGENT_GAP_BYTES: u64 = 32 << 10;
+pub(crate) const BULK_GAP_BYTES: u64 = 256 << 10;
+/// A round achieves nothing when compaction replaces a layer while it is being read.
+const MAX_ROUND_COUNT: usize = 16;
+const MAX_STAGED_BYTES: u64 = 256 << 20;
+
+/// Resolves once the pages of a ranged read are readable.
+pub(crate) type PendingRead = Shared<BoxFuture<'static, Result<(), VolumeError>>>;
+
+/// Foreground reads in flight, by layer, start and end. Fill reads are not listed: a miss never waits for one.
+#[derive(Default)]
+pub(crate) struct PendingReads(Mutex<BTreeMap<(LayerId, u64, u64), PendingRead>>);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FetchOptions {
+    /// Bytes to read after each page. An overflow chain continues there.
+    pub read_ahead_bytes: u64,
+}
+
+impl Volume {
+    pub(crate) fn get_base_stack(&self) -> Arc<LayerStack> {
+        self.state.read().base.stack.clone()
+    }
+
+    /// Decodes `frames`, and stages each page that `is_requested` selects, that is still absent, and
+    /// whose base version is in this layer.
+    pub(crate) fn stage_frames(
+        &self,
+        layer_id: LayerId,
+        frames: &FrameRun,
+        is_requested: impl Fn(PageNumber) -> bool,
+    ) -> Result<(), VolumeError> {
+        let pages = frames.decode(|page_number| {
+            is_requested(page_number) && self.state.read().accepts_page(layer_id, page_number)
+        })?;
+        let staged_page_count = self.state.read().staged.len() as u64;
+        if self.page_size.to_byte_count(staged_page_count) > MAX_STAGED_BYTES {
+            self.flush_staged_pages()?;
+        }
+        let mut state = self.state.write();
+        for (page_number, page) in pages {
+            if state.accepts_page(layer_id, page_number) {
+                state.staged.insert(page_number, page);
+            }
+        }
+        drop(state);
+        self.pages_arrived.notify_waiters();
+        Ok(())
+    }
+
+    /// Starts a read, or joins one that covers `range`. The read goes on if the result is dropped.
+    pub(crate) fn start_read(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+        range: Range<u64>,
+        extra_bytes: u64,
+        priority: Priority,
+    ) -> PendingRead {
+        let key = (layer.get_id(), range.start, range.end);
+        let mut pending_reads = self.pending_reads.0.lock();
+        let mut earlier_reads = pending_reads
+            .range((key.0, 0, 0)..=(key.0, key.1, u64::MAX))
+            .rev()
+            .take(4);
+        if let Some((_, read)) = earlier_reads.find(|((_, _, end), _)| *end >= range.end) {
+            return read.clone();
+        }
+        let (volume, layer) = (self.clone(), layer.clone());
+        let task = tokio::spawn(async move {
+            let read = async {
+                let (frames, volume) = (
+                    layer.read_frames(range, extra_bytes, priority).await?,
+                    volume.clone(),
+                );
+                run_blocking(move || volume.stage_frames(key.0, &frames, |_| true)).await
+            };
+            let result = read.await;
+            volume.pending_reads.0.lock().remove(&key);
+            volume.flush_due.notify_one();
+            result
+        });
+        let read = task
+            .map(|result| result.unwrap_or(Err(VolumeError::Closed)))
+            .boxed()
+            .shared();
+        pending_reads.insert(key, read.clone());
+        read
+    }
+
+    /// Starts reading the subtree of `root` in every layer that has part of it. That takes no index,
+    /// and brings the leaf that the query wants next.
+    fn start_descent(
+        self: &Arc<Self>,
+        stack: &LayerStack,
+        root: PageNumber,
+    ) -> Option<Vec<PendingRead>> {
+        let is_small = |start: u64, end: u64| end - start <= MAX_DESCENT_BYTES;
+        let mut reads = Vec::new();
+        let mut has_root = false;
+        for layer in &stack.layers {
+            if let Some(extent) = layer
+                .find_subtree(root)
+                .filter(|extent| is_small(extent.start, extent.leaf_end))
+            {
+                let end = if is_small(extent.start, extent.end) {
+                    extent.end
+                } else {
+                    extent.leaf_end
+                };
+                reads.push(self.start_read(layer, extent.start..end, 0, Priority::Urgent));
+                has_root |= stack
+                    .find_layer(root)
+                    .is_some_and(|newest| Arc::ptr_eq(newest, layer));
+            }
+        }
+        has_root.then_some(reads)
+    }
+
+    async fn fetch_once(
+        self: &Arc<Self>,
+        stack: &LayerStack,
+        pages: &[PageNumber],
+        options: FetchOptions,
+    ) -> Result<(), VolumeError> {
+        let is_bulk = pages.len() > MAX_URGENT_PAGE_COUNT;
+        let (priority, max_gap) = if is_bulk {
+            (Priority::Prefetch, BULK_GAP_BYTES)
+        } else {
+            (Priority::Urgent, URGENT_GAP_BYTES)
+        };
+        let mut descents = Vec::new();
+        let mut indexed_pages = RoaringBitmap::new();
+        for &page_number in pages {
+            match self.start_descent(stack, page_number) {
+                Some(reads) => descents.extend(reads),
+                None => drop(indexed_pages.insert(page_number)),
+            }
+        }
+        let (assignments, unassigned_pages) = stack.assign_pages(indexed_pages);
+        if let Some(page_number) = unassigned_pages.min() {
+            return Err(VolumeError::Fetch {
+                page_number,
+                cause: "no layer of the backup holds it".into(),
+            });
+        }
+        let fetch_from_layer = |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
+            let frames = layer
+                .locate_pages(&pages.iter().collect::<Vec<_>>(), priority)
+                .await?;
+            let ranges = layer.coalesce_frames(frames, max_gap, MAX_READ_BYTES);
+            let reads: Vec<_> = ranges
+                .into_iter()
+                .map(|range| self.start_read(&layer, range, options.read_ahead_bytes, priority))
+                .collect();
+            try_join_all(reads).await
+        };
+        tokio::try_join!(biased; try_join_all(descents), try_join_all(assignments.into_iter().map(fetch_from_layer))).map(drop)
+    }
+
+    /// Returns once no page of `pages` needs a fetch, whoever fetches it.
+    pub(crate) async fn wait_for_pages(&self, mut pages: &[PageNumber]) {
+        loop {
+            let arrival = self.pages_arrived.notified();
+            {
+                let state = self.state.read();
+                pages = &pages[pages
+                    .iter()
+                    .take_while(|page_number| !state.needs_fetch(**page_number))
+                    .count()..];
+            }
+            if pages.is_empty() {
+                return;
+            }
+            arrival.await;
+        }
+    }
+
+    /// Makes `pages` readable, or fails with the cause.
+    pub async fn fetch_pages(
+        self: &Arc<Self>,
+        mut pages: Vec<PageNumber>,
+        options: FetchOptions,
+    ) -> Result<(), VolumeError> {
+        metrics::counter!("pagefill_missed_pages_total").increment(pages.len() as u64);
+        let mut cause = "the backup's index does not lead to it".to_owned();
+        for round in 0.. {
+            let stack = {
+                let state = self.state.read();
+                pages.retain(|page_number| state.needs_fetch(*page_number));
+                state.base.stack.clone()
+            };
+            if pages.is_empty() {
+                return Ok(());
+            }
+            if round == MAX_ROUND_COUNT {
+                break;
+            }
+            let result = tokio::select! {
+                biased;
+                () = self.wait_for_pages(&pages) => return Ok(()),
+                result = self.fetch_once(&stack, &pages, options) => result,
+            };
+            if let Err(error) = result
+                && let Err(error) = self.recover_from_collection(&stack, error).await
+            {
+                cause = error.to_string();
+                break;
+            }
+        }
+        Err(VolumeError::Fetch {
+            page_number: pages[0],
+            cause,
+        })
+    }
+
+    /// After `error` in a read from `stack`, moves the base onto the current manifest if compaction
+    /// has replaced a layer. Returns `error` if that does not explain it.
+    pub(crate) async fn recover_from_collection(
+        self: &Arc<Self>,
+        stack: &LayerStack,
+        error: VolumeError,
+    ) -> Result<(), VolumeError> {
+        if !matches!(&error, VolumeError::Storage(error) if error.is_object_missing()) {
+            return Err(error);
+        }
+        self.log.refresh_manifest(Priority::Urgent).await?;
+        let current = self.log.lock_head().stack.clone();
+        if stack.layers.iter().all(|layer| {
+            current
+                .layers
+                .iter()
+                .any(|other| other.get_id() == layer.get_id())
+        }) {
+            return Err(error);
+        }
+        let volume = self.clone();
+        run_blocking(move || volume.checkpoint(true)).await
+    }
+}

@@ -1,0 +1,287 @@
+//! Background copying: the owner's fill, and a standby's upkeep within its budget.
+//!
+//! Both follow the current manifest and pin nothing, so compaction and collection never wait for them.
+
+use std::{
+    path::Path,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use pagefill_format::{PageNumber, PageSource, btree::DatabaseHeader};
+use pagefill_storage::{Layer, LayerStack, StorageError, run_blocking};
+use pagefill_store::Priority;
+use roaring::{MultiOps, RoaringBitmap};
+use tokio::sync::Semaphore;
+
+use crate::{Volume, VolumeError};
+
+const READS_PER_VOLUME: usize = 128;
+const READS_PER_SERVER: usize = 192;
+const SPARSE_GAP_BYTES: u64 = 16 << 10;
+const SPARSE_READ_BYTES: u64 = 1 << 20;
+const PAGES_PER_SCRUB: usize = 4096;
+const STANDBY_BUDGET_PERCENT: u64 = 2;
+const MIN_STANDBY_BUDGET_BYTES: u64 = 8 << 20;
+/// The page index and the checksum of each page, present or not.
+const OVERHEAD_BYTES_PER_PAGE: u64 = 16;
+const MAX_RESERVED_DISK_BYTES: u64 = 1 << 30;
+
+/// Bounds the memory and threads that all background copying on a server uses.
+pub struct BackgroundLimits {
+    reads: Semaphore,
+    installs: Semaphore,
+}
+
+impl Default for BackgroundLimits {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            reads: Semaphore::new(READS_PER_SERVER),
+            installs: Semaphore::new(core_count.div_ceil(2).min(8)),
+        }
+    }
+}
+
+impl BackgroundLimits {
+    /// Fails if writing `byte_count` bytes in `directory` would leave too little for commits and misses.
+    pub fn check_disk_space(directory: &Path, byte_count: u64) -> Result<(), VolumeError> {
+        let usage = rustix::fs::statvfs(directory)
+            .map_err(|error| StorageError::for_path(directory)(error.into()))?;
+        let available_bytes = usage.f_bavail * usage.f_frsize;
+        let reserved_bytes = (usage.f_blocks * usage.f_frsize / 20).min(MAX_RESERVED_DISK_BYTES);
+        let has_space = available_bytes >= reserved_bytes + byte_count;
+        has_space.then_some(()).ok_or(VolumeError::DiskFull {
+            available_bytes,
+            reserved_bytes,
+        })
+    }
+}
+
+fn list_skeleton_pages(stack: &LayerStack) -> RoaringBitmap {
+    stack
+        .layers
+        .iter()
+        .map(|layer| &layer.skeleton_pages)
+        .union()
+}
+
+impl Volume {
+    pub fn record_hot_pages(&self, pages: impl IntoIterator<Item = PageNumber>) {
+        self.hot_set.lock().record_pages(pages);
+    }
+
+    /// Returns the hot pages that no earlier call returned, or with `is_first_report` all of them.
+    pub fn report_hot_pages(&self, is_first_report: bool) -> RoaringBitmap {
+        let mut hot_set = self.hot_set.lock();
+        let unreported = std::mem::take(&mut hot_set.unreported);
+        if is_first_report {
+            hot_set.list_pages()
+        } else {
+            unreported
+        }
+    }
+
+    /// Returns how many pages a standby may keep.
+    fn get_standby_page_budget(&self, stack: &LayerStack) -> u64 {
+        let page_count = u64::from(stack.get_page_count());
+        let budget_bytes = (self.page_size.to_byte_count(page_count) * STANDBY_BUDGET_PERCENT
+            / 100)
+            .max(MIN_STANDBY_BUDGET_BYTES);
+        budget_bytes.saturating_sub(page_count * OVERHEAD_BYTES_PER_PAGE)
+            / self.page_size.get() as u64
+    }
+
+    /// Gives the hot set what the skeleton leaves of the budget, less some room for new commits.
+    pub(crate) fn resize_hot_set(&self) {
+        let stack = self.get_base_stack();
+        let budget = self.get_standby_page_budget(&stack);
+        self.hot_set.lock().capacity = (budget * 7 / 8)
+            .saturating_sub(list_skeleton_pages(&stack).len())
+            .max(budget / 8);
+    }
+
+    /// Copies the absent pages among `pages`. With `is_dense` it reads large ranges, gaps included.
+    async fn copy_pages(
+        self: &Arc<Self>,
+        stack: &LayerStack,
+        pages: RoaringBitmap,
+        is_dense: bool,
+    ) -> Result<(), VolumeError> {
+        let priority = if is_dense {
+            Priority::Fill
+        } else {
+            Priority::Upkeep
+        };
+        let absent_pages = (pages & stack.list_pages()) - &self.state.read().present;
+        let (assignments, unassigned_pages) = stack.assign_pages(absent_pages);
+        let plan_layer = |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
+            let ranges = match is_dense {
+                true => layer.plan_bulk_reads(&pages, priority).await?,
+                false => {
+                    let frames = layer
+                        .locate_pages(&pages.iter().collect::<Vec<_>>(), priority)
+                        .await?;
+                    layer.coalesce_frames(frames, SPARSE_GAP_BYTES, SPARSE_READ_BYTES)
+                }
+            };
+            let pages = Arc::new(pages);
+            Ok::<_, VolumeError>(stream::iter(
+                ranges
+                    .into_iter()
+                    .map(move |range| Ok((layer.clone(), pages.clone(), range))),
+            ))
+        };
+        let copy_range = |(layer, pages, range): (
+            Arc<Layer>,
+            Arc<RoaringBitmap>,
+            std::ops::Range<u64>,
+        )| async move {
+            // Sparse reads are not counted, or a standby's upkeep would queue behind every fill.
+            let _read = if is_dense {
+                self.limits.reads.acquire().await.ok()
+            } else {
+                None
+            };
+            if is_dense {
+                BackgroundLimits::check_disk_space(&self.file.directory, 0)?;
+            }
+            let frames = layer.read_frames(range, 0, priority).await?;
+            let (_install, volume) = (self.limits.installs.acquire().await, self.clone());
+            run_blocking(move || {
+                volume.stage_frames(layer.get_id(), &frames, |page_number| {
+                    pages.contains(page_number)
+                })?;
+                volume.flush_staged_pages()
+            })
+            .await
+        };
+        let reads = stream::iter(assignments)
+            .then(plan_layer)
+            .try_flatten()
+            .boxed();
+        reads
+            .try_for_each_concurrent(
+                if is_dense {
+                    READS_PER_VOLUME
+                } else {
+                    READS_PER_VOLUME / 4
+                },
+                copy_range,
+            )
+            .await?;
+        match unassigned_pages.min() {
+            Some(page_number) => Err(VolumeError::Fetch {
+                page_number,
+                cause: "no layer of the backup holds it".into(),
+            }),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the pages that every standby keeps: interior pages, schema, and what an insert allocates first.
+    fn list_essential_pages(&self, stack: &LayerStack) -> RoaringBitmap {
+        let header = self
+            .read_page(1)
+            .ok()
+            .and_then(|page| DatabaseHeader::parse(&page).ok());
+        let mut pages = list_skeleton_pages(stack);
+        pages.extend(header.map(|header| header.first_freelist_trunk));
+        pages
+    }
+
+    /// Copies what makes a miss one round trip, and then what makes misses rare.
+    async fn copy_working_set(self: &Arc<Self>, stack: &LayerStack) -> Result<(), VolumeError> {
+        try_join_all(
+            stack
+                .layers
+                .iter()
+                .map(|layer| layer.download_index(&self.file.directory, Priority::Upkeep)),
+        )
+        .await?;
+        self.copy_pages(stack, self.list_essential_pages(stack), false)
+            .await?;
+        let hot_pages = self.hot_set.lock().list_pages();
+        self.copy_pages(stack, hot_pages, false).await
+    }
+
+    /// Brings the page indexes, interior pages and hot set up to date.
+    pub async fn maintain_working_set(self: &Arc<Self>) -> Result<(), VolumeError> {
+        let stack = self.get_base_stack();
+        match self.count_missing_pages() {
+            0 => Ok(()),
+            _ => match self.copy_working_set(&stack).await {
+                Err(error) => self.recover_from_collection(&stack, error).await,
+                Ok(()) => Ok(()),
+            },
+        }
+    }
+
+    /// Evicts every page outside the working set, if the volume exceeds a standby's budget.
+    pub async fn trim_to_standby_budget(self: &Arc<Self>) -> Result<(), VolumeError> {
+        let stack = self.get_base_stack();
+        if self.state.read().present.len() <= self.get_standby_page_budget(&stack) * 15 / 16 {
+            return Ok(());
+        }
+        let (volume, hot_pages) = (self.clone(), self.hot_set.lock().list_pages());
+        run_blocking(move || volume.evict_pages(&(volume.list_essential_pages(&stack) | hot_pages)))
+            .await
+    }
+
+    async fn scrub(self: &Arc<Self>) -> Result<(), VolumeError> {
+        let mut pages = self.state.read().present.clone().into_iter().peekable();
+        while pages.peek().is_some() {
+            let batch: Vec<_> = pages.by_ref().take(PAGES_PER_SCRUB).collect();
+            let (_install, volume) = (self.limits.installs.acquire().await, self.clone());
+            run_blocking(move || volume.scrub_pages(batch.into_iter())).await?;
+        }
+        self.needs_scrub.store(false, Relaxed);
+        Ok(())
+    }
+
+    /// Copies every absent page, and returns once the file is complete. It may be dropped and called again.
+    pub async fn fill(self: &Arc<Self>) -> Result<(), VolumeError> {
+        self.maintain_working_set().await?;
+        if self.needs_scrub.load(Relaxed) {
+            self.scrub().await?;
+        }
+        while !self.is_complete() {
+            let (stack, missing_page_count) = (self.get_base_stack(), self.count_missing_pages());
+            if missing_page_count == 0 {
+                self.checkpoint_and_sync().await?;
+                continue;
+            }
+            let copy = async {
+                try_join_all(
+                    stack
+                        .layers
+                        .iter()
+                        .map(|layer| layer.download_index(&self.file.directory, Priority::Fill)),
+                )
+                .await?;
+                self.copy_pages(&stack, stack.list_pages(), true).await
+            };
+            // A new snapshot makes the plan useless. Smaller merges only cost their part of one pass.
+            let is_replaced = async {
+                while self.get_base_stack().layers[0].get_id() == stack.layers[0].get_id() {
+                    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                }
+            };
+            let result =
+                tokio::select! { biased; result = copy => result, () = is_replaced => continue };
+            match result {
+                Err(error) => self.recover_from_collection(&stack, error).await?,
+                Ok(()) if self.count_missing_pages() >= missing_page_count => {
+                    tokio::time::sleep(std::time::Duration::from_millis(100)).await
+                }
+                Ok(()) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once a page may have stopped being present, so that `fill` has work again.
+    pub async fn wait_for_page_loss(&self) {
+        self.pages_lost.notified().await;
+    }
+}

@@ -1,0 +1,56 @@
+use std::collections::VecDeque;
+
+use pagefill_format::PageNumber;
+use roaring::{MultiOps, RoaringBitmap};
+
+const GENERATION_COUNT: usize = 4;
+
+/// The recently used pages, approximated by generations of equal size.
+#[derive(Default)]
+pub(crate) struct HotSet {
+    pub capacity: u64,
+    current: RoaringBitmap,
+    current_length: u64,
+    older: VecDeque<RoaringBitmap>,
+    /// Pages that entered the current generation and were not yet reported to the standby.
+    pub unreported: RoaringBitmap,
+}
+
+impl HotSet {
+    pub fn record_pages(&mut self, pages: impl IntoIterator<Item = PageNumber>) {
+        for page_number in pages {
+            if !self.current.insert(page_number) {
+                continue;
+            }
+            self.unreported.insert(page_number);
+            self.current_length += 1;
+            if self.current_length * GENERATION_COUNT as u64 >= self.capacity {
+                self.older.truncate(GENERATION_COUNT - 2);
+                self.older.push_front(std::mem::take(&mut self.current));
+                self.current_length = 0;
+            }
+        }
+    }
+
+    pub fn list_pages(&self) -> RoaringBitmap {
+        self.older.iter().chain([&self.current]).union()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hot_set_keeps_reused_pages_within_capacity() {
+        let mut hot_set = HotSet {
+            capacity: 100,
+            ..HotSet::default()
+        };
+        (2..1000).for_each(|page_number| hot_set.record_pages([1, page_number]));
+        let pages = hot_set.list_pages();
+        assert!(
+            pages.len() <= 100 && pages.contains(1) && pages.contains(999) && !pages.contains(500)
+        );
+    }
+}

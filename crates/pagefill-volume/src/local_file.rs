@@ -1,0 +1,237 @@
+//! The files of a volume.
+//!
+//! | File | Contents |
+//! |---|---|
+//! | `pages.incomplete` or `database.sqlite` | The pages. The name is the incomplete marker. |
+//! | `checksums` | Four bytes for each page, which every read verifies. |
+//! | `presence` | Which pages were present, and at which txid, before the last sync. |
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    ops::RangeInclusive,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use memmap2::{MmapRaw, UncheckedAdvice};
+use pagefill_format::{
+    HistoryMark, PageNumber, PageSize, TenantName, compute_checksum, envelope::Envelope,
+};
+use parking_lot::RwLock;
+use roaring::RoaringBitmap;
+use rustix::fs::{FallocateFlags, fallocate};
+use serde::{Deserialize, Serialize};
+
+const INCOMPLETE_NAME: &str = "pages.incomplete";
+const COMPLETE_NAME: &str = "database.sqlite";
+const CHECKSUMS_NAME: &str = "checksums";
+const PRESENCE_NAME: &str = "presence";
+const CHECKSUM_ALLOCATION_BYTES: u64 = 64 << 10;
+
+/// Invariant: each page of `pages` that no commit after `mark` changes has the right contents on
+/// disk, or fails its checksum.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Presence {
+    pub tenant: TenantName,
+    pub mark: HistoryMark,
+    pub pages: RoaringBitmap,
+}
+
+impl Envelope for Presence {
+    const NAME: &'static str = "presence file";
+    const MAGIC: [u8; 4] = *b"PFPR";
+    const VERSION: u8 = 1;
+}
+
+impl Presence {
+    /// Returns `None` for an absent or damaged file, after which no page counts as present.
+    pub fn read(directory: &Path) -> Option<Self> {
+        Self::decode(&fs::read(directory.join(PRESENCE_NAME)).ok()?).ok()
+    }
+}
+
+pub(crate) struct LocalFile {
+    pub directory: PathBuf,
+    page_size: PageSize,
+    file: File,
+    page_count: AtomicU32,
+    is_named_complete: AtomicBool,
+    checksum_file: File,
+    checksums: RwLock<MmapRaw>,
+    /// Derived from the tenant's name, so that another tenant's pages fail their checksums.
+    checksum_seed: u32,
+}
+
+fn open_file(path: PathBuf) -> io::Result<File> {
+    File::options()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(path)
+}
+
+/// Allocates the blocks first, so that no store to the mapping can fault for lack of space.
+fn map_checksums(file: &File, page_count: u32) -> io::Result<MmapRaw> {
+    let length = (4 * (u64::from(page_count) + 1)).next_multiple_of(CHECKSUM_ALLOCATION_BYTES);
+    fallocate(file, FallocateFlags::empty(), 0, length)?;
+    let checksums = MmapRaw::map_raw(file)?;
+    checksums.advise(memmap2::Advice::Random)?;
+    Ok(checksums)
+}
+
+impl LocalFile {
+    /// Opens the files in `directory`, or with `keeps_pages` false replaces them with empty ones.
+    pub fn open(
+        directory: PathBuf,
+        tenant: &TenantName,
+        page_size: PageSize,
+        page_count: u32,
+        keeps_pages: bool,
+    ) -> io::Result<Self> {
+        if !keeps_pages && directory.exists() {
+            fs::remove_dir_all(&directory)?;
+        }
+        fs::create_dir_all(&directory)?;
+        let is_named_complete = directory.join(COMPLETE_NAME).exists();
+        let file = open_file(directory.join(if is_named_complete {
+            COMPLETE_NAME
+        } else {
+            INCOMPLETE_NAME
+        }))?;
+        let checksum_file = open_file(directory.join(CHECKSUMS_NAME))?;
+        Ok(Self {
+            directory,
+            page_size,
+            file,
+            page_count: 0.into(),
+            is_named_complete: is_named_complete.into(),
+            checksums: map_checksums(&checksum_file, page_count)?.into(),
+            checksum_file,
+            checksum_seed: compute_checksum(&[tenant.as_str().as_bytes()]),
+        })
+    }
+
+    pub fn is_named_complete(&self) -> bool {
+        self.is_named_complete.load(Relaxed)
+    }
+
+    pub fn get_path(&self) -> PathBuf {
+        self.directory.join(if self.is_named_complete() {
+            COMPLETE_NAME
+        } else {
+            INCOMPLETE_NAME
+        })
+    }
+
+    /// Returns the disk space that the pages and checksums occupy.
+    pub fn measure_disk_usage(&self) -> u64 {
+        [&self.file, &self.checksum_file]
+            .iter()
+            .flat_map(|file| file.metadata())
+            .map(|metadata| metadata.blocks() * 512)
+            .sum()
+    }
+
+    fn with_checksum<T>(
+        &self,
+        page_number: PageNumber,
+        access: impl FnOnce(&AtomicU32) -> T,
+    ) -> Option<T> {
+        let checksums = self.checksums.read();
+        // SAFETY: the mapping is page-aligned, is `len()` bytes long, and lives while the guard is
+        // held. This process accesses it through atomics only, and the server's lock on its data
+        // directory keeps other servers from resizing the file.
+        let entries = unsafe {
+            std::slice::from_raw_parts(checksums.as_ptr().cast::<AtomicU32>(), checksums.len() / 4)
+        };
+        entries.get(page_number as usize).map(access)
+    }
+
+    fn compute_page_checksum(&self, page_number: PageNumber, page: &[u8]) -> u32 {
+        compute_checksum(&[page]) ^ page_number ^ self.checksum_seed
+    }
+
+    /// Returns false if the page is unreadable or fails its checksum.
+    pub fn read_page(&self, page_number: PageNumber, page: &mut [u8]) -> bool {
+        self.file
+            .read_exact_at(page, self.page_size.to_byte_offset(page_number))
+            .is_ok()
+            && self.with_checksum(page_number, |entry| entry.load(Relaxed))
+                == Some(self.compute_page_checksum(page_number, page))
+    }
+
+    /// `pages` ascend, and lie within the size last given to `resize`.
+    pub fn write_pages(&self, pages: &[(PageNumber, Bytes)]) -> io::Result<()> {
+        pagefill_storage::write_pages(&self.file, self.page_size, pages)?;
+        for (page_number, page) in pages {
+            let checksum = self.compute_page_checksum(*page_number, page);
+            self.with_checksum(*page_number, |entry| entry.store(checksum, Relaxed));
+        }
+        Ok(())
+    }
+
+    pub fn resize(&self, page_count: u32) -> io::Result<()> {
+        if self.page_count.load(Relaxed) != page_count {
+            if self.with_checksum(page_count, |_| ()).is_none() {
+                *self.checksums.write() = map_checksums(&self.checksum_file, page_count)?;
+            }
+            self.file
+                .set_len(self.page_size.to_byte_count(page_count))?;
+            self.page_count.store(page_count, Relaxed);
+        }
+        Ok(())
+    }
+
+    pub fn punch_hole(&self, pages: RangeInclusive<PageNumber>) -> io::Result<()> {
+        let (offset, length) = (
+            self.page_size.to_byte_offset(*pages.start()),
+            self.page_size
+                .to_byte_count(pages.end() - pages.start() + 1),
+        );
+        Ok(fallocate(
+            &self.file,
+            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            offset,
+            length,
+        )?)
+    }
+
+    /// Durably sets or clears the incomplete marker.
+    pub fn rename(&self, is_complete: bool) -> io::Result<()> {
+        if self.is_named_complete() != is_complete {
+            fs::rename(
+                self.get_path(),
+                self.directory.join(if is_complete {
+                    COMPLETE_NAME
+                } else {
+                    INCOMPLETE_NAME
+                }),
+            )?;
+            self.is_named_complete.store(is_complete, Relaxed);
+            File::open(&self.directory)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Makes every earlier page write durable, and only then `presence`.
+    pub fn sync(&self, presence: &Presence) -> io::Result<()> {
+        self.file.sync_data()?;
+        self.checksum_file.sync_data()?;
+        // SAFETY: the mapping is shared and backed by a file, so dropping its pages from this
+        // process changes no contents. It keeps resident memory from growing with the database.
+        unsafe {
+            self.checksums
+                .read()
+                .unchecked_advise(UncheckedAdvice::DontNeed)?
+        };
+        let temporary_path = self.directory.join(PRESENCE_NAME).with_extension("new");
+        let mut temporary = File::create(&temporary_path)?;
+        temporary.write_all(&presence.encode())?;
+        temporary.sync_data()?;
+        fs::rename(temporary_path, self.directory.join(PRESENCE_NAME))
+    }
+}

@@ -1,0 +1,188 @@
+//! Reading and committing at one txid.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use pagefill_format::{PageNumber, Txid};
+
+use crate::{Volume, VolumeError, state::State};
+
+/// Bytes of page 1 that change without changing any query's result: the change counter, the page
+/// count and the freelist, and then the two version fields.
+const HEADER_COUNTER_RANGES: [std::ops::Range<usize>; 2] = [24..40, 92..100];
+
+/// The pages that one or more transactions wrote.
+#[derive(Debug)]
+pub struct Change {
+    pub txid: Txid,
+    /// The size of the database afterwards.
+    pub page_count: u32,
+    /// Ascending. Includes every page by which the database grew.
+    pub pages: Vec<(PageNumber, Bytes)>,
+}
+
+/// A fixed state of the database. It holds back checkpoints until it is dropped.
+pub struct Snapshot {
+    volume: Arc<Volume>,
+    pub txid: Txid,
+    pub page_count: u32,
+    /// Together with `txid`, identifies the state: a txid is reused once its change was discarded.
+    pub generation: u64,
+    header_txid: Txid,
+}
+
+impl Volume {
+    /// Returns the newest state, which on an owner includes commits that are not durable yet.
+    pub fn begin_snapshot(self: &Arc<Self>) -> Snapshot {
+        let state = self.state.read();
+        let (txid, page_count) = state.get_head();
+        *state.readers.lock().entry(txid).or_default() += 1;
+        Snapshot {
+            volume: self.clone(),
+            txid,
+            page_count,
+            generation: state.generation,
+            header_txid: state.header_txid,
+        }
+    }
+
+    /// Returns the txid that wrote the page, or 0 for a base version; `None` if it must be fetched.
+    pub(crate) fn read_local_page(
+        &self,
+        state: &State,
+        page_number: PageNumber,
+        txid: Txid,
+        page: &mut [u8],
+    ) -> Result<Option<Txid>, VolumeError> {
+        if let Some((version_txid, version)) = state.find_version(page_number, txid) {
+            page.copy_from_slice(version);
+            return Ok(Some(*version_txid));
+        }
+        if state.present.contains(page_number) {
+            return Ok(self.file.read_page(page_number, page).then_some(0));
+        }
+        let version = match state.staged.get(&page_number) {
+            Some(version) => Some(version.clone()),
+            None => match state
+                .base
+                .stack
+                .find_layer(page_number)
+                .and_then(|layer| layer.get_boot_frame(page_number))
+            {
+                Some(frame) => frame
+                    .decode(|number| number == page_number)?
+                    .pop()
+                    .map(|(_, version)| version),
+                None => None,
+            },
+        };
+        Ok(version
+            .map(|version| page.copy_from_slice(&version))
+            .map(|()| 0))
+    }
+}
+
+fn has_same_header(old: &[u8], new: &[u8]) -> bool {
+    let [first, second] = HEADER_COUNTER_RANGES;
+    [
+        0..first.start,
+        first.end..second.start,
+        second.end..old.len(),
+    ]
+    .into_iter()
+    .all(|range| old[range.clone()] == new[range])
+}
+
+impl Snapshot {
+    fn check_validity(&self, state: &State) -> Result<(), VolumeError> {
+        let is_valid = self.generation == state.generation && self.txid >= state.min_readable_txid;
+        is_valid.then_some(()).ok_or(VolumeError::SnapshotExpired)
+    }
+
+    /// Returns whether no transaction has committed since the snapshot began.
+    pub fn is_newest(&self) -> bool {
+        let state = self.volume.state.read();
+        self.generation == state.generation && self.txid == state.get_head().0
+    }
+
+    /// Reads a page without waiting for the network. Returns `None` if it must be fetched first,
+    /// and otherwise a txid that must be durable before anything derived from the page is revealed.
+    pub fn read_page(
+        &self,
+        page_number: PageNumber,
+        page: &mut [u8],
+    ) -> Result<Option<Txid>, VolumeError> {
+        loop {
+            let state = self.volume.state.read();
+            self.check_validity(&state)?;
+            let version = self
+                .volume
+                .read_local_page(&state, page_number, self.txid, page)?;
+            if version.is_some() || !state.present.contains(page_number) {
+                return Ok(version.map(|txid| {
+                    if page_number == 1 {
+                        self.header_txid
+                    } else {
+                        txid
+                    }
+                }));
+            }
+            drop(state);
+            tracing::warn!(tenant = %self.volume.log.bucket.tenant, page_number, "a local page is damaged and will be fetched again");
+            metrics::counter!("pagefill_damaged_local_pages_total").increment(1);
+            self.volume.state.write().present.remove(page_number);
+            self.volume.pages_lost.notify_one();
+        }
+    }
+
+    /// Makes `pages` the next transaction, visible to later snapshots but not yet durable.
+    /// Fails unless this snapshot is the newest.
+    pub fn commit(
+        &self,
+        mut pages: BTreeMap<PageNumber, Bytes>,
+        page_count: u32,
+    ) -> Result<Arc<Change>, VolumeError> {
+        pages.split_off(&(page_count + 1));
+        // SQLite does not write the lock-byte page, or a page that it allocates and frees at once.
+        let mut old_header = vec![0; self.volume.page_size.get()];
+        let zero_page = Bytes::copy_from_slice(&old_header);
+        for page_number in self.page_count + 1..=page_count {
+            pages
+                .entry(page_number)
+                .or_insert_with(|| zero_page.clone());
+        }
+        let is_header_known = self.read_page(1, &mut old_header)?.is_some();
+        let changes_header = pages
+            .get(&1)
+            .is_some_and(|header| !is_header_known || !has_same_header(&old_header, header));
+        let change = Arc::new(Change {
+            txid: self.txid + 1,
+            page_count,
+            pages: pages.into_iter().collect(),
+        });
+
+        let mut state = self.volume.state.write();
+        self.check_validity(&state)?;
+        if state.get_head().0 != self.txid {
+            return Err(VolumeError::SnapshotExpired);
+        }
+        state.push_change(change.clone());
+        if changes_header {
+            state.header_txid = change.txid;
+        }
+        Ok(change)
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        let state = self.volume.state.read();
+        let mut readers = state.readers.lock();
+        if let Some(reader_count) = readers
+            .remove(&self.txid)
+            .filter(|reader_count| *reader_count > 1)
+        {
+            readers.insert(self.txid, reader_count - 1);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! What a volume holds, as a state machine without I/O.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use pagefill_format::{HistoryMark, LayerId, PageNumber, Txid};
+use pagefill_storage::LayerStack;
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+
+use crate::Change;
+
+/// A state of the database that is in the bucket.
+#[derive(Clone)]
+pub(crate) struct DurableState {
+    pub stack: Arc<LayerStack>,
+    pub mark: HistoryMark,
+}
+
+pub(crate) struct State {
+    pub base: DurableState,
+    /// Pages whose base version is in the file.
+    pub present: RoaringBitmap,
+    /// Base versions that were fetched and are not in the file yet. Readers never wait for the disk.
+    pub staged: BTreeMap<PageNumber, Bytes>,
+    /// Durable states from the base on, oldest first, that a checkpoint can move the base to.
+    pub checkpoints: VecDeque<DurableState>,
+    /// Every change after the base, oldest first.
+    pub changes: VecDeque<Arc<Change>>,
+    pub change_page_count: usize,
+    /// For each page, the changes that wrote it, oldest first.
+    versions: HashMap<PageNumber, VecDeque<(Txid, Bytes)>>,
+    /// The last txid that changed more of page 1 than its counters.
+    pub header_txid: Txid,
+    /// The number of snapshots at each txid.
+    pub readers: Mutex<BTreeMap<Txid, usize>>,
+    pub min_readable_txid: Txid,
+    /// Increases when changes are dropped without a checkpoint, which expires every snapshot.
+    pub generation: u64,
+}
+
+impl State {
+    pub fn new(base: DurableState, present: RoaringBitmap) -> Self {
+        Self {
+            base,
+            present,
+            staged: BTreeMap::new(),
+            checkpoints: VecDeque::new(),
+            changes: VecDeque::new(),
+            change_page_count: 0,
+            versions: HashMap::new(),
+            header_txid: 0,
+            readers: Mutex::default(),
+            min_readable_txid: 0,
+            generation: 0,
+        }
+    }
+
+    /// Returns the newest txid, durable or not, and the page count at it.
+    pub fn get_head(&self) -> (Txid, u32) {
+        let base = (self.base.mark.txid, self.base.stack.get_page_count());
+        self.changes
+            .back()
+            .map_or(base, |change| (change.txid, change.page_count))
+    }
+
+    pub fn get_durable_txid(&self) -> Txid {
+        self.checkpoints.back().unwrap_or(&self.base).mark.txid
+    }
+
+    pub fn count_missing_pages(&self) -> u64 {
+        u64::from(self.base.stack.get_page_count()) - self.present.len()
+    }
+
+    /// Returns the newest version of a page after the base and at or before `txid`.
+    pub fn find_version(&self, page_number: PageNumber, txid: Txid) -> Option<&(Txid, Bytes)> {
+        self.versions
+            .get(&page_number)?
+            .iter()
+            .rfind(|(version_txid, _)| *version_txid <= txid)
+    }
+
+    fn is_absent(&self, page_number: PageNumber) -> bool {
+        !self.present.contains(page_number) && !self.staged.contains_key(&page_number)
+    }
+
+    /// Returns whether reading the base version of a page takes a request.
+    pub fn needs_fetch(&self, page_number: PageNumber) -> bool {
+        let stack = &self.base.stack;
+        (1..=stack.get_page_count()).contains(&page_number)
+            && self.is_absent(page_number)
+            && stack
+                .find_layer(page_number)
+                .is_none_or(|layer| !layer.is_boot_page(page_number))
+    }
+
+    /// Returns whether the page is absent and its base version is the one in layer `layer_id`.
+    pub fn accepts_page(&self, layer_id: LayerId, page_number: PageNumber) -> bool {
+        self.is_absent(page_number)
+            && self
+                .base
+                .stack
+                .find_layer(page_number)
+                .is_some_and(|layer| layer.get_id() == layer_id)
+    }
+
+    pub fn push_change(&mut self, change: Arc<Change>) {
+        for (page_number, page) in &change.pages {
+            self.versions
+                .entry(*page_number)
+                .or_default()
+                .push_back((change.txid, page.clone()));
+        }
+        self.change_page_count += change.pages.len();
+        self.changes.push_back(change);
+    }
+
+    fn retain_changes(&mut self, is_retained: impl Fn(Txid) -> bool) {
+        let (retained, dropped): (VecDeque<_>, _) = self
+            .changes
+            .drain(..)
+            .partition(|change| is_retained(change.txid));
+        self.changes = retained;
+        for (page_number, _) in dropped.iter().flat_map(|change| &change.pages) {
+            self.change_page_count -= 1;
+            if self.versions.get_mut(page_number).is_some_and(|versions| {
+                versions.retain(|(txid, _)| is_retained(*txid));
+                versions.is_empty()
+            }) {
+                self.versions.remove(page_number);
+            }
+        }
+        self.versions.shrink_to(1024);
+    }
+
+    pub fn discard_undurable_changes(&mut self) {
+        let durable_txid = self.get_durable_txid();
+        if self.get_head().0 > durable_txid {
+            self.retain_changes(|txid| txid <= durable_txid);
+            self.header_txid = self.header_txid.min(durable_txid);
+            self.generation += 1;
+        }
+    }
+
+    /// Moves the base to `checkpoints[index]`, whose pages `written` are now in the file.
+    pub fn finish_checkpoint(&mut self, index: usize, written: impl Iterator<Item = PageNumber>) {
+        self.base = self
+            .checkpoints
+            .drain(..=index)
+            .next_back()
+            .expect("the range is not empty");
+        let (txid, page_count) = (self.base.mark.txid, self.base.stack.get_page_count());
+        self.retain_changes(|change_txid| change_txid > txid);
+        for page_number in written {
+            self.present.insert(page_number);
+            self.staged.remove(&page_number);
+        }
+        self.present.remove_range(page_count + 1..);
+        self.staged.split_off(&(page_count + 1));
+    }
+
+    /// Moves the base to `target` without its pages: every page that may have changed becomes absent.
+    pub fn jump(&mut self, target: DurableState) {
+        drop_changed_pages(&mut self.present, &target.stack, self.base.mark.txid);
+        self.retain_changes(|_| false);
+        self.staged.clear();
+        self.checkpoints.clear();
+        self.base = target;
+        self.header_txid = 0;
+        self.generation += 1;
+    }
+}
+
+/// Removes from `present` every page that `stack` may have changed or truncated after `txid`.
+pub(crate) fn drop_changed_pages(present: &mut RoaringBitmap, stack: &LayerStack, txid: Txid) {
+    stack
+        .get_layers_after(txid)
+        .iter()
+        .for_each(|layer| *present -= &layer.pages);
+    *present &= stack.list_pages();
+}

@@ -1,0 +1,277 @@
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use pagefill_format::{PageNumber, PageSize, PageSource, Txid};
+use pagefill_storage::{Layer, Log, LogHead, LogObserver, StorageError, run_blocking};
+use pagefill_store::Priority;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    BackgroundLimits, Change, VolumeError,
+    fetch::PendingReads,
+    hot_set::HotSet,
+    local_file::{LocalFile, Presence},
+    state::{DurableState, State, drop_changed_pages},
+};
+
+const PRESENCE_MAP_LENGTH: u64 = 128;
+
+/// Lock order: the log head, `sync_lock`, `file_lock`, `state`.
+pub struct Volume {
+    pub page_size: PageSize,
+    pub(crate) log: Arc<Log>,
+    pub(crate) file: LocalFile,
+    pub(crate) state: RwLock<State>,
+    /// Held by whatever changes the file, from the choice of pages until they are marked present.
+    pub(crate) file_lock: Mutex<()>,
+    pub(crate) sync_lock: Mutex<()>,
+    pub(crate) pending_reads: PendingReads,
+    pub(crate) hot_set: Mutex<HotSet>,
+    pub(crate) limits: Arc<BackgroundLimits>,
+    /// Notified when pages become readable.
+    pub(crate) pages_arrived: Notify,
+    pub(crate) checkpoint_due: Notify,
+    pub(crate) flush_due: Notify,
+    pub(crate) sync_due: Notify,
+    /// Notified when pages stop being present.
+    pub(crate) pages_lost: Notify,
+    /// Set while pages from an earlier run have not all been checked against their checksums.
+    pub(crate) needs_scrub: AtomicBool,
+    pub(crate) disk_error: Mutex<Option<String>>,
+    pub(crate) closing: CancellationToken,
+}
+
+#[derive(Clone, Debug)]
+pub struct VolumeStatus {
+    pub is_complete: bool,
+    pub page_count: u32,
+    pub missing_page_count: u64,
+    pub path: PathBuf,
+    pub disk_bytes: u64,
+    pub disk_error: Option<String>,
+    /// The percentage present of each of 128 equal page ranges.
+    pub presence_map: Vec<u8>,
+}
+
+fn get_durable_state(head: &LogHead) -> DurableState {
+    DurableState {
+        stack: head.stack.clone(),
+        mark: head.state.get_mark(),
+    }
+}
+
+impl Volume {
+    /// Opens the volume in `directory` at the head of `log`. The caller passes every later head to
+    /// `observe_head`, and calls `close` before it opens the directory again.
+    ///
+    /// Pages from an earlier run are kept if that run's state is an ancestor of the bucket's, less
+    /// those that have changed since.
+    pub async fn open(
+        directory: PathBuf,
+        log: Arc<Log>,
+        limits: Arc<BackgroundLimits>,
+    ) -> Result<Arc<Self>, VolumeError> {
+        let presence = run_blocking({
+            let directory = directory.clone();
+            move || Presence::read(&directory)
+        });
+        let tenant = log.bucket.tenant.clone();
+        let mut presence = presence.await.filter(|presence| presence.tenant == tenant);
+        if presence.is_some() {
+            let window = log.lock_head().manifest.tail_length_hint;
+            log.catch_up(window.into(), Priority::Urgent).await?;
+            presence =
+                presence.filter(|presence| log.lock_head().state.descends_from(presence.mark));
+        }
+        let base = get_durable_state(&log.lock_head());
+        let (page_size, page_count, keeps_pages) = (
+            base.stack.page_size,
+            base.stack.get_page_count(),
+            presence.is_some(),
+        );
+        let present = presence.map_or_else(
+            Default::default,
+            |Presence {
+                 mut pages, mark, ..
+             }| {
+                drop_changed_pages(&mut pages, &base.stack, mark.txid);
+                pages
+            },
+        );
+        let file = run_blocking(move || {
+            LocalFile::open(
+                directory.clone(),
+                &tenant,
+                page_size,
+                page_count,
+                keeps_pages,
+            )
+            .map_err(StorageError::for_path(&directory))
+        });
+        let volume = Arc::new(Self {
+            page_size,
+            log,
+            file: file.await?,
+            state: State::new(base, present).into(),
+            file_lock: Mutex::default(),
+            sync_lock: Mutex::default(),
+            pending_reads: PendingReads::default(),
+            hot_set: Mutex::default(),
+            limits,
+            pages_arrived: Notify::new(),
+            checkpoint_due: Notify::new(),
+            flush_due: Notify::new(),
+            sync_due: Notify::new(),
+            pages_lost: Notify::new(),
+            needs_scrub: keeps_pages.into(),
+            disk_error: Mutex::default(),
+            closing: CancellationToken::new(),
+        });
+        volume.resize_hot_set();
+        tokio::spawn(
+            volume
+                .closing
+                .clone()
+                .run_until_cancelled_owned(volume.clone().run_disk_maintenance()),
+        );
+        Ok(volume)
+    }
+
+    /// Stops all work on the files, and deletes them unless `keeps_files` is set.
+    pub async fn close(self: &Arc<Self>, keeps_files: bool) {
+        if keeps_files && let Err(error) = self.checkpoint_and_sync().await {
+            tracing::warn!(tenant = %self.log.bucket.tenant, %error, "closing without a sync");
+        }
+        let volume = self.clone();
+        run_blocking(move || {
+            let _locks = (volume.sync_lock.lock(), volume.file_lock.lock());
+            let was_open = !volume.closing.is_cancelled();
+            volume.closing.cancel();
+            if was_open && !keeps_files && let Err(error) = std::fs::remove_dir_all(&volume.file.directory) {
+                tracing::warn!(directory = %volume.file.directory.display(), %error, "cannot delete a volume");
+            }
+        })
+        .await;
+    }
+
+    /// Drops the commits that are not known to be durable, when their owner is deposed.
+    pub fn discard_undurable_changes(&self) {
+        self.state.write().discard_undurable_changes();
+    }
+
+    pub fn get_head_txid(&self) -> Txid {
+        self.state.read().get_head().0
+    }
+
+    pub fn count_missing_pages(&self) -> u64 {
+        self.state.read().count_missing_pages()
+    }
+
+    /// Returns the memory that commits occupy until they are checkpointed.
+    pub fn get_change_bytes(&self) -> u64 {
+        self.page_size
+            .to_byte_count(self.state.read().change_page_count as u64)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.count_missing_pages() == 0
+            && self.file.is_named_complete()
+            && !self.needs_scrub.load(Relaxed)
+    }
+
+    pub fn get_status(&self) -> VolumeStatus {
+        let (is_complete, file_bytes) = (self.is_complete(), self.file.measure_disk_usage());
+        let state = self.state.read();
+        let page_count = state.base.stack.get_page_count();
+        let get_percentage = |index: u64| {
+            let [start, end] = [index, index + 1]
+                .map(|index| (index * u64::from(page_count) / PRESENCE_MAP_LENGTH) as u32 + 1);
+            let end = end.max(start + 1);
+            (100 * state.present.range_cardinality(start..end) / u64::from(end - start)) as u8
+        };
+        VolumeStatus {
+            is_complete,
+            page_count: state
+                .checkpoints
+                .back()
+                .unwrap_or(&state.base)
+                .stack
+                .get_page_count(),
+            missing_page_count: state.count_missing_pages(),
+            path: self.file.get_path(),
+            disk_bytes: file_bytes
+                + state
+                    .base
+                    .stack
+                    .layers
+                    .iter()
+                    .map(|layer| layer.get_index_file_length())
+                    .sum::<u64>(),
+            disk_error: self.disk_error.lock().clone(),
+            presence_map: (0..PRESENCE_MAP_LENGTH).map(get_percentage).collect(),
+        }
+    }
+
+    /// Reads another owner's commit from its log record. Returns `None` if the record does not hold the pages.
+    fn decode_change(layer: &Layer) -> Option<Arc<Change>> {
+        let pages = layer.get_resident_frames()?.decode(|_| true).ok()?;
+        let (txid, page_count) = (
+            layer.get_id().last_txid,
+            layer.descriptor.database_page_count,
+        );
+        Some(Arc::new(Change {
+            txid,
+            page_count,
+            pages,
+        }))
+    }
+}
+
+impl LogObserver for Volume {
+    /// Changes of this server up to the new head are now durable. Those of other servers are laid over the volume.
+    fn observe_head(&self, head: &LogHead) {
+        let target = get_durable_state(head);
+        let changes: Option<Vec<_>> = head
+            .stack
+            .get_layers_after(self.get_head_txid())
+            .iter()
+            .map(|layer| Self::decode_change(layer))
+            .collect();
+        let mut state = self.state.write();
+        match changes {
+            Some(changes) => {
+                changes
+                    .into_iter()
+                    .for_each(|change| state.push_change(change));
+                state.checkpoints.push_back(target);
+                self.checkpoint_due.notify_one();
+            }
+            None => {
+                state.jump(target);
+                self.pages_lost.notify_one();
+                self.pages_arrived.notify_waiters();
+                self.sync_due.notify_one();
+            }
+        }
+    }
+}
+
+/// The newest local pages, as a layout hint. Successive reads may see different transactions.
+impl PageSource for Volume {
+    fn read_page(&self, page_number: PageNumber) -> Result<Vec<u8>, String> {
+        let mut page = vec![0; self.page_size.get()];
+        let version = self.read_local_page(&self.state.read(), page_number, Txid::MAX, &mut page);
+        version
+            .ok()
+            .flatten()
+            .map(|_| page)
+            .ok_or_else(|| "the page is absent".to_owned())
+    }
+}
