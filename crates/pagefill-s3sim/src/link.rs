@@ -4,7 +4,7 @@
 //! the stream rate without backpressure, as in a network with deep buffers, and each chunk is
 //! sent at the departure time computed for it.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -144,13 +144,11 @@ impl Transfer {
     pub async fn send_payload(mut self, payload: Payload) -> BoxStream<'static, io::Result<Bytes>> {
         wait_until(self.ready_at).await;
         let header_delivery = self.schedule_bytes(HEADER_SIZE);
-        let Payload { length, mut chunks } = payload;
+        let Payload { length, chunks } = payload;
         let (sender, mut receiver) = mpsc::channel(WINDOW_CHUNK_COUNT);
         tokio::spawn(async move {
-            while let Some(Some(chunk)) = tokio::select! {
-                chunk = chunks.next() => Some(chunk),
-                () = sender.closed() => None,
-            } {
+            let mut chunks = pin!(chunks.take_until(sender.closed()));
+            while let Some(chunk) = chunks.next().await {
                 let delivery = self.schedule_bytes(chunk.as_ref().map_or(0, Chunk::get_length));
                 if sender.send((chunk, delivery)).await.is_ok() && length > CHUNK_SIZE {
                     wait_until(self.ready_at).await;
@@ -164,5 +162,66 @@ impl Transfer {
                 chunk?.load_bytes().await
             })
             .boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the virtual time at which a response of `chunk_count` chunks of 250 kB is complete.
+    async fn measure_download(
+        links: [Option<Arc<Link>>; 2],
+        start: Instant,
+        chunk_count: usize,
+    ) -> f64 {
+        let chunk = Bytes::from(vec![0; 250_000]);
+        let chunks = stream::repeat_with(move || Ok(Chunk::Memory(chunk.clone())))
+            .take(chunk_count)
+            .boxed();
+        let payload = Payload {
+            length: 250_000 * chunk_count as u64,
+            chunks,
+        };
+        let body = Transfer::new(100.0, links, start)
+            .send_payload(payload)
+            .await;
+        assert_eq!(body.count().await, chunk_count);
+        start.elapsed().as_secs_f64()
+    }
+
+    fn assert_near(actual: f64, expected: f64) {
+        assert!(
+            (actual - expected).abs() < expected * 0.02,
+            "expected {expected}, actual {actual}"
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfer_runs_at_the_lowest_cap() {
+        for (total, client, expected_seconds) in
+            [(0.0, 0.0, 1.0), (50.0, 200.0, 2.0), (50.0, 25.0, 4.0)]
+        {
+            let links = [Link::new(total), Link::new(client)];
+            assert_near(
+                measure_download(links, Instant::now(), 400).await,
+                expected_seconds,
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_response_waits_for_bytes_requested_before_it() {
+        let link = Link::new(125.0).unwrap();
+        let start = Instant::now();
+        let download =
+            |start, chunk_count| measure_download([None, Some(link.clone())], start, chunk_count);
+        let large_downloads = futures::future::join_all((0..8).map(|_| download(start, 256)));
+        let (_, small_seconds) =
+            tokio::join!(large_downloads, download(start + Duration::from_secs(1), 1));
+        // 8 x 64 MB take 4.1 s, and the small response arrives after 1 s.
+        assert_near(small_seconds, 3.1);
+        assert_near(link.get_stats().busy_seconds, 4.1);
+        assert_near(link.get_stats().utilisation, 1.0);
     }
 }

@@ -1,6 +1,11 @@
 //! Tests of the store through `object_store` and plain HTTP.
 
+mod faults;
+mod http;
 mod objects;
+mod shards;
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -9,7 +14,11 @@ use object_store::{
     aws::{AmazonS3, AmazonS3Builder},
     path::Path,
 };
-use pagefill_s3sim::{Config, Handle};
+use pagefill_s3sim::{Config, Fault, FaultKind, Handle};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 /// Returns a client of bucket `test` that does not retry.
 fn connect_client(store: &Handle, access_key_id: &str) -> AmazonS3 {
@@ -57,4 +66,34 @@ async fn list_keys(client: &AmazonS3) -> Vec<String> {
         .try_collect()
         .await
         .unwrap()
+}
+
+/// Sends one HTTP/1.1 request and returns the whole response. Each of `headers` ends with CRLF.
+async fn send_request(store: &Handle, method_and_path: &str, headers: &str, body: &str) -> String {
+    let length = body.len();
+    let request = format!(
+        "{method_and_path} HTTP/1.1\r\nhost: store\r\nconnection: close\r\ncontent-length: {length}\r\n{headers}\r\n{body}"
+    );
+    let mut socket = TcpStream::connect(store.address()).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+#[track_caller]
+fn assert_contains(text: impl ToString, expected: &str) {
+    let text = text.to_string();
+    assert!(text.contains(expected), "expected {expected:?} in {text:?}");
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    let poll = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), poll)
+        .await
+        .expect("condition holds within 30 s");
 }
