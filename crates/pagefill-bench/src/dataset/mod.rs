@@ -1,0 +1,9 @@
+//! Aged SQLite databases whose rows can be recomputed, so that answers need no reference copy.
+
+mod generate;
+mod rows;
+mod schema;
+
+pub use generate::{Template, TemplateSpec, bind_arguments};
+pub use rows::{Dataset, ITEMS_PER_ORDER, ORDER_COLUMNS, ORDERS_PER_CUSTOMER};
+pub use schema::Schema;

@@ -1,0 +1,14 @@
+//! Benchmarks that drive a pagefill binary through its command line and HTTP interfaces.
+//!
+//! No product code is linked, so one build of this crate can time any commit.
+
+pub mod bucket;
+pub mod catalog;
+pub mod dataset;
+pub mod environment;
+pub mod operations;
+pub mod report;
+pub mod scan;
+pub mod scenario;
+pub mod tenant;
+pub mod traffic;

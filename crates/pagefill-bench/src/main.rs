@@ -1,0 +1,153 @@
+//! The command line of the benchmarks.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Parser, Subcommand};
+use pagefill_bench::environment::{Environment, Options};
+use pagefill_bench::report::Report;
+use pagefill_bench::scenario::{
+    cold_open, commit, failover, fill, fleet, footprint, miss_under_fill, scan,
+};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// Times a pagefill binary from outside and checks every answer. With no command, runs `failover`.
+#[derive(Parser)]
+struct Cli {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Parser)]
+struct DefaultCommand {
+    #[command(flatten)]
+    arguments: failover::Arguments,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Loses a server or a rack under load and times each tenant's first answer
+    Failover(failover::Arguments),
+    /// Times the first read of tenants that exist only in the bucket
+    ColdOpen(cold_open::Arguments),
+    /// Times range queries over missing pages
+    Scan(scan::Arguments),
+    /// Compares miss latency on idle links and under the fill
+    MissUnderFill(miss_under_fill::Arguments),
+    /// Times the fill and the eager restore of one tenant
+    Fill(fill::Arguments),
+    /// Times durable commits on one tenant
+    Commit(commit::Arguments),
+    /// Measures the memory of servers that own many tenants and are standbys for as many
+    Memory(footprint::MemoryArguments),
+    /// Measures the CPU and store requests of idle servers, and the effect of a stall
+    Idle(footprint::IdleArguments),
+    /// Drives a store and servers that run on other machines
+    Fleet(fleet::Arguments),
+    /// Generates the SQLite files of --templates
+    Generate,
+    /// Generates, imports and ages --templates, for later runs
+    Prepare,
+    /// Pools the --json files of several runs or clients
+    Merge {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+async fn run_command(command: Command, options: &Options) -> Result<Report> {
+    let mut report = Report::default();
+    match command {
+        Command::Failover(arguments) => return failover::run(options, &arguments).await,
+        Command::ColdOpen(arguments) => return cold_open::run(options, &arguments).await,
+        Command::Scan(arguments) => return scan::run(options, &arguments).await,
+        Command::MissUnderFill(arguments) => {
+            return miss_under_fill::run(options, &arguments).await;
+        }
+        Command::Fill(arguments) => return fill::run(options, &arguments).await,
+        Command::Commit(arguments) => return commit::run(options, &arguments).await,
+        Command::Memory(arguments) => return footprint::measure_memory(options, &arguments).await,
+        Command::Idle(arguments) => return footprint::measure_idle(options, &arguments).await,
+        Command::Fleet(arguments) => return fleet::run(options, &arguments).await,
+        Command::Generate => {
+            ensure!(!options.templates.is_empty(), "--templates is required");
+            for &spec in &options.templates {
+                let directory = options.catalog.template_directory.clone();
+                let template =
+                    tokio::task::spawn_blocking(move || spec.load_or_generate(&directory));
+                report.add_value(
+                    &format!("{spec}: file MB"),
+                    template.await??.file_bytes as f64 / 1e6,
+                );
+            }
+        }
+        Command::Prepare => {
+            ensure!(!options.templates.is_empty(), "--templates is required");
+            let environment = Environment::start(options, &[]).await?;
+            for template in &environment.templates {
+                let stored_bytes = environment.catalog.measure_stored_bytes(template).await?;
+                report.add_value(
+                    &format!("{}: stored MB", template.spec),
+                    stored_bytes as f64 / 1e6,
+                );
+            }
+        }
+        Command::Merge { files } => {
+            for path in files {
+                let context = || format!("cannot read {}", path.display());
+                let bytes = std::fs::read(&path).with_context(context)?;
+                report.merge(serde_json::from_slice(&bytes).with_context(context)?);
+            }
+        }
+    }
+    Ok(report)
+}
+
+/// Cancels the command on a signal or a nearly full disk, which ends its child processes.
+async fn run_guarded(command: Command, options: &Options) -> Result<Report> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        report = run_command(command, options) => report,
+        Err(error) = options.guard_free_space() => Err(error),
+        _ = tokio::signal::ctrl_c() => bail!("interrupted by SIGINT"),
+        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+    }
+}
+
+fn main() -> Result<()> {
+    let Cli { command, options } = Cli::parse();
+    let command =
+        command.unwrap_or_else(|| Command::Failover(DefaultCommand::parse_from([""]).arguments));
+    tracing_subscriber::fmt()
+        .with_env_filter(
+            EnvFilter::try_from_env("PAGEFILL_BENCH_LOG").unwrap_or_else(|_| "info".into()),
+        )
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        .init();
+    let mut descriptor_limit = getrlimit(Resource::Nofile);
+    descriptor_limit.current = descriptor_limit.maximum;
+    setrlimit(Resource::Nofile, descriptor_limit)?;
+
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(run_guarded(command, &options));
+    // An interrupted generation must not delay the exit.
+    runtime.shutdown_background();
+    let mut report = result?;
+    report
+        .commands
+        .push(std::env::args().collect::<Vec<_>>().join(" "));
+    print!("{report}");
+    if let Some(path) = &options.json {
+        std::fs::write(path, report.to_json().to_string())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    ensure!(!report.has_wrong_answers(), "some answers were wrong");
+    Ok(())
+}

@@ -1,0 +1,165 @@
+//! Untimed steps that scenarios apply to many tenants.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use pagefill_testkit::{AdminClient, HranaClient, TenantStatus, build_http_client, wait_until};
+use tokio::time::{Instant, sleep};
+
+use crate::tenant::{RequestKind, Tenant};
+use crate::traffic::{PlannedRequest, Sample};
+
+const STORE_CONCURRENCY: usize = 1024;
+/// Requests in flight for each server.
+const SERVER_CONCURRENCY: usize = 32;
+const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
+const FILL_TIMEOUT: Duration = Duration::from_secs(3600);
+const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Applies `operation` to each item concurrently. Results are in the order of `items`.
+pub async fn run_concurrently<I: IntoIterator, T, F: Future<Output = Result<T>>>(
+    items: I,
+    operation: impl FnMut(I::Item) -> F,
+) -> Result<Vec<T>> {
+    run_with_limit(STORE_CONCURRENCY, items, operation).await
+}
+
+async fn run_with_limit<I: IntoIterator, T, F: Future<Output = Result<T>>>(
+    limit: usize,
+    items: I,
+    operation: impl FnMut(I::Item) -> F,
+) -> Result<Vec<T>> {
+    stream::iter(items)
+        .map(operation)
+        .buffered(limit)
+        .try_collect()
+        .await
+}
+
+/// Clients of a set of servers. Each request goes to a random one.
+#[derive(Clone)]
+pub struct Servers {
+    /// Clients for timed requests.
+    pub clients: Arc<[HranaClient]>,
+    setup_clients: Vec<(HranaClient, AdminClient)>,
+}
+
+impl Servers {
+    pub fn new(urls: impl IntoIterator<Item = String>, timeout: Duration) -> Self {
+        let (http, setup_http) = (build_http_client(timeout), build_http_client(SETUP_TIMEOUT));
+        let create_clients = |url: String| {
+            let admin = AdminClient::with_http_client(setup_http.clone(), &url);
+            let setup = HranaClient::with_http_client(setup_http.clone(), &url);
+            (
+                HranaClient::with_http_client(http.clone(), &url),
+                (setup, admin),
+            )
+        };
+        let (clients, setup_clients): (Vec<_>, _) = urls.into_iter().map(create_clients).unzip();
+        Self {
+            clients: clients.into(),
+            setup_clients,
+        }
+    }
+
+    fn select_setup_clients(&self) -> &(HranaClient, AdminClient) {
+        &self.setup_clients[fastrand::usize(..self.setup_clients.len())]
+    }
+
+    pub fn select_admin(&self) -> &AdminClient {
+        &self.select_setup_clients().1
+    }
+
+    async fn run_for_each<I: IntoIterator, T, F: Future<Output = Result<T>>>(
+        &self,
+        items: I,
+        operation: impl FnMut(I::Item) -> F,
+    ) -> Result<Vec<T>> {
+        let limit = (SERVER_CONCURRENCY * self.clients.len()).min(STORE_CONCURRENCY);
+        run_with_limit(limit, items, operation).await
+    }
+
+    /// Opens each tenant with a schema read, and pauses its fill if `pause_fill` is set.
+    pub async fn open_tenants(&self, tenants: &[Arc<Tenant>], pause_fill: bool) -> Result<()> {
+        let opens = self.run_for_each(tenants, async |tenant| {
+            let (client, admin) = self.select_setup_clients();
+            let result = client
+                .execute(&tenant.name, "SELECT count(*) FROM sqlite_schema")
+                .await;
+            result.with_context(|| format!("cannot open {}", tenant.name))?;
+            if pause_fill {
+                admin.run_action(&tenant.name, "fill/pause").await?;
+            }
+            Ok(())
+        });
+        opens.await.map(drop)
+    }
+
+    pub async fn run_action(&self, tenants: &[Arc<Tenant>], action: &str) -> Result<()> {
+        let actions =
+            self.run_for_each(tenants, |t| self.select_admin().run_action(&t.name, action));
+        actions.await.map(drop)
+    }
+
+    pub async fn get_statuses(&self, tenants: &[Arc<Tenant>]) -> Result<Vec<TenantStatus>> {
+        self.run_for_each(tenants, |tenant| {
+            self.select_admin().get_tenant(&tenant.name)
+        })
+        .await
+    }
+
+    pub async fn wait_until_complete(&self, tenant: &Tenant) -> Result<TenantStatus> {
+        let description = format!("{} is complete", tenant.name);
+        wait_until(&description, FILL_TIMEOUT, || async {
+            let status = self.select_admin().get_tenant(&tenant.name).await?;
+            Ok((status.state == "complete").then_some(status))
+        })
+        .await
+    }
+
+    /// Waits until every tenant has a standby and the standbys' total size has stopped growing.
+    /// After `timeout` it returns all the same, because a commit under test may have no standbys.
+    pub async fn wait_for_standbys(
+        &self,
+        tenants: &[Arc<Tenant>],
+        timeout: Duration,
+    ) -> Result<()> {
+        let deadline = Instant::now() + timeout;
+        let mut previous_bytes = 0;
+        while Instant::now() < deadline {
+            let statuses = self.get_statuses(tenants).await?;
+            let bytes: u64 = statuses
+                .iter()
+                .filter_map(|status| status.standby_bytes)
+                .sum();
+            let is_ready = |s: &TenantStatus| s.standby.is_some() && s.standby_bytes != Some(0);
+            if statuses.iter().all(is_ready) && bytes <= previous_bytes + previous_bytes / 200 {
+                return Ok(());
+            }
+            previous_bytes = bytes;
+            sleep(STANDBY_POLL_INTERVAL).await;
+        }
+        tracing::warn!("standbys were not ready after {timeout:?}");
+        Ok(())
+    }
+
+    /// Reads back every row that was written, so that a lost write shows as a wrong answer.
+    pub async fn verify_writes(&self, tenants: &[Arc<Tenant>]) -> Result<Vec<Sample>> {
+        let rows = tenants.iter().flat_map(|tenant| {
+            let ordinals = tenant.list_written_ordinals().into_iter();
+            ordinals.map(move |ordinal| (tenant, ordinal))
+        });
+        self.run_for_each(rows, async |(tenant, ordinal)| {
+            let request = PlannedRequest {
+                send_time: Instant::now(),
+                tenant: tenant.clone(),
+                kind: RequestKind::RowidRead,
+                ordinal,
+            };
+            Ok(request.send(&self.clients).await)
+        })
+        .await
+    }
+}

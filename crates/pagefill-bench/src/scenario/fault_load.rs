@@ -1,0 +1,291 @@
+//! The load before and after a fault, shared by the local failover scenario and the fleet mode.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use pagefill_testkit::{StoreClient, TenantStatus};
+use tokio::time::{Instant, sleep_until};
+
+use crate::operations::Servers;
+use crate::report::{Report, StoreUsage};
+use crate::tenant::{RequestKind, Tenant};
+use crate::traffic::{PlannedRequest, TrafficOptions, run_schedule};
+
+/// Ownership is confirmed this long before the fault.
+const CONFIRMATION_LEAD: Duration = Duration::from_secs(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A cold key is drawn uniformly. A hot request is also sent once at the start of the warm-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FirstRequest {
+    ColdRead,
+    HotRead,
+    ColdList,
+    ColdJoin,
+    HotJoin,
+    ColdWrite,
+    MultiStatement,
+}
+
+impl FirstRequest {
+    fn get_kind(self) -> RequestKind {
+        match self {
+            Self::ColdRead | Self::HotRead => RequestKind::IndexedRead,
+            Self::ColdList => RequestKind::List,
+            Self::ColdJoin | Self::HotJoin => RequestKind::Join,
+            Self::ColdWrite => RequestKind::Write,
+            Self::MultiStatement => RequestKind::MultiStatement,
+        }
+    }
+
+    pub fn format_label(self) -> String {
+        let value = self.to_possible_value().expect("no variant is skipped");
+        format!("first {}", value.get_name())
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct LoadOptions {
+    /// The kinds of first request, which the lost tenants take in turn
+    #[arg(long, value_delimiter = ',', default_value = "cold-read")]
+    pub kinds: Vec<FirstRequest>,
+    /// Duration of the traffic before the fault
+    #[arg(long, default_value = "4s", value_parser = humantime::parse_duration)]
+    pub warm_up: Duration,
+    /// Duration of the traffic after the fault
+    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// Afterwards, wait until every lost tenant is complete; the disks must hold them all
+    #[arg(long)]
+    pub wait_for_hydration: bool,
+    #[command(flatten)]
+    pub traffic: TrafficOptions,
+}
+
+pub struct FaultLoad<'a> {
+    pub options: &'a LoadOptions,
+    pub tenants: &'a [Arc<Tenant>],
+    /// The state of `tenants` before the warm-up.
+    pub statuses: Vec<TenantStatus>,
+    pub survivors: &'a Servers,
+    pub lost_node_ids: HashSet<String>,
+    pub store: &'a StoreClient,
+    /// Set on one client only, so that merged reports count the store's load once.
+    pub is_store_reporter: bool,
+    /// The number of clients that run this load, among which the store's usage is divided.
+    pub client_count: usize,
+    /// What the survivors can read from the store, in MB/s, if known.
+    pub link_capacity: Option<f64>,
+    pub fault_time: Instant,
+}
+
+impl FaultLoad<'_> {
+    fn is_lost(&self, status: &TenantStatus) -> bool {
+        (status.owner.as_ref()).is_some_and(|owner| self.lost_node_ids.contains(owner))
+    }
+
+    /// Runs the load. `on_fault` is awaited at `fault_time`, before the first requests are sent.
+    pub async fn run(&self, on_fault: impl Future<Output = Result<()>>) -> Result<Report> {
+        let (options, fault_time) = (self.options, self.fault_time);
+        let start = fault_time - options.warm_up;
+        let mut schedule =
+            options
+                .traffic
+                .plan_background(self.tenants, start, fault_time + options.duration);
+        let mut kinds = options
+            .kinds
+            .iter()
+            .cycle()
+            .skip(fastrand::usize(..options.kinds.len()));
+        let mut first_requests = Vec::new();
+        let mut lost_tenants = Vec::new();
+        for (tenant, status) in self.tenants.iter().zip(&self.statuses) {
+            if self.is_lost(status) {
+                let kind = *kinds.next().expect("the iterator cycles");
+                let request = PlannedRequest::with_cold_key(fault_time, tenant, kind.get_kind());
+                if matches!(kind, FirstRequest::HotRead | FirstRequest::HotJoin) {
+                    let send_time = start + options.warm_up.mul_f64(fastrand::f64() / 10.0);
+                    schedule.push(PlannedRequest {
+                        send_time,
+                        ..request.clone()
+                    });
+                }
+                first_requests.push((kind, request));
+                lost_tenants.push(tenant.clone());
+            }
+        }
+        ensure!(
+            !lost_tenants.is_empty(),
+            "none of {:?} owns a tenant",
+            self.lost_node_ids
+        );
+
+        let background = run_schedule(schedule, self.survivors.clients.clone());
+        let (background, mut report, store_report) = tokio::try_join!(
+            async { Ok(tokio::spawn(background).await?) },
+            self.run_first_requests(&lost_tenants, first_requests, on_fault),
+            self.sample_store(),
+        )?;
+        report.merge(store_report);
+        let lost_ranks: HashSet<_> = lost_tenants.iter().map(|tenant| tenant.rank).collect();
+        for (request, sample) in background {
+            let group = if lost_ranks.contains(&request.tenant.rank) {
+                "lost"
+            } else {
+                "other"
+            };
+            let operation = if request.kind == RequestKind::Write {
+                "writes"
+            } else {
+                "reads"
+            };
+            let period = match request.send_time.checked_duration_since(fault_time) {
+                None => "before the fault".to_owned(),
+                Some(elapsed) if group == "lost" => format!("second {:03}", elapsed.as_secs()),
+                Some(_) => "after the fault".to_owned(),
+            };
+            report.add_samples(&format!("{group} tenants' {operation}, {period}"), [sample]);
+        }
+        self.record_final_state(&mut report).await?;
+        if options.wait_for_hydration {
+            for tenant in &lost_tenants {
+                self.survivors.wait_until_complete(tenant).await?;
+            }
+            report.add_value("seconds to hydration", fault_time.elapsed().as_secs_f64());
+        }
+        report.add_samples(
+            "read-back of written rows",
+            self.survivors.verify_writes(self.tenants).await?,
+        );
+        Ok(report)
+    }
+
+    async fn run_first_requests(
+        &self,
+        lost_tenants: &[Arc<Tenant>],
+        requests: Vec<(FirstRequest, PlannedRequest)>,
+        on_fault: impl Future<Output = Result<()>>,
+    ) -> Result<Report> {
+        let mut report = Report::default();
+        sleep_until(self.fault_time - CONFIRMATION_LEAD).await;
+        let statuses = self.survivors.get_statuses(lost_tenants).await?;
+        ensure!(
+            Instant::now() < self.fault_time,
+            "reading the owners lasted past the fault time"
+        );
+        let mut confirmed_requests = Vec::new();
+        for ((kind, request), status) in requests.into_iter().zip(&statuses) {
+            report.add_count(
+                "tenants that moved before the fault",
+                usize::from(!self.is_lost(status)),
+            );
+            if !self.is_lost(status) {
+                continue;
+            }
+            report.add_count("lost tenants", 1);
+            report.add_count(
+                "lost tenants without a standby",
+                usize::from(status.standby.is_none()),
+            );
+            if let Some(bytes) = status.standby_bytes {
+                let template = &request.tenant.template;
+                report.add_value(
+                    &format!("standby MB, {}", template.spec),
+                    bytes as f64 / 1e6,
+                );
+                report.add_value(
+                    "standby % of tenant",
+                    100.0 * bytes as f64 / template.file_bytes as f64,
+                );
+            }
+            confirmed_requests.push((kind, request));
+        }
+
+        sleep_until(self.fault_time).await;
+        on_fault.await?;
+        let tasks: Vec<_> = (confirmed_requests.into_iter())
+            .map(|(kind, request)| {
+                let clients = self.survivors.clients.clone();
+                tokio::spawn(async move {
+                    (
+                        kind,
+                        request.tenant.template.spec,
+                        request.send(&clients).await,
+                    )
+                })
+            })
+            .collect();
+        let request_count = tasks.len() * self.client_count;
+        let before = self.store.get_stats().await?;
+        for task in tasks {
+            let (kind, spec, sample) = task.await?;
+            report.add_samples(
+                &format!("{}, {spec}", kind.format_label()),
+                [sample.clone()],
+            );
+            report.add_samples(&kind.format_label(), [sample]);
+        }
+        if self.is_store_reporter {
+            let usage = StoreUsage::between(&before, &self.store.get_stats().await?);
+            report.add_store_usage(
+                "first requests (with background and fill)",
+                usage,
+                request_count,
+            );
+        }
+        Ok(report)
+    }
+
+    /// Records the store's load in each second after the fault.
+    async fn sample_store(&self) -> Result<Report> {
+        let mut report = Report::default();
+        if !self.is_store_reporter {
+            return Ok(report);
+        }
+        sleep_until(self.fault_time).await;
+        let mut previous = self.store.get_stats().await?;
+        for second in 0..self.options.duration.as_secs() as u32 {
+            sleep_until(self.fault_time + SECOND * (second + 1)).await;
+            let current = self.store.get_stats().await?;
+            let usage = StoreUsage::between(&previous, &current);
+            report.add_value(&format!("store MB/s, second {second:03}"), usage.megabytes);
+            report.add_value("store requests/s after the fault", usage.request_count);
+            report.add_count("throttled store requests", usage.throttled_count as usize);
+            if let Some(capacity) = self.link_capacity {
+                report.add_value(
+                    "link use % after the fault",
+                    100.0 * usage.megabytes / capacity,
+                );
+            }
+            previous = current;
+        }
+        Ok(report)
+    }
+
+    async fn record_final_state(&self, report: &mut Report) -> Result<()> {
+        let final_statuses = self.survivors.get_statuses(self.tenants).await?;
+        for (before, after) in self.statuses.iter().zip(&final_statuses) {
+            if self.is_lost(before) {
+                report.add_count(
+                    "lost tenants with no new owner at the end",
+                    usize::from(self.is_lost(after)),
+                );
+                if let Some(missing_page_count) = after.missing_page_count {
+                    let percentage = 100.0 * missing_page_count as f64 / after.page_count as f64;
+                    report.add_value("missing pages % at the end", percentage);
+                }
+            } else if before.owner.is_some() {
+                report.add_count("other tenants", 1);
+                let has_moved = before.epoch != after.epoch;
+                report.add_count(
+                    "other tenants with a new epoch (false failovers)",
+                    usize::from(has_moved),
+                );
+            }
+        }
+        Ok(())
+    }
+}

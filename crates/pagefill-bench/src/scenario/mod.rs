@@ -1,0 +1,11 @@
+//! One module for each measurement.
+
+pub mod cold_open;
+pub mod commit;
+pub mod failover;
+pub mod fault_load;
+pub mod fill;
+pub mod fleet;
+pub mod footprint;
+pub mod miss_under_fill;
+pub mod scan;

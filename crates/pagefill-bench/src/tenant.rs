@@ -1,0 +1,243 @@
+//! Requests to one tenant, and the check of each answer against the writes sent so far.
+
+use std::collections::HashMap;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use pagefill_testkit::{Statement, StatementResult, Value};
+use parking_lot::Mutex;
+
+use crate::dataset::{ITEMS_PER_ORDER, ORDER_COLUMNS, Template};
+
+/// Benchmark writes use the Unix time in microseconds as version, which is far above this.
+const MAX_INITIAL_VERSION: u64 = 1_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    /// One order by primary key.
+    RowidRead,
+    /// One order through a secondary index on a random key.
+    IndexedRead,
+    /// The 20 orders of a customer.
+    List,
+    /// The 20 orders of a customer with 3 items each.
+    Join,
+    /// An update of one row and three indexes.
+    Write,
+    /// A read-only transaction: an indexed read, the customer, and the list.
+    MultiStatement,
+}
+
+/// Statements to send, with what is needed to check their results.
+pub struct Request {
+    pub statements: Vec<Statement>,
+    kind: RequestKind,
+    ordinal: u64,
+    written_version: u64,
+    /// For each of the customer's orders, the newest version acknowledged before this request.
+    minimum_versions: Vec<(u64, u64)>,
+}
+
+#[derive(Default)]
+struct WriteHistory {
+    attempted_versions: Vec<u64>,
+    acknowledged_version: u64,
+}
+
+pub struct Tenant {
+    pub name: String,
+    /// Position in the order of decreasing traffic.
+    pub rank: usize,
+    pub template: Template,
+    /// Versions below this may come from an earlier run, whose history is unknown.
+    first_tracked_version: u64,
+    histories: Mutex<HashMap<u64, WriteHistory>>,
+}
+
+pub fn get_unix_microseconds() -> u64 {
+    let elapsed = SystemTime::UNIX_EPOCH.elapsed();
+    elapsed.expect("the clock is past 1970").as_micros() as u64
+}
+
+impl Tenant {
+    pub fn new(name: String, rank: usize, template: Template) -> Self {
+        Self {
+            name,
+            rank,
+            template,
+            first_tracked_version: 0,
+            histories: Mutex::default(),
+        }
+    }
+
+    /// Accepts row versions that earlier runs wrote. Their contents are still checked.
+    pub fn accept_earlier_writes(mut self) -> Self {
+        self.first_tracked_version = get_unix_microseconds();
+        self
+    }
+
+    pub fn list_written_ordinals(&self) -> Vec<u64> {
+        self.histories.lock().keys().copied().collect()
+    }
+
+    /// Builds a request about the live order `ordinal`. Call it immediately before sending.
+    pub fn build_request(&self, kind: RequestKind, ordinal: u64) -> Request {
+        let dataset = &self.template.dataset;
+        let mut histories = self.histories.lock();
+        let get_minimum_version = |ordinal| {
+            let history = histories.get(&ordinal);
+            let acknowledged = history.map_or(0, |history| history.acknowledged_version);
+            (
+                ordinal,
+                acknowledged.max(dataset.get_initial_version(ordinal)),
+            )
+        };
+        let ordinals = dataset.list_customer_ordinals(ordinal);
+        let minimum_versions = ordinals.map(get_minimum_version).collect();
+
+        let select = |source: &str, column: &str, argument: Value| {
+            let condition = dataset.schema.format_lookup_condition(column);
+            Statement::new(
+                format!("SELECT {ORDER_COLUMNS}{source} WHERE {condition}"),
+                [argument],
+            )
+        };
+        let customer_id = || dataset.get_customer_id(ordinal);
+        let indexed_read = || select(" FROM orders", "reference", dataset.get_reference(ordinal));
+        let list = || select(" FROM orders", "customer_id", customer_id());
+        let mut written_version = 0;
+        let statements = match kind {
+            RequestKind::RowidRead => {
+                let sql = format!("SELECT {ORDER_COLUMNS} FROM orders WHERE id = ?");
+                vec![Statement::new(sql, [dataset.get_key(ordinal)])]
+            }
+            RequestKind::IndexedRead => vec![indexed_read()],
+            RequestKind::List => vec![list()],
+            RequestKind::Join => {
+                let source = ", position, note FROM orders JOIN items ON order_id = id";
+                vec![select(source, "customer_id", customer_id())]
+            }
+            RequestKind::MultiStatement => {
+                let sql = "SELECT id, profile FROM customers WHERE id = ?";
+                vec![indexed_read(), Statement::new(sql, [customer_id()]), list()]
+            }
+            RequestKind::Write => {
+                let versions = &mut histories.entry(ordinal).or_default().attempted_versions;
+                let next_version = versions.last().map_or(0, |version| version + 1);
+                written_version = get_unix_microseconds().max(next_version);
+                versions.push(written_version);
+                vec![dataset.build_update(ordinal, written_version)]
+            }
+        };
+        Request {
+            statements,
+            kind,
+            ordinal,
+            written_version,
+            minimum_versions,
+        }
+    }
+
+    /// Fails if `results` is not a correct answer to `request`. Records an acknowledged write.
+    pub fn check_results(&self, request: &Request, results: &[StatementResult]) -> Result<()> {
+        let ordinal = request.ordinal;
+        let dataset = &self.template.dataset;
+        let single_row = [(ordinal, None)];
+        let ordinals = || dataset.list_customer_ordinals(ordinal);
+        let list_rows = || {
+            ordinals()
+                .map(|ordinal| (ordinal, None))
+                .collect::<Vec<_>>()
+        };
+        match request.kind {
+            RequestKind::RowidRead | RequestKind::IndexedRead => {
+                self.check_rows(request, &results[0], &single_row)
+            }
+            RequestKind::List => self.check_rows(request, &results[0], &list_rows()),
+            RequestKind::Join => {
+                let list_items = |ordinal| (0..ITEMS_PER_ORDER).map(move |p| (ordinal, Some(p)));
+                let expected: Vec<_> = ordinals().flat_map(list_items).collect();
+                self.check_rows(request, &results[0], &expected)
+            }
+            RequestKind::MultiStatement => {
+                let is_correct = results[1].rows == [dataset.build_customer(ordinal)];
+                ensure!(is_correct, "wrong customer for order {ordinal}");
+                self.check_rows(request, &results[0], &single_row)?;
+                self.check_rows(request, &results[2], &list_rows())
+            }
+            RequestKind::Write => {
+                let version = request.written_version;
+                let mut histories = self.histories.lock();
+                let history = histories.entry(ordinal).or_default();
+                let is_superseded = history.attempted_versions.last() != Some(&version);
+                let row_count = results[0].affected_row_count;
+                ensure!(
+                    row_count == 1 || (row_count == 0 && is_superseded),
+                    "update of order {ordinal} to version {version} affected {row_count} rows"
+                );
+                history.acknowledged_version = history.acknowledged_version.max(version);
+                Ok(())
+            }
+        }
+    }
+
+    /// `expected` holds each row's ordinal and, for a join, item position, in ascending order.
+    fn check_rows(
+        &self,
+        request: &Request,
+        result: &StatementResult,
+        expected: &[(u64, Option<u64>)],
+    ) -> Result<()> {
+        const ORDINAL_COLUMN: usize = 1;
+        const VERSION_COLUMN: usize = 2;
+        const POSITION_COLUMN: usize = 8;
+        let dataset = &self.template.dataset;
+        let get_integer = |row: &[Value], column: usize| row.get(column)?.as_integer();
+        let mut rows: Vec<_> = result.rows.iter().collect();
+        let (row_count, expected_count) = (rows.len(), expected.len());
+        ensure!(
+            row_count == expected_count,
+            "{row_count} rows for order {}, expected {expected_count}",
+            request.ordinal
+        );
+        rows.sort_by_key(|row| [ORDINAL_COLUMN, POSITION_COLUMN].map(|c| get_integer(row, c)));
+        for (row, &(ordinal, position)) in rows.into_iter().zip(expected) {
+            let version = get_integer(row, VERSION_COLUMN).context("version is not an integer")?;
+            let version = version as u64;
+            self.check_version(request, ordinal, version)?;
+            let mut expected_row = dataset.build_order(ordinal, version);
+            expected_row.extend(
+                position
+                    .into_iter()
+                    .flat_map(|p| dataset.build_item(ordinal, p)),
+            );
+            ensure!(
+                *row == expected_row,
+                "wrong contents of order {ordinal} at version {version}"
+            );
+        }
+        Ok(())
+    }
+
+    fn check_version(&self, request: &Request, ordinal: u64, version: u64) -> Result<()> {
+        let mut minimum_versions = request.minimum_versions.iter();
+        let entry = minimum_versions.find(|entry| entry.0 == ordinal);
+        let minimum = entry.expect("requests read one customer's orders").1;
+        ensure!(
+            version >= minimum,
+            "order {ordinal} has version {version}, but {minimum} was acknowledged"
+        );
+        let was_attempted = |history: &WriteHistory| history.attempted_versions.contains(&version);
+        ensure!(
+            version == minimum
+                || (MAX_INITIAL_VERSION..self.first_tracked_version).contains(&version)
+                || self
+                    .histories
+                    .lock()
+                    .get(&ordinal)
+                    .is_some_and(was_attempted),
+            "order {ordinal} has version {version}, which was never written"
+        );
+        Ok(())
+    }
+}
