@@ -1,0 +1,135 @@
+//! Checks of a tenant's files, made with stock SQLite.
+
+use std::{
+    fs::File,
+    io::Read,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use pagefill_testkit::Value;
+use rusqlite::{Connection, OpenFlags, Params, types::ValueRef};
+
+use crate::deployment::Deployment;
+
+const FILL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Opens `path` without locks, journals or any write.
+pub fn open_immutable(path: &Path) -> Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+    Ok(Connection::open_with_flags(
+        format!("file:{}?immutable=1", path.display()),
+        flags,
+    )?)
+}
+
+/// Runs one statement with stock SQLite and returns its rows in the form that a server returns.
+pub fn query_rows(
+    connection: &Connection,
+    sql: &str,
+    parameters: impl Params,
+) -> rusqlite::Result<Vec<Vec<Value>>> {
+    let mut statement = connection.prepare(sql)?;
+    let rows = statement.query_map(parameters, |row| {
+        let values =
+            (0..row.as_ref().column_count()).map(|index| match row.get_ref_unwrap(index) {
+                ValueRef::Null => Value::Null,
+                ValueRef::Integer(value) => Value::Integer(value),
+                ValueRef::Real(value) => Value::Float(value),
+                ValueRef::Text(text) => Value::Text(String::from_utf8_lossy(text).into_owned()),
+                ValueRef::Blob(bytes) => Value::Blob(bytes.to_vec()),
+            });
+        Ok(values.collect())
+    })?;
+    rows.collect()
+}
+
+/// Fails unless `PRAGMA integrity_check` accepts the file at `path`.
+pub fn check_integrity(path: &Path) -> Result<()> {
+    let rows = query_rows(&open_immutable(path)?, "PRAGMA integrity_check", [])?;
+    ensure!(
+        rows == [["ok".into()]],
+        "integrity_check of {} returned {rows:?}",
+        path.display()
+    );
+    Ok(())
+}
+
+/// Fails unless both row lists are equal, and names the first difference.
+pub fn compare_rows(actual: &[Vec<Value>], expected: &[Vec<Value>]) -> Result<()> {
+    let difference = actual
+        .iter()
+        .zip(expected)
+        .find(|(actual, expected)| actual != expected);
+    ensure!(
+        actual == expected,
+        "{} rows, expected {}; first (actual, expected) difference: {:.600}",
+        actual.len(),
+        expected.len(),
+        format!("{difference:?}"),
+    );
+    Ok(())
+}
+
+/// Fails unless the files are equal after `mask_block(offset, block)` is applied to each block of both.
+pub fn compare_files(
+    actual_path: &Path,
+    expected_path: &Path,
+    mask_block: impl Fn(u64, &mut [u8]),
+) -> Result<()> {
+    const BLOCK_SIZE: u64 = 1 << 20;
+    let description = format!("{} and {}", actual_path.display(), expected_path.display());
+    let files = [File::open(actual_path)?, File::open(expected_path)?];
+    let sizes = [files[0].metadata()?.len(), files[1].metadata()?.len()];
+    ensure!(sizes[0] == sizes[1], "{description} have sizes {sizes:?}");
+    let mut blocks = [Vec::new(), Vec::new()];
+    for offset in (0..sizes[0]).step_by(BLOCK_SIZE as usize) {
+        for (file, block) in files.iter().zip(&mut blocks) {
+            block.clear();
+            file.take(BLOCK_SIZE).read_to_end(block)?;
+            mask_block(offset, block);
+        }
+        if blocks[0] != blocks[1] {
+            let index = blocks[0]
+                .iter()
+                .zip(&blocks[1])
+                .take_while(|(actual, expected)| actual == expected)
+                .count();
+            let excerpts = blocks
+                .each_ref()
+                .map(|block| &block[index..block.len().min(index + 16)]);
+            anyhow::bail!(
+                "{description} differ at byte {}: {excerpts:02x?}",
+                offset + index as u64
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Completes the fill of a tenant that receives no writes, and requires that the owner's file equals
+/// an eager restore, which passes `integrity_check` and `pagefill verify`. Returns the restored file.
+pub async fn audit_tenant(deployment: &Deployment, tenant: &str) -> Result<PathBuf> {
+    let status = deployment.complete_fill(tenant, FILL_TIMEOUT).await?;
+    ensure!(
+        status.missing_page_count == Some(0),
+        "a complete tenant has missing pages: {status:?}"
+    );
+    let local_path = status
+        .database_path
+        .context("a complete tenant has no database_path")?;
+    let restored_path =
+        deployment.build_path(&format!("{tenant}-restored-{:08x}.db", fastrand::u32(..)));
+    deployment
+        .location
+        .restore_tenant(tenant, &restored_path)
+        .await?;
+    deployment.location.verify_tenant(tenant).await?;
+    tokio::task::spawn_blocking(move || {
+        compare_files(&local_path, &restored_path, |_, _| {})?;
+        check_integrity(&restored_path)?;
+        Ok(restored_path)
+    })
+    .await?
+}

@@ -1,0 +1,70 @@
+//! What the clients of one tenant sent and received. Times count from the start of the recording,
+//! on the one monotonic clock of the recording process.
+
+use std::{ops::Range, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::schema::AccessPath;
+
+/// One row appended to `event`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// Positive, and unique in the history.
+    pub id: i64,
+    pub key: i64,
+}
+
+/// One row of `register` as a client received it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Register {
+    pub key: i64,
+    pub value: i64,
+    pub payload_hash: u64,
+}
+
+/// The answer to one `SELECT`, which ran before its transaction's writes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub access_path: AccessPath,
+    pub range: Range<i64>,
+    pub completed_at: Duration,
+    /// The number of events that the statement saw.
+    pub event_count: usize,
+    /// The id of the newest of these events, or 0.
+    pub newest_write_id: i64,
+    pub registers: Vec<Register>,
+}
+
+/// What a client learned about its transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Committed, with the `sequence` that the server returned for each write.
+    Acknowledged { sequences: Vec<usize> },
+    /// Definitely not committed: a definite error, a rollback, or no `COMMIT` sent.
+    Refused { error: String },
+    /// A transport error or `OUTCOME_UNKNOWN`: the transaction may commit at any later time.
+    Unknown { error: String },
+}
+
+/// One transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operation {
+    /// The kind of request and the server, for diagnosis only.
+    pub description: String,
+    pub invoked_at: Duration,
+    pub completed_at: Duration,
+    pub reads: Vec<Read>,
+    pub writes: Vec<Write>,
+    pub outcome: Outcome,
+}
+
+/// Everything that the checker needs for one tenant.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    /// The number of preloaded registers.
+    pub row_count: i64,
+    pub operations: Vec<Operation>,
+    /// The `event` table in order, read after every operation completed.
+    pub final_events: Vec<Write>,
+}

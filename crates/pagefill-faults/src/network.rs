@@ -1,0 +1,195 @@
+//! Directed network partitions between processes on loopback, through TCP proxies.
+//!
+//! A blocked link holds its bytes and resets nothing, as a silent network failure does. When it is
+//! unblocked the bytes arrive late, unless the connections are reset first.
+
+use std::{
+    collections::{HashMap, HashSet},
+    net::SocketAddr,
+    sync::Arc,
+};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use procfs::process::{FDTarget, Process};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    sync::{Notify, OnceCell, watch},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+/// One end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Endpoint {
+    Server(usize),
+    Store,
+}
+
+/// A direction of traffic: `(sender, receiver)`.
+pub type Link = (Endpoint, Endpoint);
+
+/// The state that all proxies of one cluster share.
+#[derive(Default)]
+pub struct Network {
+    blocked_links: watch::Sender<HashSet<Link>>,
+    reset: Notify,
+    process_ids: Mutex<HashMap<usize, u32>>,
+}
+
+/// A listening proxy. Dropping it closes its connections.
+pub struct Proxy {
+    pub address: SocketAddr,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// One proxied connection.
+struct Connection {
+    network: Arc<Network>,
+    client_address: SocketAddr,
+    proxy_address: SocketAddr,
+    client: OnceCell<Option<Endpoint>>,
+    target: Endpoint,
+}
+
+impl Network {
+    /// Records the process of a server, by which proxies recognize the connections that it opens.
+    pub fn register_process(&self, server_index: usize, process_id: u32) {
+        self.process_ids.lock().insert(server_index, process_id);
+    }
+
+    pub fn block_links(&self, links: &[Link]) {
+        self.blocked_links
+            .send_modify(|blocked_links| blocked_links.extend(links));
+    }
+
+    pub fn unblock_links(&self, links: &[Link]) {
+        self.blocked_links
+            .send_modify(|blocked_links| blocked_links.retain(|link| !links.contains(link)));
+    }
+
+    /// Closes every connection that holds bytes on a blocked link, which loses these bytes.
+    pub fn reset_blocked_connections(&self) {
+        self.reset.notify_waiters();
+    }
+
+    /// Starts a proxy to `target`. If `client` is `None`, any registered server may connect.
+    pub async fn start_proxy(
+        self: &Arc<Self>,
+        client: Option<Endpoint>,
+        target: Endpoint,
+        target_address: SocketAddr,
+    ) -> Result<Proxy> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let proxy_address = listener.local_addr()?;
+        let network = self.clone();
+        let task = tokio::spawn(async move {
+            let mut connections = tokio::task::JoinSet::new();
+            loop {
+                let Ok((stream, client_address)) = listener.accept().await else {
+                    continue;
+                };
+                let (network, client) = (network.clone(), OnceCell::new_with(client.map(Some)));
+                let connection = Connection {
+                    network,
+                    client_address,
+                    proxy_address,
+                    client,
+                    target,
+                };
+                connections.spawn(connection.relay_streams(stream, target_address));
+                while connections.try_join_next().is_some() {}
+            }
+        });
+        Ok(Proxy {
+            address: proxy_address,
+            _task: AbortOnDropHandle::new(task),
+        })
+    }
+
+    /// Finds the server that owns a socket. On loopback the source address does not identify it.
+    fn find_socket_owner(
+        &self,
+        local_address: SocketAddr,
+        remote_address: SocketAddr,
+    ) -> Option<Endpoint> {
+        let socket = (procfs::net::tcp().ok()?.into_iter()).find(|socket| {
+            (socket.local_address, socket.remote_address) == (local_address, remote_address)
+        })?;
+        let process_ids = self.process_ids.lock().clone();
+        process_ids.into_iter().find_map(|(server_index, process_id)| {
+            let mut descriptors = Process::new(process_id as i32).ok()?.fd().ok()?.flatten();
+            descriptors
+                .any(|descriptor| matches!(descriptor.target, FDTarget::Socket(inode) if inode == socket.inode))
+                .then_some(Endpoint::Server(server_index))
+        })
+    }
+}
+
+impl Connection {
+    async fn relay_streams(
+        self,
+        client_stream: TcpStream,
+        target_address: SocketAddr,
+    ) -> Result<()> {
+        let target_stream = TcpStream::connect(target_address).await?;
+        client_stream.set_nodelay(true)?;
+        target_stream.set_nodelay(true)?;
+        let (client_reader, client_writer) = client_stream.into_split();
+        let (target_reader, target_writer) = target_stream.into_split();
+        // The directions end independently, so a killed client's held request still arrives.
+        let (requests, responses) = tokio::join!(
+            self.relay_direction(client_reader, target_writer, |client| (client, self.target)),
+            self.relay_direction(target_reader, client_writer, |client| (self.target, client)),
+        );
+        requests.and(responses)
+    }
+
+    /// Copies bytes until either side closes. Dropping `writer` passes the close on.
+    async fn relay_direction(
+        &self,
+        mut reader: OwnedReadHalf,
+        mut writer: OwnedWriteHalf,
+        build_link: impl Fn(Endpoint) -> Link,
+    ) -> Result<()> {
+        let mut blocked_links = self.network.blocked_links.subscribe();
+        let mut buffer = vec![0; 32 * 1024];
+        loop {
+            let byte_count = reader.read(&mut buffer).await.unwrap_or(0);
+            let is_partitioned = !blocked_links.borrow().is_empty();
+            if is_partitioned && let Some(client) = self.identify_client().await {
+                let link = build_link(client);
+                tokio::select! {
+                    biased;
+                    () = self.network.reset.notified() => return Ok(()),
+                    result = blocked_links.wait_for(|links| !links.contains(&link)) => drop(result?),
+                }
+            }
+            if byte_count == 0 {
+                return Ok(());
+            }
+            writer.write_all(&buffer[..byte_count]).await?;
+        }
+    }
+
+    async fn identify_client(&self) -> Option<Endpoint> {
+        let (network, client_address, proxy_address) = (
+            self.network.clone(),
+            self.client_address,
+            self.proxy_address,
+        );
+        let find_client = move || network.find_socket_owner(client_address, proxy_address);
+        *self
+            .client
+            .get_or_init(|| async {
+                tokio::task::spawn_blocking(find_client)
+                    .await
+                    .ok()
+                    .flatten()
+            })
+            .await
+    }
+}
