@@ -38,6 +38,18 @@ async fn run_with_limit<I: IntoIterator, T, F: Future<Output = Result<T>>>(
         .await
 }
 
+/// Repeats an untimed, idempotent step, so that one refusal does not end a long preparation.
+async fn retry_step<T, F: Future<Output = Result<T>>>(mut step: impl FnMut() -> F) -> Result<T> {
+    for delay_ms in [100, 500, 2000] {
+        match step().await {
+            Ok(value) => return Ok(value),
+            Err(error) => tracing::warn!("retrying after {delay_ms} ms: {error:#}"),
+        }
+        sleep(Duration::from_millis(delay_ms)).await;
+    }
+    step().await
+}
+
 /// Clients of a set of servers. Each request goes to a random one.
 #[derive(Clone)]
 pub struct Servers {
@@ -72,13 +84,14 @@ impl Servers {
         &self.select_setup_clients().1
     }
 
-    async fn run_for_each<I: IntoIterator, T, F: Future<Output = Result<T>>>(
+    async fn run_for_each<I: IntoIterator<Item: Copy>, T, F: Future<Output = Result<T>>>(
         &self,
         items: I,
-        operation: impl FnMut(I::Item) -> F,
+        operation: impl Fn(I::Item) -> F,
     ) -> Result<Vec<T>> {
         let limit = (SERVER_CONCURRENCY * self.clients.len()).min(STORE_CONCURRENCY);
-        run_with_limit(limit, items, operation).await
+        let operation = &operation;
+        run_with_limit(limit, items, |item| retry_step(move || operation(item))).await
     }
 
     /// Opens each tenant with a schema read, and pauses its fill if `pause_fill` is set.

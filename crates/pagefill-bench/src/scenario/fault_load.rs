@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use pagefill_testkit::{StoreClient, TenantStatus};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::operations::Servers;
 use crate::report::{Report, StoreUsage};
@@ -149,7 +149,10 @@ impl FaultLoad<'_> {
             };
             report.add_samples(&format!("{group} tenants' {operation}, {period}"), [sample]);
         }
-        self.record_final_state(&mut report).await?;
+        if let Err(error) = self.record_final_state(&mut report).await {
+            tracing::warn!("cannot read the tenants' final state: {error:#}");
+            report.add_count("failed reads of the final state", 1);
+        }
         if options.wait_for_hydration {
             for tenant in &lost_tenants {
                 self.survivors.wait_until_complete(tenant).await?;
@@ -171,11 +174,22 @@ impl FaultLoad<'_> {
     ) -> Result<Report> {
         let mut report = Report::default();
         sleep_until(self.fault_time - CONFIRMATION_LEAD).await;
-        let statuses = self.survivors.get_statuses(lost_tenants).await?;
-        ensure!(
-            Instant::now() < self.fault_time,
-            "reading the owners lasted past the fault time"
-        );
+        let confirmation = self.survivors.get_statuses(lost_tenants);
+        let statuses =
+            match timeout_at(self.fault_time - CONFIRMATION_LEAD / 10, confirmation).await {
+                Ok(Ok(statuses)) => statuses,
+                _ => {
+                    report.add_count(
+                        "lost tenants whose owner was not confirmed after the warm-up",
+                        lost_tenants.len(),
+                    );
+                    self.statuses
+                        .iter()
+                        .filter(|status| self.is_lost(status))
+                        .cloned()
+                        .collect()
+                }
+            };
         let mut confirmed_requests = Vec::new();
         for ((kind, request), status) in requests.into_iter().zip(&statuses) {
             report.add_count(
