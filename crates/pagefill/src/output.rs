@@ -1,0 +1,43 @@
+//! Results on standard output, and progress bars on standard error.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Unlike `println!`, does not panic in `pagefill ... | head`.
+pub fn print_line(line: impl Display) -> Result<()> {
+    match writeln!(io::stdout(), "{line}") {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+pub fn print_result(is_json: bool, json: serde_json::Value, text: impl Display) -> Result<()> {
+    if is_json {
+        print_line(json)
+    } else {
+        print_line(text)
+    }
+}
+
+pub fn format_bytes(byte_count: u64) -> String {
+    ByteSize(byte_count).display().si().to_string()
+}
+
+/// Returns a bar that counts bytes. It is drawn only on a terminal, and cleared when dropped.
+pub fn create_progress_bar(label: &str) -> ProgressBar {
+    let template = "{msg} [{wide_bar:.green}] {decimal_bytes}/{decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    let bar = ProgressBar::no_length()
+        .with_style(style.progress_chars("=> "))
+        .with_message(label.to_owned())
+        .with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(REDRAW_INTERVAL);
+    bar
+}

@@ -1,0 +1,126 @@
+//! Process-wide setup: logging, limits, the runtime and signals.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, ValueEnum};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// A query that waits for a missing page occupies a blocking thread, and a rack loss makes about
+/// a thousand wait at once.
+const MAX_BLOCKING_THREAD_COUNT: usize = 1100;
+/// Workers only move bytes and schedule; SQL runs on blocking threads.
+const MAX_DEFAULT_WORKER_COUNT: usize = 16;
+
+#[derive(Args)]
+#[command(next_help_heading = "Process options")]
+pub struct ProcessOptions {
+    /// Log level, or a list such as `info,pagefill_cluster=debug` [default: info for `serve` and
+    /// `store`, otherwise warn]
+    #[arg(long, global = true, env = "PAGEFILL_LOG", value_name = "FILTER")]
+    log: Option<String>,
+
+    /// Format of the log on standard error
+    #[arg(
+        long,
+        global = true,
+        env = "PAGEFILL_LOG_FORMAT",
+        default_value = "text",
+        value_name = "FORMAT"
+    )]
+    log_format: LogFormat,
+
+    /// Threads for network I/O [default: one for each core, at most 16]
+    #[arg(
+        long,
+        global = true,
+        env = "PAGEFILL_WORKER_THREADS",
+        value_name = "COUNT"
+    )]
+    worker_threads: Option<NonZeroUsize>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl ProcessOptions {
+    /// Configures the process and runs `command` on the calling thread.
+    pub fn run(self, is_daemon: bool, command: impl Future<Output = Result<()>>) -> Result<()> {
+        self.initialize_logging(if is_daemon { "info" } else { "warn" })?;
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        if let Err(error) = setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: maximum,
+                maximum,
+            },
+        ) {
+            tracing::warn!(%error, "cannot raise the limit on file descriptors");
+        }
+        let default_worker_count = std::thread::available_parallelism()?
+            .get()
+            .min(MAX_DEFAULT_WORKER_COUNT);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(
+                self.worker_threads
+                    .map_or(default_worker_count, NonZeroUsize::get),
+            )
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .build()?;
+        let result = runtime.block_on(command);
+        // Dropping the runtime would wait for blocking threads, which may be waiting for the store.
+        runtime.shutdown_background();
+        result
+    }
+
+    fn initialize_logging(&self, default_filter: &str) -> Result<()> {
+        let filter = self.log.as_deref().unwrap_or(default_filter);
+        let filter =
+            EnvFilter::try_new(filter).with_context(|| format!("invalid --log {filter:?}"))?;
+        let subscriber = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(io::stderr);
+        match self.log_format {
+            LogFormat::Text if io::stderr().is_terminal() => subscriber.init(),
+            LogFormat::Text => subscriber.with_ansi(false).init(),
+            LogFormat::Json => subscriber.json().flatten_event(true).init(),
+        }
+        Ok(())
+    }
+}
+
+/// Receives SIGINT and SIGTERM from its creation on.
+pub struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    pub fn register() -> Result<Self> {
+        Ok(Self([
+            signal(SignalKind::interrupt())?,
+            signal(SignalKind::terminate())?,
+        ]))
+    }
+
+    pub async fn receive(&mut self) {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    }
+}
+
+/// Drops `command` on SIGINT or SIGTERM, so that its temporary files and processes are removed.
+pub async fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut signals = StopSignals::register()?;
+    tokio::select! {
+        result = command => result,
+        () = signals.receive() => bail!("interrupted"),
+    }
+}

@@ -1,0 +1,95 @@
+//! The spellings of `--timestamp`.
+
+use anyhow::{Result, bail};
+use jiff::Timestamp;
+use jiff::fmt::rfc2822;
+
+/// Larger Unix times are in milliseconds: this is the year 5138 in seconds and 1973 in milliseconds.
+const MAX_UNIX_SECONDS: i64 = 100_000_000_000;
+
+/// Parses ISO 8601 or RFC 2822 with an offset, Unix time, or a duration followed by `ago`.
+pub fn parse_timestamp(text: &str) -> Result<Timestamp> {
+    let text = text.trim();
+    if let Some(age) = text.strip_suffix("ago") {
+        return Ok(Timestamp::now().checked_sub(humantime::parse_duration(age.trim())?)?);
+    }
+    if let Ok(time) = rfc2822::parse(text) {
+        return Ok(time.timestamp());
+    }
+    let normalized = text
+        .to_uppercase()
+        .replace(" +", "+")
+        .replace(" -", "-")
+        .replace(" Z", "Z");
+    let normalized = match normalized.strip_suffix("UTC").map(str::trim_end) {
+        Some(time) if time.parse::<Timestamp>().is_ok() => time.to_owned(),
+        Some(time) => format!("{time}Z"),
+        None => normalized,
+    };
+    if let Ok(timestamp) = normalized.parse() {
+        return Ok(timestamp);
+    }
+    if text.parse::<jiff::civil::DateTime>().is_ok() {
+        bail!(
+            "a time and a time zone are required, as in 2027-01-07T13:05:00Z or \"2027-01-07 14:05 +01:00\""
+        );
+    }
+    match text.trim_start_matches('@').parse::<f64>() {
+        Ok(number) if number >= MAX_UNIX_SECONDS as f64 => {
+            Ok(Timestamp::from_millisecond(number as i64)?)
+        }
+        Ok(number) if number >= 0.0 => Ok(Timestamp::from_millisecond(
+            (number * 1000.0).round() as i64
+        )?),
+        _ => bail!("expected a form such as 2027-01-07T13:05:00Z, 1799327100 or \"10m ago\""),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equivalent_spellings_give_the_same_timestamp() {
+        for text in [
+            "2027-01-07T13:05:00Z",
+            " 2027-01-07t13:05:00.000z\r\n",
+            "2027-01-07 13:05 UTC",
+            "2027-01-07 14:05:00+01:00",
+            "2027-01-07 08:05:00 -0500",
+            "2027-01-07 13:05:00 +0000 UTC",
+            "2027-01-07 13:05:00+00",
+            "Thu, 07 Jan 2027 13:05:00 GMT",
+            "1799327100",
+            "@1799327100.0",
+            "1799327100000",
+        ] {
+            assert_eq!(
+                parse_timestamp(text).expect(text).as_second(),
+                1_799_327_100,
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn age_is_subtracted_from_the_current_time() {
+        let before = Timestamp::now().as_second();
+        let actual = parse_timestamp("1h 30m ago").unwrap().as_second() + 5400;
+        assert!((before..=Timestamp::now().as_second()).contains(&actual));
+    }
+
+    #[test]
+    fn ambiguous_and_invalid_text_is_rejected_with_the_cause() {
+        for (text, expected) in [
+            ("2027-01-07 13:05:00", "time zone"),
+            ("2027-01-07", "time zone"),
+            ("20270107", "time zone"),
+            ("yesterday", "expected a form"),
+            ("NaN", "expected a form"),
+        ] {
+            let message = parse_timestamp(text).unwrap_err().to_string();
+            assert!(message.contains(expected), "{text}: {message}");
+        }
+    }
+}

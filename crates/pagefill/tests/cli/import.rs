@@ -1,0 +1,190 @@
+//! `import` of databases in the states in which users have them.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
+
+use crate::fixture::{Fixture, create_database, expect_failure, expect_success, summarize_items};
+
+/// Returns the contents of the files whose names start with `prefix`.
+fn read_files(fixture: &Fixture, prefix: &str) -> BTreeMap<OsString, Vec<u8>> {
+    let entries = fs::read_dir(&fixture.directory)
+        .unwrap()
+        .map(Result::unwrap);
+    entries
+        .filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix))
+        .map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap()))
+        .collect()
+}
+
+/// Copies the files of the open database `live.db` to `crashed.db`, as a crash would leave them.
+fn copy_crash_image(fixture: &Fixture, recovery_suffix: &str) {
+    for suffix in ["", recovery_suffix] {
+        let [source, target] =
+            ["live", "crashed"].map(|name| fixture.get_path(&format!("{name}.db{suffix}")));
+        fs::copy(source, target).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn closed_database_is_imported_byte_for_byte_and_left_untouched() {
+    let fixture = Fixture::new().await;
+    let settings = [
+        "PRAGMA page_size = 512",
+        "PRAGMA page_size = 65536; PRAGMA encoding = 'UTF-16be'",
+        "PRAGMA auto_vacuum = FULL",
+        "PRAGMA journal_mode = WAL",
+        "PRAGMA journal_mode = PERSIST",
+    ];
+    for (index, pragmas) in settings.into_iter().enumerate() {
+        let name = format!("file:source {index}?.db");
+        drop(create_database(&fixture.get_path(&name), pragmas, 300));
+        let files = read_files(&fixture, &name);
+        let restored_path = fixture.round_trip(&format!("tenant-{index}"), &name).await;
+        assert!(
+            read_files(&fixture, &name) == files,
+            "the source changed with {pragmas}"
+        );
+        assert!(
+            fs::read(restored_path).unwrap() == files[&OsString::from(&name)],
+            "{pragmas}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn commits_in_a_write_ahead_log_are_included_through_a_symbolic_link() {
+    let fixture = Fixture::new().await;
+    let connection = create_database(
+        &fixture.get_path("live.db"),
+        "PRAGMA journal_mode = WAL; PRAGMA page_size = 4096",
+        500,
+    );
+    connection
+        .execute_batch("PRAGMA wal_checkpoint; UPDATE items SET value = 1")
+        .unwrap();
+    connection
+        .execute_batch("PRAGMA cache_size = 1; BEGIN; UPDATE items SET value = 2")
+        .unwrap();
+    copy_crash_image(&fixture, "-wal");
+    std::os::unix::fs::symlink("crashed.db", fixture.get_path("link")).unwrap();
+    let files = read_files(&fixture, "crashed.db");
+
+    assert_eq!(
+        summarize_items(&fixture.round_trip("acme", "link").await),
+        (500, 1, 1)
+    );
+    let mut actual_files = read_files(&fixture, "crashed.db");
+    actual_files.remove(&OsString::from("crashed.db-shm"));
+    assert!(actual_files == files);
+}
+
+#[tokio::test]
+async fn hot_journal_is_rolled_back_in_a_copy() {
+    let fixture = Fixture::new().await;
+    let connection = create_database(&fixture.get_path("live.db"), "PRAGMA cache_size = 1", 500);
+    let committed_bytes = fs::read(fixture.get_path("live.db")).unwrap();
+    connection
+        .execute_batch("BEGIN; UPDATE items SET value = 1")
+        .unwrap();
+    copy_crash_image(&fixture, "-journal");
+    let files = read_files(&fixture, "crashed.db");
+    assert!(
+        files[&OsString::from("crashed.db")] != committed_bytes,
+        "no page was spilled"
+    );
+
+    assert!(fs::read(fixture.round_trip("acme", "crashed.db").await).unwrap() == committed_bytes);
+    assert!(read_files(&fixture, "crashed.db") == files);
+}
+
+#[tokio::test]
+async fn database_in_use_is_imported_at_one_transaction() {
+    const ROW_COUNT: u32 = 20_000;
+    let fixture = Fixture::new().await;
+    for (tenant, journal_mode, extra_sql, flags) in [
+        ("rollback", "DELETE", "", &[][..]),
+        ("rollback-copy", "DELETE", "", &["--copy"]),
+        ("wal", "WAL", "", &[]),
+        (
+            "empty-wal",
+            "WAL",
+            "PRAGMA busy_timeout = 0; PRAGMA wal_checkpoint(TRUNCATE)",
+            &[],
+        ),
+    ] {
+        let connection = create_database(
+            &fixture.get_path(tenant),
+            &format!("PRAGMA journal_mode = {journal_mode}"),
+            ROW_COUNT,
+        );
+        let progress = Arc::new((AtomicU32::new(0), AtomicBool::new(false)));
+        let writer_progress = progress.clone();
+        let writer = std::thread::spawn(move || {
+            let (commit_count, is_stopped) = &*writer_progress;
+            while !is_stopped.load(Ordering::SeqCst) {
+                let sql = format!(
+                    "PRAGMA busy_timeout = 60000; UPDATE items SET value = value + 1; {extra_sql}"
+                );
+                connection.execute_batch(&sql).unwrap();
+                commit_count.fetch_add(1, Ordering::SeqCst);
+                std::thread::sleep(Duration::from_millis(30));
+            }
+        });
+        for attempt in 0..3 {
+            let (name, minimum_value) = (
+                format!("{tenant}-{attempt}"),
+                progress.0.load(Ordering::SeqCst),
+            );
+            expect_success(
+                fixture.build_store_command("import", &[&[&*name, tenant], flags].concat()),
+            )
+            .await;
+            expect_success(fixture.build_store_command("restore", &[&name, &name])).await;
+            let (row_count, lowest_value, highest_value) =
+                summarize_items(&fixture.get_path(&name));
+            assert_eq!(
+                (row_count, lowest_value),
+                (ROW_COUNT, highest_value),
+                "{name}"
+            );
+            assert!(lowest_value >= minimum_value, "{name}");
+        }
+        progress.1.store(true, Ordering::SeqCst);
+        writer.join().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn bad_input_is_rejected_with_its_cause_and_uploads_nothing() {
+    let fixture = Fixture::new().await;
+    fs::write(
+        fixture.get_path("dump.sql"),
+        "CREATE TABLE items (id);\n".repeat(50),
+    )
+    .unwrap();
+    drop(create_database(&fixture.get_path("good.db"), "", 100));
+    fs::write(
+        fixture.get_path("truncated.db"),
+        &fs::read(fixture.get_path("good.db")).unwrap()[..20_000],
+    )
+    .unwrap();
+    for (tenant, file, expected_message) in [
+        ("acme", "absent.db", "absent.db: No such file"),
+        ("acme", "dump.sql", "not a database"),
+        ("acme", "truncated.db", "malformed"),
+        ("acme", ".", "not a regular file"),
+        ("../acme", "good.db", "tenant name"),
+    ] {
+        expect_failure(
+            fixture.build_store_command("import", &[tenant, file]),
+            expected_message,
+        )
+        .await;
+    }
+    assert_eq!(fixture.store.get_stats().put_count, 0);
+    assert!(!fixture.get_path("absent.db").exists());
+}
