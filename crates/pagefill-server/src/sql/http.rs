@@ -1,0 +1,100 @@
+//! Hrana over HTTP.
+
+use std::io::Cursor;
+
+use axum::body::Body;
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use pagefill_format::TenantName;
+use pagefill_hrana::{Access, Batch, PipelineRequest, StreamRequest};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::io::AsyncReadExt;
+use tokio_util::io::ReaderStream;
+
+use super::stream::BackendStream;
+use super::tenant::Tenant;
+use super::{MAX_REQUEST_BYTES, parse_json};
+use crate::{ApiError, AppState, get_bearer_token};
+
+/// A request whose token was checked before its body was read.
+pub(super) struct Authorized<T> {
+    tenant: TenantName,
+    access: Access,
+    body: T,
+}
+
+impl<T: DeserializeOwned + Send + 'static> FromRequest<AppState> for Authorized<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &AppState) -> Result<Self, ApiError> {
+        let (mut parts, body) = request.into_parts();
+        let Tenant(tenant) = Tenant::from_request_parts(&mut parts, state).await?;
+        let access = state
+            .authenticator
+            .authorize_tenant(get_bearer_token(&parts.headers), &tenant)?;
+        let json = Bytes::from_request(Request::from_parts(parts, body), state).await;
+        let json = json.map_err(|rejection| match rejection.status() {
+            status @ StatusCode::PAYLOAD_TOO_LARGE => {
+                let message = format!("the request body exceeds {MAX_REQUEST_BYTES} bytes");
+                ApiError::new(status, "REQUEST_TOO_LARGE", message)
+            }
+            _ => ApiError::invalid_request(rejection),
+        })?;
+        Ok(Self {
+            tenant,
+            access,
+            body: parse_json(json).await?,
+        })
+    }
+}
+
+pub(super) async fn serve_pipeline(
+    State(state): State<AppState>,
+    Authorized {
+        tenant,
+        access,
+        body,
+    }: Authorized<PipelineRequest>,
+) -> Result<impl IntoResponse, ApiError> {
+    if let Some(index) = body.requests.iter().position(StreamRequest::is_internal) {
+        return Err(ApiError::invalid_request(format!(
+            "request {index} has an unknown type"
+        )));
+    }
+    let json = state.backend.execute(&tenant, body, access).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], json))
+}
+
+#[derive(Deserialize)]
+pub(super) struct CursorRequest {
+    baton: Option<String>,
+    batch: Batch,
+}
+
+pub(super) async fn serve_cursor(
+    State(state): State<AppState>,
+    Authorized {
+        tenant,
+        access,
+        body,
+    }: Authorized<CursorRequest>,
+) -> Result<impl IntoResponse, ApiError> {
+    let mut stream = BackendStream {
+        backend: state.backend,
+        tenant,
+        baton: body.baton,
+    };
+    let entries = stream.open_cursor(body.batch, access).await?;
+    let first_line = format!(
+        "{}\n",
+        serde_json::json!({"baton": stream.baton, "base_url": null})
+    );
+    let lines = ReaderStream::with_capacity(Cursor::new(first_line).chain(entries), 64 << 10);
+    Ok((
+        [(header::CONTENT_TYPE, "application/x-ndjson")],
+        Body::from_stream(lines),
+    ))
+}

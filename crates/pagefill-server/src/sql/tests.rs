@@ -1,0 +1,398 @@
+//! Tests of the endpoints on a backend over plain SQLite.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt};
+use pagefill_format::TenantName;
+use pagefill_hrana::{Access, Limits, PipelineRequest, PipelineResponse, Session};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
+
+use crate::{
+    AppState, Authenticator, Backend, Claims, ErrorKind, Listener, Permission, RequestError,
+    RootKey,
+};
+
+const LARGE_QUERY: &str =
+    "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 50000) SELECT i FROM n";
+
+/// Keeps a file for each tenant and issues single-use batons.
+struct SqliteBackend {
+    directory: TempDir,
+    sessions: Mutex<HashMap<String, Session>>,
+    baton_count: Mutex<u64>,
+}
+
+#[async_trait]
+impl Backend for SqliteBackend {
+    async fn execute(
+        &self,
+        tenant: &TenantName,
+        request: PipelineRequest,
+        access: Access,
+    ) -> Result<Bytes, RequestError> {
+        let mut sessions = self.sessions.lock();
+        let mut session = match request.baton {
+            Some(baton) => sessions.remove(&baton).ok_or(RequestError {
+                kind: ErrorKind::StreamExpired,
+                message: "expired".into(),
+            })?,
+            None => {
+                let connection =
+                    rusqlite::Connection::open(self.directory.path().join(tenant.as_str()));
+                Session::new(connection.unwrap(), Limits::default(), Box::new(|| None)).unwrap()
+            }
+        };
+        let results = session.execute(&request.requests, access);
+        *self.baton_count.lock() += 1;
+        let baton = (!session.is_closed()).then(|| self.baton_count.lock().to_string());
+        sessions.extend(baton.clone().zip(Some(session)));
+        Ok(serde_json::to_vec(&PipelineResponse {
+            baton,
+            base_url: None,
+            results,
+        })
+        .unwrap()
+        .into())
+    }
+}
+
+struct Server {
+    url: String,
+    backend: Arc<SqliteBackend>,
+    state: AppState,
+}
+
+impl Server {
+    fn start(authenticator: Authenticator) -> Self {
+        let directory = TempDir::new().unwrap();
+        let backend = Arc::new(SqliteBackend {
+            directory,
+            sessions: Mutex::default(),
+            baton_count: Mutex::default(),
+        });
+        let state = AppState::new(backend.clone(), authenticator);
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = listener.get_url().unwrap();
+        tokio::spawn(listener.serve(
+            crate::build_router(state.clone(), axum::Router::new()),
+            state.clone(),
+        ));
+        Self {
+            url,
+            backend,
+            state,
+        }
+    }
+
+    async fn post(
+        &self,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: impl ToString,
+    ) -> (u16, Vec<Value>) {
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = client
+            .post(format!("{}{path}", self.url))
+            .body(body.to_string());
+        let request = headers.iter().fold(request, |request, (name, value)| {
+            request.header(*name, *value)
+        });
+        let response = request.send().await.unwrap();
+        let status = response.status().as_u16();
+        (
+            status,
+            response
+                .text()
+                .await
+                .unwrap()
+                .lines()
+                .map(|line| serde_json::from_str(line).unwrap())
+                .collect(),
+        )
+    }
+
+    /// Connects to tenant `acme` and returns the answer to `hello`.
+    async fn connect(&self, token: Option<&str>) -> (Client, Value) {
+        let uri = format!("{}/t/acme", self.url.replace("http", "ws"))
+            .parse()
+            .unwrap();
+        let request = ClientRequestBuilder::new(uri)
+            .with_sub_protocol("hrana2")
+            .with_sub_protocol("hrana3");
+        let (socket, response) = tokio_tungstenite::connect_async(request).await.unwrap();
+        assert_eq!(response.headers()["sec-websocket-protocol"], "hrana3");
+        let mut client = Client(socket);
+        let response = client
+            .exchange_message(json!({"type": "hello", "jwt": token}))
+            .await;
+        (client, response)
+    }
+
+    async fn wait_until(&self, condition: impl Fn(&SqliteBackend) -> bool) {
+        let poll = async {
+            while !condition(&self.backend) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), poll)
+            .await
+            .unwrap();
+    }
+}
+
+struct Client(WebSocketStream<MaybeTlsStream<TcpStream>>);
+
+impl Client {
+    async fn receive_message(&mut self) -> Value {
+        match self.0.next().await.unwrap().unwrap() {
+            Message::Close(frame) => json!({"close_code": u16::from(frame.unwrap().code)}),
+            message => serde_json::from_str(message.to_text().unwrap()).unwrap(),
+        }
+    }
+
+    async fn exchange_message(&mut self, message: Value) -> Value {
+        self.0.send(message.to_string().into()).await.unwrap();
+        self.receive_message().await
+    }
+
+    async fn send_request(&mut self, request: Value) -> Value {
+        self.exchange_message(json!({"type": "request", "request_id": 7, "request": request}))
+            .await
+    }
+
+    async fn open_stream(&mut self, stream_id: i32) {
+        let response = self
+            .send_request(json!({"type": "open_stream", "stream_id": stream_id}))
+            .await;
+        assert_eq!(
+            response,
+            json!({"type": "response_ok", "request_id": 7, "response": {"type": "open_stream"}})
+        );
+    }
+
+    async fn run_sql(&mut self, stream_id: i32, sql: &str) -> Value {
+        self.send_request(json!({"type": "execute", "stream_id": stream_id, "stmt": {"sql": sql}}))
+            .await
+    }
+}
+
+fn create_pipeline(sql: &str) -> Value {
+    json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]})
+}
+
+#[tokio::test]
+async fn tenant_is_selected_by_path_then_namespace_then_host() {
+    let server = Server::start(Authenticator::disabled());
+    let headers = [("x-namespace", "second"), ("host", "third.localhost:1")];
+    for (path, headers, expected) in [
+        ("/t/v2/v2/pipeline", &headers[..], "v2"),
+        ("/v3/pipeline", &headers[..], "second"),
+        ("/v2/pipeline", &headers[1..], "third"),
+    ] {
+        assert_eq!(
+            server
+                .post(path, headers, create_pipeline("CREATE TABLE t (a)"))
+                .await
+                .0,
+            200
+        );
+        assert!(
+            server.backend.directory.path().join(expected).exists(),
+            "{expected}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn invalid_requests_get_errors_that_name_the_cause() {
+    let server = Server::start(Authenticator::disabled());
+    let valid_body = create_pipeline("SELECT 1").to_string();
+    for (path, body, expected_status, expected_text) in [
+        (
+            "/t/v2/pipeline",
+            valid_body.as_str(),
+            400,
+            "must end with a slash",
+        ),
+        ("/v2/pipeline", &valid_body, 400, "names no tenant"),
+        ("/t/a.b/v2/pipeline", &valid_body, 400, "a.b"),
+        ("/t/acme/v2/pipeline", "{}", 400, "missing field `requests`"),
+        (
+            "/t/acme/v2/pipeline",
+            r#"{"requests": [{"type": "read_spool"}]}"#,
+            400,
+            "unknown type",
+        ),
+        (
+            "/t/acme/v2/pipeline",
+            r#"{"baton": "old", "requests": []}"#,
+            400,
+            "STREAM_EXPIRED",
+        ),
+        (
+            "/t/acme/v2/pipeline",
+            &" ".repeat(super::MAX_REQUEST_BYTES + 1),
+            413,
+            "REQUEST_TOO_LARGE",
+        ),
+    ] {
+        let (status, lines) = server.post(path, &[], body).await;
+        assert_eq!(status, expected_status, "{lines:?}");
+        assert!(lines[0].to_string().contains(expected_text), "{lines:?}");
+    }
+}
+
+#[tokio::test]
+async fn http_cursor_returns_every_chunk_and_a_usable_baton() {
+    let server = Server::start(Authenticator::disabled());
+    let body =
+        json!({"batch": {"steps": [{"stmt": {"sql": "BEGIN"}}, {"stmt": {"sql": LARGE_QUERY}}]}});
+    let (_, lines) = server.post("/t/acme/v3/cursor", &[], body).await;
+    let values = lines
+        .iter()
+        .filter_map(|line| line["row"][0]["value"].as_str()?.parse::<u32>().ok());
+    assert!(values.eq(1..=50_000));
+    let body = json!({"baton": lines[0]["baton"], "requests": [{"type": "get_autocommit"}]});
+    let (_, lines) = server.post("/t/acme/v3/pipeline", &[], body).await;
+    assert_eq!(lines[0]["results"][0]["response"]["is_autocommit"], false);
+}
+
+#[tokio::test]
+async fn tokens_are_enforced_on_both_transports() {
+    let key = RootKey::from_secret(b"test secret");
+    let server = Server::start(Authenticator::new(&key));
+    let claims = Claims {
+        tenant: Some("acme".into()),
+        tenant_permission: Some(Permission::ReadOnly),
+        ..Claims::default()
+    };
+    let token = key.sign_token(&claims).unwrap();
+    let authorization = format!("Bearer {token}");
+    let headers = [("authorization", authorization.as_str())];
+    let body = create_pipeline("CREATE TABLE t (a)");
+    assert_eq!(server.post("/t/acme/v2/pipeline", &[], &body).await.0, 401);
+    assert_eq!(
+        server.post("/t/other/v3/cursor", &headers, &body).await.0,
+        403
+    );
+    let (_, lines) = server.post("/t/acme/v2/pipeline", &headers, &body).await;
+    assert_eq!(lines[0]["results"][0]["error"]["code"], "SQLITE_READONLY");
+
+    let (mut client, response) = server.connect(None).await;
+    assert_eq!(response["type"], "hello_error");
+    assert_eq!(client.receive_message().await["close_code"], 1008);
+    let (mut client, _) = server.connect(Some(&token)).await;
+    client.open_stream(1).await;
+    assert_eq!(
+        client.run_sql(1, "CREATE TABLE t (a)").await["error"]["code"],
+        "SQLITE_READONLY"
+    );
+}
+
+#[tokio::test]
+async fn websocket_shares_stored_sql_and_fetches_cursors() {
+    let server = Server::start(Authenticator::disabled());
+    let (mut client, _) = server.connect(None).await;
+    client
+        .send_request(json!({"type": "store_sql", "sql_id": 5, "sql": LARGE_QUERY}))
+        .await;
+    client.open_stream(1).await;
+    let batch = json!({"steps": [{"stmt": {"sql_id": 5}}]});
+    client
+        .send_request(
+            json!({"type": "open_cursor", "stream_id": 1, "cursor_id": 2, "batch": batch}),
+        )
+        .await;
+    let (mut entry_count, mut is_done) = (0, false);
+    while !is_done {
+        let response = client
+            .send_request(json!({"type": "fetch_cursor", "cursor_id": 2, "max_count": 9000}))
+            .await;
+        let fetched_count = response["response"]["entries"].as_array().unwrap().len();
+        assert!((1..=9000).contains(&fetched_count));
+        (entry_count, is_done) = (
+            entry_count + fetched_count,
+            response["response"]["done"] == true,
+        );
+    }
+    assert_eq!(entry_count, 50_002);
+    for request in [
+        json!({"type": "close_cursor", "cursor_id": 2}),
+        json!({"type": "describe", "stream_id": 1, "sql_id": 5}),
+        json!({"type": "close_stream", "stream_id": 1}),
+    ] {
+        assert_eq!(
+            client.send_request(request.clone()).await["response"]["type"],
+            request["type"]
+        );
+    }
+    assert!(server.backend.sessions.lock().is_empty());
+    assert_eq!(
+        client.run_sql(1, "SELECT 1").await["error"]["code"],
+        "STREAM_NOT_OPEN"
+    );
+    assert_eq!(
+        client.send_request(json!({"type": "unknown"})).await["close_code"],
+        1002
+    );
+}
+
+#[tokio::test]
+async fn websocket_stream_fails_permanently_once_its_transaction_is_lost() {
+    let server = Server::start(Authenticator::disabled());
+    let (mut client, _) = server.connect(None).await;
+    client.open_stream(1).await;
+    client.run_sql(1, "BEGIN").await;
+    server.backend.sessions.lock().clear();
+    for _ in 0..2 {
+        assert_eq!(
+            client.run_sql(1, "CREATE TABLE t (a)").await["error"]["code"],
+            "STREAM_EXPIRED"
+        );
+    }
+    client.open_stream(2).await;
+    assert_eq!(
+        client.run_sql(2, "CREATE TABLE t (a)").await["type"],
+        "response_ok"
+    );
+}
+
+#[tokio::test]
+async fn websocket_keeps_only_autocommit_streams_alive_and_closes_all_on_disconnect() {
+    let server = Server::start(Authenticator::disabled());
+    let (mut client, _) = server.connect(None).await;
+    for (stream_id, sql) in [(1, "BEGIN"), (2, "CREATE TEMP TABLE t (a)")] {
+        client.open_stream(stream_id).await;
+        client.run_sql(stream_id, sql).await;
+    }
+    server
+        .wait_until(|backend| !backend.sessions.lock().contains_key("2"))
+        .await;
+    assert!(server.backend.sessions.lock().contains_key("1"));
+    assert_eq!(
+        client.run_sql(2, "SELECT * FROM t").await["type"],
+        "response_ok"
+    );
+    drop(client);
+    server
+        .wait_until(|backend| backend.sessions.lock().is_empty())
+        .await;
+}
+
+#[tokio::test]
+async fn shutdown_closes_websockets() {
+    let server = Server::start(Authenticator::disabled());
+    let (mut client, _) = server.connect(None).await;
+    client.open_stream(1).await;
+    server.state.shutdown.cancel();
+    assert_eq!(client.receive_message().await["close_code"], 1001);
+}

@@ -1,0 +1,259 @@
+//! Hrana over WebSocket: the connection, with its authentication and flow control.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::extract::ws::rejection::WebSocketUpgradeRejection;
+use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
+use axum::response::Response;
+use futures::stream::SplitStream;
+use futures::{Sink, SinkExt, StreamExt};
+use pagefill_format::TenantName;
+use pagefill_hrana::Error;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
+
+use super::tenant::Tenant;
+use super::websocket_router::{Request, Route, Router};
+use super::websocket_stream::Job;
+use super::{MAX_REQUEST_BYTES, parse_json};
+use crate::{ApiError, AppState};
+
+/// Unanswered requests hold permits for their size, and at least this many, out of
+/// `MAX_REQUEST_BYTES`. Reading pauses while none are left.
+const MIN_REQUEST_PERMITS: usize = MAX_REQUEST_BYTES / 4096;
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// Pings keep proxies from closing an idle connection, and make TCP notice a dead client.
+const PING_INTERVAL: Duration = Duration::from_secs(30);
+const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+/// The limit of RFC 6455.
+const MAX_CLOSE_REASON_BYTES: usize = 123;
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum ClientMessage {
+    Hello { jwt: Option<String> },
+    Request { request_id: i32, request: Request },
+}
+
+/// A message for the client, with the permits that are released once it has been sent.
+type Outgoing = (Message, Option<OwnedSemaphorePermit>);
+
+/// Sends the response to one request.
+pub(super) struct Responder {
+    request_id: i32,
+    permit: Option<OwnedSemaphorePermit>,
+    outgoing: mpsc::Sender<Outgoing>,
+}
+
+impl Responder {
+    /// Sends a JSON response or an error. Waits while the client is not reading.
+    pub async fn send_result(self, result: Result<&str, &Error>) {
+        let request_id = self.request_id;
+        let text = match result {
+            Ok(json) => {
+                format!(r#"{{"type":"response_ok","request_id":{request_id},"response":{json}}}"#)
+            }
+            Err(error) => {
+                json!({"type": "response_error", "request_id": request_id, "error": error})
+                    .to_string()
+            }
+        };
+        let _is_disconnected = self.outgoing.send((text.into(), self.permit)).await;
+    }
+}
+
+pub(super) fn convert_error(error: ApiError) -> Error {
+    Error::new(error.code, error.message)
+}
+
+pub(super) async fn accept_upgrade(
+    State(state): State<AppState>,
+    Tenant(tenant): Tenant,
+    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+) -> Result<Response, ApiError> {
+    let upgrade = upgrade.map_err(|rejection| {
+        ApiError::invalid_request(format!(
+            "expected a WebSocket handshake, or a POST to v2/pipeline: {rejection}"
+        ))
+    })?;
+    let task_token = state.tasks.token();
+    Ok(upgrade
+        .protocols(["hrana3", "hrana2", "hrana1"])
+        .read_buffer_size(16 << 10)
+        .max_message_size(MAX_REQUEST_BYTES)
+        .max_frame_size(MAX_REQUEST_BYTES)
+        .on_upgrade(|socket| async move {
+            serve_socket(socket, state, tenant).await;
+            drop(task_token);
+        }))
+}
+
+async fn serve_socket(socket: WebSocket, state: AppState, tenant: TenantName) {
+    let (mut sink, source) = socket.split();
+    let (outgoing, mut outgoing_receiver) = mpsc::channel(16);
+    let connection = Connection {
+        router: Router::new(state.clone(), tenant.clone()),
+        state,
+        tenant,
+        token: None,
+        has_hello: false,
+        permits: Arc::new(Semaphore::new(MAX_REQUEST_BYTES)),
+        outgoing,
+    };
+    // The channel closes once reading has stopped and every accepted request has been answered.
+    let write_messages = async {
+        loop {
+            let (message, _permit) = match timeout(PING_INTERVAL, outgoing_receiver.recv()).await {
+                Ok(Some(outgoing)) => outgoing,
+                Ok(None) => return Ok(()),
+                Err(_) => (Message::Ping(Default::default()), None),
+            };
+            send_message(&mut sink, message).await?;
+        }
+    };
+    let read_messages = async { Ok::<_, ()>(connection.read_messages(source).await) };
+    if let Ok(((code, reason), ())) = tokio::try_join!(read_messages, write_messages) {
+        let reason = reason[..reason.floor_char_boundary(MAX_CLOSE_REASON_BYTES)].into();
+        let _is_disconnected =
+            send_message(&mut sink, Message::Close(Some(CloseFrame { code, reason }))).await;
+        let _is_disconnected = timeout(SEND_TIMEOUT, sink.close()).await;
+    }
+}
+
+async fn send_message(sink: &mut (impl Sink<Message> + Unpin), message: Message) -> Result<(), ()> {
+    timeout(SEND_TIMEOUT, sink.send(message))
+        .await
+        .map_err(drop)?
+        .map_err(drop)
+}
+
+struct Connection {
+    state: AppState,
+    tenant: TenantName,
+    token: Option<String>,
+    has_hello: bool,
+    router: Router,
+    permits: Arc<Semaphore>,
+    outgoing: mpsc::Sender<Outgoing>,
+}
+
+impl Connection {
+    /// Returns the code and reason with which to close the connection.
+    async fn read_messages(mut self, mut source: SplitStream<WebSocket>) -> (u16, String) {
+        let mut hello_timeout = std::pin::pin!(tokio::time::sleep(HELLO_TIMEOUT));
+        loop {
+            let message = tokio::select! {
+                message = source.next() => message,
+                () = self.state.shutdown.cancelled() => return (close_code::AWAY, "the server is shutting down".into()),
+                () = &mut hello_timeout, if !self.has_hello => return (close_code::POLICY, "no hello message was received".into()),
+            };
+            let text = match message {
+                Some(Ok(Message::Text(text))) => text,
+                Some(Ok(Message::Ping(_) | Message::Pong(_))) => continue,
+                Some(Ok(Message::Binary(_))) => {
+                    return (
+                        close_code::UNSUPPORTED,
+                        "only JSON text frames are supported".into(),
+                    );
+                }
+                Some(Ok(Message::Close(_))) | None => return (close_code::NORMAL, String::new()),
+                Some(Err(error)) => return (close_code::PROTOCOL, error.to_string()),
+            };
+            let message_bytes = text.len();
+            match parse_json(text.into()).await {
+                Ok(ClientMessage::Hello { jwt }) => {
+                    if let Err(error) = self.handle_hello(jwt).await {
+                        return (close_code::POLICY, error.message);
+                    }
+                }
+                Ok(ClientMessage::Request {
+                    request_id,
+                    request,
+                }) if self.has_hello => {
+                    self.handle_request(request_id, request, message_bytes)
+                        .await;
+                }
+                Ok(_) => {
+                    return (
+                        close_code::PROTOCOL,
+                        "the first message must be hello".into(),
+                    );
+                }
+                Err(error) => return (close_code::PROTOCOL, error.message),
+            }
+        }
+    }
+
+    async fn handle_hello(&mut self, token: Option<String>) -> Result<(), ApiError> {
+        let result = self
+            .state
+            .authenticator
+            .authorize_tenant(token.as_deref(), &self.tenant);
+        let response = match &result {
+            Ok(_) => json!({"type": "hello_ok"}),
+            Err(error) => json!({"type": "hello_error", "error": error}),
+        };
+        (self.token, self.has_hello) = (token, true);
+        let _is_disconnected = self
+            .outgoing
+            .send((response.to_string().into(), None))
+            .await;
+        result.map(drop)
+    }
+
+    async fn handle_request(
+        &mut self,
+        request_id: i32,
+        request: Request,
+        mut request_bytes: usize,
+    ) {
+        let mut responder = Responder {
+            request_id,
+            permit: None,
+            outgoing: self.outgoing.clone(),
+        };
+        // The token is checked for every request, because it may have expired since `hello`.
+        let access = self
+            .state
+            .authenticator
+            .authorize_tenant(self.token.as_deref(), &self.tenant);
+        let routed = access.map_err(convert_error).and_then(|access| {
+            Ok((
+                self.router.route_request(request, &mut request_bytes)?,
+                access,
+            ))
+        });
+        match routed {
+            Ok((Route::Stream(stream, operation), access)) => {
+                let permit_count = request_bytes.max(MIN_REQUEST_PERMITS) as u32;
+                responder.permit = self
+                    .permits
+                    .clone()
+                    .acquire_many_owned(permit_count)
+                    .await
+                    .ok();
+                if let Err(error) = stream.send(Job {
+                    operation,
+                    access,
+                    responder,
+                }) {
+                    error
+                        .0
+                        .responder
+                        .send_result(Err(&Error::new("STREAM_CLOSED", "the stream is closed")))
+                        .await;
+                }
+            }
+            Ok((Route::Response(response_type), _)) => {
+                responder
+                    .send_result(Ok(&json!({"type": response_type}).to_string()))
+                    .await;
+            }
+            Err(error) => responder.send_result(Err(&error)).await,
+        }
+    }
+}

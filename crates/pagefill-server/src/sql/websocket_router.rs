@@ -1,0 +1,241 @@
+//! The streams, cursors and stored SQL of one WebSocket connection.
+
+use std::collections::HashMap;
+
+use pagefill_format::TenantName;
+use pagefill_hrana::{Batch, Error, SqlSource, Stmt, StoredSql, StreamRequest};
+use serde::Deserialize;
+use tokio::sync::mpsc;
+
+use super::MAX_REQUEST_BYTES;
+use super::stream::BackendStream;
+use super::websocket_stream::{Job, Operation, serve_stream};
+use crate::AppState;
+
+const MAX_STREAM_COUNT: usize = 1024;
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(super) enum Request {
+    OpenStream {
+        stream_id: i32,
+    },
+    CloseStream {
+        stream_id: i32,
+    },
+    Execute {
+        stream_id: i32,
+        stmt: Stmt,
+    },
+    Batch {
+        stream_id: i32,
+        batch: Batch,
+    },
+    Sequence {
+        stream_id: i32,
+        #[serde(flatten)]
+        source: SqlSource,
+    },
+    Describe {
+        stream_id: i32,
+        #[serde(flatten)]
+        source: SqlSource,
+    },
+    GetAutocommit {
+        stream_id: i32,
+    },
+    StoreSql {
+        sql_id: i32,
+        sql: String,
+    },
+    CloseSql {
+        sql_id: i32,
+    },
+    OpenCursor {
+        stream_id: i32,
+        cursor_id: i32,
+        batch: Batch,
+    },
+    FetchCursor {
+        cursor_id: i32,
+        max_count: usize,
+    },
+    CloseCursor {
+        cursor_id: i32,
+    },
+}
+
+pub(super) enum Route {
+    /// The request is complete; its response has only this type.
+    Response(&'static str),
+    Stream(mpsc::UnboundedSender<Job>, Operation),
+}
+
+pub(super) struct Router {
+    state: AppState,
+    tenant: TenantName,
+    stored_sql: StoredSql,
+    streams: HashMap<i32, mpsc::UnboundedSender<Job>>,
+    /// Stream ids by cursor id.
+    cursor_streams: HashMap<i32, i32>,
+}
+
+impl Router {
+    pub fn new(state: AppState, tenant: TenantName) -> Self {
+        Self {
+            state,
+            tenant,
+            stored_sql: StoredSql::default(),
+            streams: HashMap::new(),
+            cursor_streams: HashMap::new(),
+        }
+    }
+
+    /// Applies `request` to the connection's state, and adds the size of any stored SQL that it
+    /// uses to `request_bytes`.
+    pub fn route_request(
+        &mut self,
+        mut request: Request,
+        request_bytes: &mut usize,
+    ) -> Result<Route, Error> {
+        let mut inline_sql = |source: &mut SqlSource| {
+            if source.sql_id.is_some() {
+                let sql = self.stored_sql.resolve(source)?;
+                *request_bytes += sql.len();
+                if *request_bytes > MAX_REQUEST_BYTES {
+                    let message = format!(
+                        "with its stored SQL, the request exceeds {MAX_REQUEST_BYTES} bytes"
+                    );
+                    return Err(Error::new("REQUEST_TOO_LARGE", message));
+                }
+                *source = sql.into();
+            }
+            Ok(())
+        };
+        match &mut request {
+            Request::Execute {
+                stmt: Stmt { source, .. },
+                ..
+            }
+            | Request::Sequence { source, .. }
+            | Request::Describe { source, .. } => inline_sql(source)?,
+            Request::Batch { batch, .. } | Request::OpenCursor { batch, .. } => {
+                batch
+                    .steps
+                    .iter_mut()
+                    .try_for_each(|step| inline_sql(&mut step.stmt.source))?;
+            }
+            _ => {}
+        }
+        let (stream_id, operation) = match request {
+            Request::Execute { stream_id, stmt } => (
+                stream_id,
+                Operation::Pipeline(StreamRequest::Execute { stmt }),
+            ),
+            Request::Batch { stream_id, batch } => (
+                stream_id,
+                Operation::Pipeline(StreamRequest::Batch { batch }),
+            ),
+            Request::Sequence { stream_id, source } => (
+                stream_id,
+                Operation::Pipeline(StreamRequest::Sequence(source)),
+            ),
+            Request::Describe { stream_id, source } => (
+                stream_id,
+                Operation::Pipeline(StreamRequest::Describe(source)),
+            ),
+            Request::GetAutocommit { stream_id } => {
+                (stream_id, Operation::Pipeline(StreamRequest::GetAutocommit))
+            }
+            Request::OpenStream { stream_id } => {
+                self.open_stream(stream_id)?;
+                return Ok(Route::Response("open_stream"));
+            }
+            Request::CloseStream { stream_id } => {
+                self.cursor_streams
+                    .retain(|_, cursor_stream_id| *cursor_stream_id != stream_id);
+                return Ok(match self.streams.remove(&stream_id) {
+                    Some(stream) => {
+                        Route::Stream(stream, Operation::Pipeline(StreamRequest::Close))
+                    }
+                    None => Route::Response("close_stream"),
+                });
+            }
+            Request::StoreSql { sql_id, sql } => {
+                self.stored_sql.insert(sql_id, &sql)?;
+                return Ok(Route::Response("store_sql"));
+            }
+            Request::CloseSql { sql_id } => {
+                self.stored_sql.remove(sql_id);
+                return Ok(Route::Response("close_sql"));
+            }
+            Request::OpenCursor {
+                stream_id,
+                cursor_id,
+                batch,
+            } => {
+                if self
+                    .cursor_streams
+                    .iter()
+                    .any(|(&cursor, &stream)| cursor == cursor_id || stream == stream_id)
+                {
+                    let message = format!(
+                        "cursor_id {cursor_id} is in use, or stream {stream_id} already has a cursor"
+                    );
+                    return Err(Error::new("CURSOR_IN_USE", message));
+                }
+                if self.streams.contains_key(&stream_id) {
+                    self.cursor_streams.insert(cursor_id, stream_id);
+                }
+                (stream_id, Operation::OpenCursor(batch))
+            }
+            Request::FetchCursor {
+                cursor_id,
+                max_count,
+            } => match self.cursor_streams.get(&cursor_id) {
+                Some(&stream_id) => (stream_id, Operation::FetchCursor { max_count }),
+                None => {
+                    return Err(Error::new(
+                        "CURSOR_NOT_OPEN",
+                        format!("cursor {cursor_id} is not open"),
+                    ));
+                }
+            },
+            Request::CloseCursor { cursor_id } => match self.cursor_streams.remove(&cursor_id) {
+                Some(stream_id) => (stream_id, Operation::CloseCursor),
+                None => return Ok(Route::Response("close_cursor")),
+            },
+        };
+        match self.streams.get(&stream_id) {
+            Some(stream) => Ok(Route::Stream(stream.clone(), operation)),
+            None => Err(Error::new(
+                "STREAM_NOT_OPEN",
+                format!("stream {stream_id} is not open"),
+            )),
+        }
+    }
+
+    fn open_stream(&mut self, stream_id: i32) -> Result<(), Error> {
+        if self.streams.contains_key(&stream_id) {
+            return Err(Error::new(
+                "STREAM_ID_IN_USE",
+                format!("stream {stream_id} is already open"),
+            ));
+        }
+        if self.streams.len() == MAX_STREAM_COUNT {
+            return Err(Error::new(
+                "TOO_MANY_STREAMS",
+                format!("a connection is limited to {MAX_STREAM_COUNT} streams"),
+            ));
+        }
+        let (sender, jobs) = mpsc::unbounded_channel();
+        let stream = BackendStream {
+            backend: self.state.backend.clone(),
+            tenant: self.tenant.clone(),
+            baton: None,
+        };
+        self.state.tasks.spawn(serve_stream(stream, jobs));
+        self.streams.insert(stream_id, sender);
+        Ok(())
+    }
+}
