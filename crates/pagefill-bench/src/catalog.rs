@@ -119,6 +119,9 @@ impl Catalog {
         location.import_tenant(&name, &path).await?;
         tracing::info!("imported {name} in {:.1?}", start.elapsed());
 
+        if self.options.aging_writes == 0 {
+            return Ok(template);
+        }
         template.dataset.aged_order_count = self.options.aging_writes;
         let mut server = Server::new(&location, work_directory, "aging", "aging");
         server.arguments = serve_arguments.to_vec();
