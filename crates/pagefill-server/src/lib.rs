@@ -51,9 +51,10 @@ pub fn build_router(state: AppState, admin_router: Router) -> Router {
     let cors = CorsLayer::permissive().allow_headers(AllowHeaders::mirror_request());
     sql::build_router()
         .with_state(state.clone())
-        .layer(cors)
         .merge(admin_router)
         .fallback(reject_unknown_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(cors)
         .layer(from_fn_with_state(state.clone(), middleware::check_origin))
         .layer(map_response_with_state(
             state,
@@ -66,4 +67,9 @@ async fn reject_unknown_path(method: Method, uri: Uri) -> ApiError {
     let path = uri.path();
     let message = format!("no endpoint {method} {path}; a tenant's base URL is /t/TENANT/");
     ApiError::new(StatusCode::NOT_FOUND, "NOT_FOUND", message)
+}
+
+async fn reject_method(method: Method, uri: Uri) -> ApiError {
+    let message = format!("{} does not accept {method}", uri.path());
+    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", message)
 }

@@ -1,0 +1,169 @@
+//! Key files and tokens.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
+use pagefill_hrana::Access;
+use pagefill_server::{Authenticator, Claims, Permission, RootKey};
+
+fn create_tenant_claims(permission: Option<Permission>) -> Claims {
+    Claims {
+        tenant: Some("acme".to_owned()),
+        tenant_permission: permission,
+        ..Claims::default()
+    }
+}
+
+fn authorize(
+    authenticator: &Authenticator,
+    token: &str,
+    tenant: &str,
+) -> Result<Access, &'static str> {
+    authenticator
+        .authorize_tenant(Some(token), &tenant.parse().unwrap())
+        .map_err(|error| error.code)
+}
+
+#[test]
+fn tenant_token_grants_its_permission_on_its_tenant_only() {
+    let key = RootKey::from_secret(b"key");
+    let authenticator = Authenticator::new(&key);
+    for (permission, expected) in [
+        (None, Access::ReadWrite),
+        (Some(Permission::ReadWrite), Access::ReadWrite),
+        (Some(Permission::ReadOnly), Access::ReadOnly),
+    ] {
+        let token = key.sign_token(&create_tenant_claims(permission)).unwrap();
+        assert_eq!(authorize(&authenticator, &token, "acme"), Ok(expected));
+        assert_eq!(authorize(&authenticator, &token, "Acme"), Err("FORBIDDEN"));
+        assert!(
+            authenticator
+                .authorize_admin(Some(&token), Permission::ReadOnly)
+                .is_err()
+        );
+    }
+}
+
+#[test]
+fn admin_token_grants_its_permission_and_no_sql() {
+    let key = RootKey::from_secret(b"key");
+    let authenticator = Authenticator::new(&key);
+    for (permission, can_write) in [(Permission::ReadOnly, false), (Permission::ReadWrite, true)] {
+        let token = key
+            .sign_token(&Claims {
+                admin_permission: Some(permission),
+                ..Claims::default()
+            })
+            .unwrap();
+        assert!(
+            authenticator
+                .authorize_admin(Some(&token), Permission::ReadOnly)
+                .is_ok()
+        );
+        assert_eq!(
+            authenticator
+                .authorize_admin(Some(&token), Permission::ReadWrite)
+                .is_ok(),
+            can_write
+        );
+        assert_eq!(authorize(&authenticator, &token, "acme"), Err("FORBIDDEN"));
+    }
+}
+
+#[test]
+fn token_without_the_cluster_signature_is_rejected() {
+    let key = RootKey::from_secret(b"key");
+    let authenticator = Authenticator::new(&key);
+    let claims = create_tenant_claims(None);
+    let encode = |json: &str| BASE64_URL_SAFE_NO_PAD.encode(json);
+    let read_only_token = key
+        .sign_token(&create_tenant_claims(Some(Permission::ReadOnly)))
+        .unwrap();
+    let [header, _, signature] = read_only_token
+        .split('.')
+        .collect::<Vec<_>>()
+        .try_into()
+        .unwrap();
+    for token in [
+        String::new(),
+        RootKey::from_secret(b"other key")
+            .sign_token(&claims)
+            .unwrap(),
+        jsonwebtoken::encode(
+            &Header::default(),
+            &claims,
+            &EncodingKey::from_secret(b"key"),
+        )
+        .unwrap(),
+        format!(
+            "{}.{}.",
+            encode(r#"{"alg":"none"}"#),
+            encode(r#"{"id":"acme"}"#)
+        ),
+        format!(
+            "{header}.{}.{signature}",
+            encode(r#"{"id":"acme","a":"rw"}"#)
+        ),
+    ] {
+        assert_eq!(
+            authorize(&authenticator, &token, "acme"),
+            Err("AUTH_JWT_INVALID"),
+            "{token}"
+        );
+    }
+}
+
+#[test]
+fn cached_token_expires() {
+    let key = RootKey::from_secret(b"key");
+    let authenticator = Authenticator::new(&key);
+    let expiry = get_current_timestamp() + 2;
+    let token = key
+        .sign_token(&Claims {
+            expiry_unix_seconds: Some(expiry),
+            ..create_tenant_claims(None)
+        })
+        .unwrap();
+    assert!(authorize(&authenticator, &token, "acme").is_ok() || get_current_timestamp() >= expiry);
+    while get_current_timestamp() < expiry {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    assert_eq!(
+        authorize(&authenticator, &token, "acme"),
+        Err("AUTH_JWT_EXPIRED")
+    );
+}
+
+#[test]
+fn key_file_is_private_never_overwritten_and_tolerates_windows_editors() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster.key");
+    RootKey::generate_file(&path).unwrap();
+    assert_eq!(
+        fs::metadata(&path).unwrap().permissions().mode() & 0o777,
+        0o600
+    );
+    let expected = RootKey::read_file(&path).unwrap().derive_cluster_key();
+    assert!(RootKey::generate_file(&path).is_err());
+
+    let secret = fs::read_to_string(&path).unwrap().trim().to_owned();
+    for text in [secret.clone(), format!("\u{feff}{secret}\r\n\r\n")] {
+        fs::write(&path, text).unwrap();
+        assert_eq!(
+            RootKey::read_file(&path).unwrap().derive_cluster_key(),
+            expected
+        );
+    }
+    for text in [
+        String::new(),
+        secret[..20].to_owned(),
+        format!("{secret}\n{secret}"),
+    ] {
+        fs::write(&path, text).unwrap();
+        let message = format!("{:#}", RootKey::read_file(&path).err().unwrap());
+        assert!(message.contains("one line of at least 32") && !message.contains(&secret[..20]));
+    }
+}
