@@ -7,14 +7,19 @@ mod key;
 mod listener;
 mod middleware;
 mod sql;
+mod status_page;
 
 use std::sync::Arc;
 
 use axum::Router;
-use axum::http::{Method, StatusCode, Uri};
+use axum::extract::{Request, State};
+use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use tower::ServiceExt;
 use tower_http::cors::{AllowHeaders, CorsLayer};
 
 pub use auth::{Authenticator, Claims, Permission, get_bearer_token};
@@ -45,12 +50,15 @@ impl AppState {
     }
 }
 
-/// Returns the SQL endpoints and `admin_router`, behind the common middleware.
+/// Returns the SQL endpoints, the status page and `admin_router`, behind the common middleware.
 pub fn build_router(state: AppState, admin_router: Router) -> Router {
     // The wildcard does not cover `Authorization`, so the requested headers are echoed.
     let cors = CorsLayer::permissive().allow_headers(AllowHeaders::mirror_request());
-    sql::build_router()
-        .with_state(state.clone())
+    let sql_router = sql::build_router().with_state(state.clone());
+    Router::new()
+        .route("/", get(serve_root).with_state(sql_router.clone()))
+        .merge(sql_router)
+        .merge(status_page::build_asset_router())
         .merge(admin_router)
         .fallback(reject_unknown_path)
         .method_not_allowed_fallback(reject_method)
@@ -63,6 +71,15 @@ pub fn build_router(state: AppState, admin_router: Router) -> Router {
         .layer(from_fn(middleware::record_request))
 }
 
+/// Serves the status page, or the WebSocket of a client that names its tenant in `Host`.
+async fn serve_root(State(sql_router): State<Router>, mut request: Request) -> Response {
+    if !request.headers().contains_key(header::SEC_WEBSOCKET_KEY) {
+        return status_page::create_response();
+    }
+    *request.uri_mut() = Uri::from_static("/ws");
+    sql_router.oneshot(request).await.into_response()
+}
+
 async fn reject_unknown_path(method: Method, uri: Uri) -> ApiError {
     let path = uri.path();
     let message = format!("no endpoint {method} {path}; a tenant's base URL is /t/TENANT/");
@@ -71,5 +88,9 @@ async fn reject_unknown_path(method: Method, uri: Uri) -> ApiError {
 
 async fn reject_method(method: Method, uri: Uri) -> ApiError {
     let message = format!("{} does not accept {method}", uri.path());
-    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", message)
+    ApiError::new(
+        StatusCode::METHOD_NOT_ALLOWED,
+        "METHOD_NOT_ALLOWED",
+        message,
+    )
 }

@@ -95,7 +95,7 @@ fn token_without_the_cluster_signature_is_rejected() {
         jsonwebtoken::encode(
             &Header::default(),
             &claims,
-            &EncodingKey::from_secret(b"key"),
+            &EncodingKey::from_secret(b"key").unwrap(),
         )
         .unwrap(),
         format!(

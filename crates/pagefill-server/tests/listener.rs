@@ -1,4 +1,4 @@
-//! Shutdown of the listener.
+//! Routing and shutdown.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use pagefill_format::TenantName;
 use pagefill_hrana::{Access, PipelineRequest};
 use pagefill_server::{AppState, Authenticator, Backend, Listener, RequestError, build_router};
 use tokio::sync::Barrier;
+use tokio::task::JoinHandle;
 
 struct UnusedBackend;
 
@@ -25,6 +26,14 @@ impl Backend for UnusedBackend {
     }
 }
 
+fn start_server(admin_router: Router) -> (String, AppState, JoinHandle<()>) {
+    let state = AppState::new(Arc::new(UnusedBackend), Authenticator::disabled());
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = listener.get_url().unwrap();
+    let server = listener.serve(build_router(state.clone(), admin_router), state.clone());
+    (url, state, tokio::spawn(server))
+}
+
 #[tokio::test]
 async fn shutdown_waits_for_a_request_in_progress() {
     let barrier = Arc::new(Barrier::new(2));
@@ -34,13 +43,9 @@ async fn shutdown_waits_for_a_request_in_progress() {
         handler_barrier.wait().await;
         "finished"
     };
-    let state = AppState::new(Arc::new(UnusedBackend), Authenticator::disabled());
-    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let url = listener.get_url().unwrap();
-    let router = build_router(state.clone(), Router::new().route("/", get(handler)));
-    let server = tokio::spawn(listener.serve(router, state.clone()));
+    let (url, state, server) = start_server(Router::new().route("/slow", get(handler)));
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
-    let request = tokio::spawn(client.get(url).send());
+    let request = tokio::spawn(client.get(format!("{url}/slow")).send());
 
     barrier.wait().await;
     state.shutdown.cancel();
@@ -51,4 +56,44 @@ async fn shutdown_waits_for_a_request_in_progress() {
     assert_eq!(response.headers()["connection"], "close");
     assert_eq!(response.text().await.unwrap(), "finished");
     server.await.unwrap();
+}
+
+#[tokio::test]
+async fn root_serves_the_status_page_and_websockets() {
+    let (url, ..) = start_server(Router::new());
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let page = client.get(&url).send().await.unwrap().text().await.unwrap();
+    assert!(page.contains("<title>pagefill</title>"));
+
+    let mut request = client.get(&url);
+    for (name, value) in [
+        ("host", "acme.localhost"),
+        ("connection", "upgrade"),
+        ("upgrade", "websocket"),
+        ("sec-websocket-version", "13"),
+        ("sec-websocket-key", "MDEyMzQ1Njc4OWFiY2RlZg=="),
+        ("sec-websocket-protocol", "hrana2"),
+    ] {
+        request = request.header(name, value);
+    }
+    assert_eq!(request.send().await.unwrap().status(), 101);
+}
+
+#[tokio::test]
+async fn preflight_allows_the_authorization_header() {
+    let (url, ..) = start_server(Router::new());
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = client
+        .request(
+            reqwest::Method::OPTIONS,
+            format!("{url}/t/acme/v2/pipeline"),
+        )
+        .header("origin", "http://localhost:3000")
+        .header("access-control-request-method", "POST")
+        .header("access-control-request-headers", "authorization");
+    let response = request.send().await.unwrap().error_for_status().unwrap();
+    assert_eq!(
+        response.headers()["access-control-allow-headers"],
+        "authorization"
+    );
 }
