@@ -2,7 +2,7 @@
 
 use crate::lexer::{StatementKind, classify_statement, split_statements};
 use crate::pragma::PragmaKind;
-use crate::{SqlSource, StoredSql, StreamRequest};
+use crate::{Batch, BatchCond, SqlSource, StoredSql, StreamRequest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Intent {
@@ -27,6 +27,7 @@ pub fn classify_requests(requests: &[StreamRequest]) -> Intent {
                     .steps
                     .iter()
                     .for_each(|step| classifier.add_source(&step.stmt.source));
+                classifier.may_be_in_transaction &= !classifier.ends_transaction(batch);
             }
             StreamRequest::Sequence(source) => classifier.add_source(source),
             StreamRequest::Describe(source) => {
@@ -42,7 +43,9 @@ pub fn classify_requests(requests: &[StreamRequest]) -> Intent {
     let is_closed = matches!(requests.last(), Some(StreamRequest::Close));
     if classifier.has_write {
         Intent::Write
-    } else if classifier.needs_state || (classifier.creates_state && !is_closed) {
+    } else if classifier.needs_state
+        || (!is_closed && (classifier.creates_state || classifier.may_be_in_transaction))
+    {
         Intent::Stateful
     } else {
         Intent::ReadOnly
@@ -53,12 +56,26 @@ pub fn classify_requests(requests: &[StreamRequest]) -> Intent {
 struct Classifier {
     stored_sql: StoredSql,
     has_write: bool,
-    has_begin: bool,
+    may_be_in_transaction: bool,
     needs_state: bool,
     creates_state: bool,
 }
 
 impl Classifier {
+    /// Returns whether `batch` ends as libSQL clients end theirs: with a COMMIT, and a ROLLBACK
+    /// that runs unless the COMMIT succeeded.
+    fn ends_transaction(&self, batch: &Batch) -> bool {
+        let [.., commit, rollback] = &batch.steps[..] else {
+            return false;
+        };
+        let cond = Box::new(BatchCond::Ok {
+            step: batch.steps.len() - 2,
+        });
+        self.stored_sql.resolve(&commit.stmt.source) == Ok("COMMIT")
+            && self.stored_sql.resolve(&rollback.stmt.source) == Ok("ROLLBACK")
+            && rollback.condition == Some(BatchCond::Not { cond })
+    }
+
     fn add_source(&mut self, source: &SqlSource) {
         if self.has_write {
             return;
@@ -78,14 +95,13 @@ impl Classifier {
                     ..
                 } => self.has_write = true,
                 StatementKind::Begin | StatementKind::BeginReadOnly => {
-                    self.has_begin = true;
-                    self.creates_state = true;
+                    self.may_be_in_transaction = true
                 }
                 StatementKind::Pragma {
                     kind: PragmaKind::Setting,
                     ..
                 } => self.creates_state = true,
-                StatementKind::End => self.needs_state |= !self.has_begin,
+                StatementKind::End => self.needs_state |= !self.may_be_in_transaction,
                 StatementKind::Other => self.needs_state = true,
                 StatementKind::Read | StatementKind::Pragma { .. } => {}
             }

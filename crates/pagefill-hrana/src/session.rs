@@ -164,6 +164,7 @@ impl Session {
         let is_rolled_back = self.close_stream().is_ok();
         self.is_closed = false;
         self.set_last_insert_rowid(0);
+        self.executor.sandbox.lock().has_row_write = false;
         let connection = &self.executor.connection;
         is_rolled_back
             && connection

@@ -73,6 +73,9 @@ impl Executor {
         {
             self.check_write_access()?;
         }
+        if kind == StatementKind::RowWrite {
+            self.sandbox.lock().has_row_write = true;
+        }
         let sql = rewrite_statement(sql, kind);
         let result =
             if sql.len() > MAX_CACHED_SQL_BYTES || matches!(kind, StatementKind::Pragma { .. }) {

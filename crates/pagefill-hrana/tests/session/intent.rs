@@ -65,3 +65,17 @@ fn intent_resolves_sql_stored_in_the_same_pipeline() {
         assert_eq!(classify_requests(&requests), expected);
     }
 }
+
+#[test]
+fn batch_that_always_ends_its_transaction_is_read_only() {
+    for (step, expected) in [(2, Intent::ReadOnly), (1, Intent::Stateful)] {
+        let mut batch = create_batch(&["BEGIN DEFERRED", "SELECT 1", "COMMIT", "ROLLBACK"]);
+        batch.steps[3].condition = Some(BatchCond::Not {
+            cond: Box::new(BatchCond::Ok { step }),
+        });
+        assert_eq!(
+            classify_requests(&[StreamRequest::Batch { batch }]),
+            expected
+        );
+    }
+}

@@ -290,3 +290,17 @@ fn new_session_reads_no_page_and_errors_include_the_io_cause() {
         Error::new("SQLITE_FULL", "database or disk is full: quota")
     );
 }
+
+#[test]
+fn changes_never_reports_the_write_of_an_earlier_stream() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    run_sql(&mut session, "DELETE FROM t").unwrap();
+    assert_eq!(query_text(&mut session, "SELECT changes()"), "2");
+    assert!(session.reset());
+    let error = run_sql(&mut session, "SELECT changes()").unwrap_err();
+    assert!(
+        error.message.contains("requires an earlier write"),
+        "{error}"
+    );
+}

@@ -9,6 +9,10 @@ use crate::*;
 #[test]
 fn speculation_runs_every_statement_and_leaves_no_effect() {
     let database = Database::new();
+    // The index lacks the entries of both rows, as it does when its pages are faked.
+    let script = "CREATE INDEX names ON t (name) WHERE 0; PRAGMA writable_schema = ON;
+                  UPDATE sqlite_schema SET sql = replace(sql, 'WHERE 0', '')";
+    database.connect().execute_batch(script).unwrap();
     let connection = database.connect();
     let observed = Arc::new(Mutex::new(Vec::new()));
     let shared = observed.clone();
@@ -19,7 +23,7 @@ fn speculation_runs_every_statement_and_leaves_no_effect() {
         })
         .unwrap();
     let mut session = Session::new(connection, Limits::default(), Box::new(|| None)).unwrap();
-    let count_query = "SELECT observe(count(*)) FROM t";
+    let count_query = "SELECT observe(count(*)) FROM t NOT INDEXED";
     let mut stored_sql = StoredSql::default();
     stored_sql.insert(1, count_query).unwrap();
     let batch = create_batch(&[
@@ -28,7 +32,7 @@ fn speculation_runs_every_statement_and_leaves_no_effect() {
         "PRAGMA foreign_keys = OFF",
         count_query,
         "INSERT OR ROLLBACK INTO t VALUES (1, 'duplicate')",
-        "DELETE FROM t",
+        "DELETE FROM t WHERE id > 0",
     ]);
     let requests = [
         StreamRequest::Batch { batch },
@@ -40,13 +44,19 @@ fn speculation_runs_every_statement_and_leaves_no_effect() {
     session.speculate(&requests, &stored_sql, Arc::new(|| false));
 
     assert_eq!(*observed.lock(), [3, 0]);
-    assert_eq!(database.count_rows(), 2);
+    assert_eq!(
+        query_text(&mut session, "SELECT count(*) FROM t NOT INDEXED"),
+        "2"
+    );
     assert!(!session.has_stream_state() && !session.may_reveal_file_size());
     assert_eq!(
         get_error_code(&mut session, "INSERT INTO t VALUES (3, 'invalid')"),
         "SQLITE_CONSTRAINT"
     );
-    assert_eq!(query_text(&mut session, "PRAGMA writable_schema"), "0");
+    assert_eq!(
+        get_error_code(&mut session, "DELETE FROM t WHERE id > 0"),
+        "SQLITE_CORRUPT"
+    );
     run_sql(&mut session, "INSERT INTO t VALUES (3, 'c')").unwrap();
 }
 
