@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
-use super::packs::{Packs, Slice};
+use super::packs::{MAX_SMALL_LENGTH, Packs, Slice};
 use crate::reply::{CHUNK_SIZE, Chunk, Payload};
 
 const WRITE_SIZE: usize = 1 << 20;
@@ -48,24 +48,21 @@ impl Content {
         length: u64,
         mut body: impl Stream<Item = io::Result<Bytes>> + Unpin,
     ) -> io::Result<Self> {
-        let slice = (length > 0).then(|| Slice {
-            extent: packs.allocate_extent(length),
-            offset: 0,
-            length,
-        });
+        let large_extent = (length > MAX_SMALL_LENGTH).then(|| packs.allocate_extent(length));
         let mut hasher = Xxh3Default::new();
         let mut buffer = Vec::new();
         let mut received_length = 0;
         while let Some(bytes) = body.try_next().await? {
             received_length += bytes.len() as u64;
-            let Some(slice) = slice.as_ref().filter(|_| received_length <= length) else {
+            if received_length > length {
                 break;
-            };
+            }
             hasher.update(&bytes);
             buffer.extend_from_slice(&bytes);
-            if buffer.len() >= WRITE_SIZE || received_length == length {
-                let (extent, offset) =
-                    (slice.extent.clone(), received_length - buffer.len() as u64);
+            if let Some(extent) = large_extent.clone()
+                && (buffer.len() >= WRITE_SIZE || received_length == length)
+            {
+                let offset = received_length - buffer.len() as u64;
                 buffer = tokio::task::spawn_blocking(move || {
                     extent.write_bytes(offset, &buffer).map(|()| buffer)
                 })
@@ -78,6 +75,12 @@ impl Content {
                 format!("body has {received_length} bytes, but its declared length is {length}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
+        let extent = large_extent.unwrap_or_else(|| packs.create_buffered_extent(buffer.into()));
+        let slice = (length > 0).then_some(Slice {
+            extent,
+            offset: 0,
+            length,
+        });
         Ok(Self {
             etag: ETag(hasher.digest128().to_be_bytes()),
             length,

@@ -54,7 +54,7 @@ fn write_record(output: &mut impl Write, path: &str, object: Option<&Object>) ->
             .content
             .slices
             .iter()
-            .map(|slice| (slice.extent.location, slice.offset, slice.length))
+            .map(|slice| (slice.extent.get_location(), slice.offset, slice.length))
             .collect(),
         metadata: object.metadata.clone(),
         modified_ms: object.modified_ms,
@@ -175,10 +175,15 @@ impl JournalWriter {
 
     fn commit_records<'a>(
         &mut self,
-        records: impl Iterator<Item = (&'a String, Option<&'a Object>)>,
+        records: impl Iterator<Item = (&'a String, Option<&'a Object>)> + Clone,
     ) -> io::Result<()> {
         // A record must not become durable before the bytes that it refers to.
-        self.packs.sync_small_pack()?;
+        let slices = records
+            .clone()
+            .filter_map(|(_, object)| object)
+            .flat_map(|object| &object.content.slices);
+        self.packs
+            .flush_extents(slices.map(|slice| &*slice.extent))?;
         for (path, object) in records {
             write_record(&mut self.file, path, object)?;
         }

@@ -10,8 +10,8 @@ use std::{
     os::unix::fs::FileExt,
     path::Path,
     sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 const PACK_COUNT: usize = 17;
 /// Small objects have their own file, so that its fsync never includes a large upload.
 const SMALL_PACK_INDEX: usize = 0;
-const MAX_SMALL_LENGTH: u64 = 256 << 10;
+pub const MAX_SMALL_LENGTH: u64 = 256 << 10;
 /// Extents are aligned to file system blocks, the unit of hole punching.
 const BLOCK_SIZE: u64 = 4096;
 
@@ -49,7 +49,6 @@ struct Pack {
 pub struct Packs {
     packs: Vec<Pack>,
     pub is_fsync_enabled: bool,
-    is_small_pack_dirty: AtomicBool,
     live_byte_count: AtomicU64,
     released_locations: Mutex<Vec<Location>>,
 }
@@ -70,7 +69,6 @@ impl Packs {
         Ok(Self {
             packs: (0..PACK_COUNT).map(open_pack).collect::<io::Result<_>>()?,
             is_fsync_enabled,
-            is_small_pack_dirty: false.into(),
             live_byte_count: 0.into(),
             released_locations: Mutex::default(),
         })
@@ -80,34 +78,53 @@ impl Packs {
         self.live_byte_count.load(Relaxed)
     }
 
-    pub fn allocate_extent(self: &Arc<Self>, length: u64) -> Arc<Extent> {
-        let pack_index = if length <= MAX_SMALL_LENGTH {
-            SMALL_PACK_INDEX
-        } else {
-            fastrand::usize(1..PACK_COUNT)
-        };
+    /// Returns a location of `length` bytes at the end of a pack.
+    fn allocate_location(&self, pack_index: usize, length: u64) -> Location {
         let offset = self.packs[pack_index]
             .end_offset
             .fetch_add(length.next_multiple_of(BLOCK_SIZE), Relaxed);
-        self.adopt_extent(Location {
+        Location {
             pack_index,
             offset,
             length,
-        })
+        }
+    }
+
+    /// Returns an extent for the caller to fill with `Extent::write_bytes`.
+    pub fn allocate_extent(self: &Arc<Self>, length: u64) -> Arc<Extent> {
+        self.adopt_extent(self.allocate_location(fastrand::usize(1..PACK_COUNT), length))
     }
 
     pub fn adopt_extent(self: &Arc<Self>, location: Location) -> Arc<Extent> {
-        self.live_byte_count.fetch_add(location.length, Relaxed);
+        let extent = self.create_buffered_extent(Box::default());
+        extent.set_location(location);
+        extent
+    }
+
+    /// Returns an extent that holds `data` in memory until `flush_extents`.
+    pub fn create_buffered_extent(self: &Arc<Self>, data: Box<[u8]>) -> Arc<Extent> {
         Arc::new(Extent {
             packs: self.clone(),
-            location,
+            location: OnceLock::new(),
+            buffered_data: Mutex::new(data),
         })
     }
 
-    /// Makes all small extents written so far durable.
-    pub fn sync_small_pack(&self) -> io::Result<()> {
-        if self.is_fsync_enabled && self.is_small_pack_dirty.swap(false, Relaxed) {
-            self.packs[SMALL_PACK_INDEX].file.sync_data()?;
+    /// Makes the buffered ones among `extents` durable with one sequential write and one fsync.
+    /// Only the journal thread calls this, so their locations are adjacent.
+    pub fn flush_extents<'a>(&self, extents: impl Iterator<Item = &'a Extent>) -> io::Result<()> {
+        let pack = &self.packs[SMALL_PACK_INDEX];
+        let start_offset = pack.end_offset.load(Relaxed);
+        let mut batch = Vec::new();
+        for extent in extents.filter(|extent| extent.location.get().is_none()) {
+            let data = std::mem::take(&mut *extent.buffered_data.lock());
+            extent.set_location(self.allocate_location(SMALL_PACK_INDEX, data.len() as u64));
+            batch.extend_from_slice(&data);
+            batch.resize(batch.len().next_multiple_of(BLOCK_SIZE as usize), 0);
+        }
+        pack.file.write_all_at(&batch, start_offset)?;
+        if self.is_fsync_enabled && !batch.is_empty() {
+            pack.file.sync_data()?;
         }
         Ok(())
     }
@@ -165,27 +182,39 @@ impl Packs {
 
 pub struct Extent {
     packs: Arc<Packs>,
-    pub location: Location,
+    location: OnceLock<Location>,
+    buffered_data: Mutex<Box<[u8]>>,
 }
 
 impl Extent {
-    fn get_file(&self) -> &File {
-        &self.packs.packs[self.location.pack_index].file
+    fn set_location(&self, location: Location) {
+        self.packs
+            .live_byte_count
+            .fetch_add(location.length, Relaxed);
+        self.location.get_or_init(|| location);
     }
 
-    /// Writes `data` at `offset`. The write that ends a large extent also makes it durable; small
-    /// extents become durable with the journal's next group commit.
+    pub fn get_location(&self) -> Location {
+        *self
+            .location
+            .get()
+            .expect("a buffered extent is flushed before its object is readable")
+    }
+
+    fn get_file(&self) -> &File {
+        &self.packs.packs[self.get_location().pack_index].file
+    }
+
+    /// Writes `data` at `offset`. The write that ends the extent also makes it durable.
     pub fn write_bytes(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        let end = offset + data.len() as u64;
+        let (location, end) = (self.get_location(), offset + data.len() as u64);
         assert!(
-            end <= self.location.length,
+            end <= location.length,
             "write ends at {end}, past the extent"
         );
         self.get_file()
-            .write_all_at(data, self.location.offset + offset)?;
-        if self.location.pack_index == SMALL_PACK_INDEX {
-            self.packs.is_small_pack_dirty.store(true, Relaxed);
-        } else if self.packs.is_fsync_enabled && end == self.location.length {
+            .write_all_at(data, location.offset + offset)?;
+        if self.packs.is_fsync_enabled && end == location.length {
             self.get_file().sync_data()?;
         }
         Ok(())
@@ -194,10 +223,12 @@ impl Extent {
 
 impl Drop for Extent {
     fn drop(&mut self) {
-        self.packs
-            .live_byte_count
-            .fetch_sub(self.location.length, Relaxed);
-        self.packs.released_locations.lock().push(self.location);
+        if let Some(location) = self.location.take() {
+            self.packs
+                .live_byte_count
+                .fetch_sub(location.length, Relaxed);
+            self.packs.released_locations.lock().push(location);
+        }
     }
 }
 
@@ -221,7 +252,7 @@ impl Slice {
     /// Reads on the calling thread if the page cache has the bytes, otherwise on a blocking thread.
     pub async fn read_bytes(self) -> io::Result<Bytes> {
         let mut buffer = vec![0; self.length as usize];
-        let offset = self.extent.location.offset + self.offset;
+        let offset = self.extent.get_location().offset + self.offset;
         let result = rustix::io::preadv2(
             self.extent.get_file(),
             &mut [IoSliceMut::new(&mut buffer)],
