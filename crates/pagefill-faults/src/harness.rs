@@ -32,15 +32,18 @@ const TENANT_PRAGMAS: [&str; 3] = [
     "PRAGMA page_size = 1024; PRAGMA auto_vacuum = FULL",
     "PRAGMA page_size = 16384",
 ];
-const MAINTENANCE_ACTIONS: [&str; 8] = [
-    "compact",
-    "compact",
-    "snapshot",
-    "gc",
-    "gc",
-    "checkpoint",
-    "fill/pause",
-    "fill/resume",
+/// The actions of each inner list run one at a time. Collection waits out a grace period, so it runs
+/// beside the others.
+const MAINTENANCE_ACTIONS: [&[&str]; 2] = [
+    &[
+        "compact",
+        "compact",
+        "snapshot",
+        "checkpoint",
+        "fill/pause",
+        "fill/resume",
+    ],
+    &["gc"],
 ];
 const MAX_REPORTED_VIOLATIONS: usize = 8;
 
@@ -279,15 +282,17 @@ async fn run_maintenance(
     mut rng: Rng,
     report: Arc<Mutex<Report>>,
 ) {
-    let http = build_http_client(Duration::from_secs(5));
-    loop {
-        let action = MAINTENANCE_ACTIONS[rng.usize(..MAINTENANCE_ACTIONS.len())];
+    let http = build_http_client(Duration::from_secs(15));
+    let run_actions = async |(actions, mut rng): (&[&str], Rng)| loop {
+        let action = actions[rng.usize(..actions.len())];
         let admin = AdminClient::with_http_client(http.clone(), &urls[rng.usize(..urls.len())]);
         if admin.run_action(&tenant, action).await.is_ok() {
             report.lock().add_count(format!("action/{action}"), 1);
         }
-        sleep(Duration::from_millis(rng.u64(..600))).await;
-    }
+        sleep(Duration::from_millis(rng.u64(..1000))).await;
+    };
+    let [first_loop, second_loop] = MAINTENANCE_ACTIONS.map(|actions| (actions, rng.fork()));
+    tokio::join!(run_actions(first_loop), run_actions(second_loop));
 }
 
 /// Records eager restores as reads of every register, forever. A restore may fail, but one that
