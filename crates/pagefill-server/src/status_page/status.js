@@ -15,7 +15,7 @@ const MAX_TENANT_ROW_COUNT = 100;
 const MAX_FAILOVER_ROW_COUNT = 20;
 const PRESENCE_BUCKET_COUNT = 128;
 const STATE_ORDER = ["incomplete", "complete", "closed"];
-const HEALTHY_SERVER_STATE = "alive";
+const HEALTHY_SERVER_STATE = "up";
 
 /** @type {{servers: Server[], tenants: Tenant[]}} */
 let cluster = { servers: [], tenants: [] };
@@ -123,8 +123,8 @@ function renderTenants() {
         createCell(tenant.name),
         createCell(tenant.owner),
         createCell(tenant.standby, "muted"),
-        createCell(formatBytes(tenant.page_count * tenant.page_size), "number"),
-        createCell(tenant.txid.toLocaleString(), "number"),
+        createCell(tenant.page_size ? formatBytes(tenant.page_count * tenant.page_size) : null, "number"),
+        createCell(tenant.page_size ? tenant.txid.toLocaleString() : null, "number"),
         createCell(createPresenceMap(tenant)),
         createFillCell(tenant),
       ),

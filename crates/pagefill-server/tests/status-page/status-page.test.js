@@ -12,7 +12,7 @@ import { chromium } from "playwright-core";
 const BINARY = process.env.PAGEFILL_BINARY ?? "pagefill";
 const TIMEOUT_MS = 120_000;
 const TENANTS = ["acme", "globex", "hooli", "initech", "soylent", "stark", "umbrella", "wayne"];
-const RACK_WITH_MARKUP = "<img src=x onerror=alert(1)>";
+const MARKUP = "<img src=x onerror=alert(1)>";
 
 const directory = await mkdtemp(join(tmpdir(), "pagefill-status-page-"));
 const browser = await chromium.launch({
@@ -126,20 +126,25 @@ test("shows a failover and the fill that follows it", async () => {
   await page.getByText("Not live").waitFor();
 });
 
-test("asks for a token and renders markup in a rack name as text", async () => {
+test("asks for a token and renders markup as text", async () => {
   await runPagefill("keygen", "cluster.key");
   const args = "serve --store s3://other --listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 --data-dir data".split(" ");
-  args.push("--node-id", "only", "--rack", RACK_WITH_MARKUP, "--key-file", "cluster.key", "--log-format", "json");
+  args.push("--node-id", "only", "--rack", "rack-1", "--key-file", "cluster.key", "--log-format", "json");
   const page = await openPage((await startPagefill(args, "stderr", "url")).url);
   /** @param {string[]} tokenArgs */
   const signIn = async (...tokenArgs) => {
     await page.getByLabel("Paste a token").fill(await runPagefill("token", "--key-file", "cluster.key", ...tokenArgs));
     await page.getByRole("button", { name: "Sign in" }).click();
   };
+  // The server refuses markup in names, so it is put into the response on its way to the page.
+  await page.route("**/admin/v1/nodes", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: (await response.text()).replace("rack-1", MARKUP) });
+  });
   await signIn("acme");
   await page.getByText("not an admin token").waitFor();
   await signIn("--admin", "--read-only");
-  assert.equal(await page.locator("#racks h3").textContent(), RACK_WITH_MARKUP);
+  assert.equal(await page.locator("#racks h3").textContent(), MARKUP);
   assert.equal(await page.locator("img").count(), 0);
   assert.ok(await page.locator("#sign-in").isHidden());
 });
