@@ -35,6 +35,8 @@ pub(crate) const MIN_TAIL_LENGTH_HINT: u32 = MAX_TAIL_RECORD_COUNT as u32 + 4;
 pub enum CompactionGoal {
     /// Whatever the size thresholds call for, apart from the tail.
     DueLayers,
+    /// The same, short of a snapshot.
+    DueChangeFiles,
     /// The tail, if it has reached a threshold.
     DueTail,
     /// The tail, whatever its length.
@@ -163,6 +165,9 @@ impl Compactor {
         let first = match goal {
             CompactionGoal::DueLayers => {
                 choose_due_layers(&stack.layers[..tail_start], first_free)?
+            }
+            CompactionGoal::DueChangeFiles => {
+                choose_due_layers(&stack.layers[..tail_start], first_free.max(1))?
             }
             CompactionGoal::DueTail if !is_tail_due => return None,
             CompactionGoal::Tail if tail_record_count == 0 => return None,

@@ -25,4 +25,4 @@ pub use layer::{FrameRun, Layer, SubtreeExtent};
 pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, ReceiptLookup};
 pub use restore::{BackupReport, RestoreTarget, restore_database, verify_tenant};
 pub use stack::LayerStack;
-pub use task::{Progress, get_unix_time_ms, run_blocking};
+pub use task::{Progress, block_on, get_unix_time_ms, run_blocking};

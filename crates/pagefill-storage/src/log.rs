@@ -315,7 +315,7 @@ impl Log {
             };
             match tokio::try_join!(biased; read_window, self.renew_manifest(priority))?.0 {
                 Some((position, None)) if self.lock_head().can_trust_slot(position) => break,
-                Some((position, Some(seal))) => drop(self.apply(position, seal)?),
+                Some((position, Some(seal))) => _ = self.apply(position, seal)?,
                 Some(_) => {}
                 None => window = (window * 4).min(MAX_WINDOW),
             }
@@ -385,7 +385,7 @@ impl Log {
                 while let Some(claim) = claims.next().await {
                     match claim? {
                         Some((position, commit @ LogRecord::Commit(_))) => {
-                            drop(self.apply(position, commit)?)
+                            _ = self.apply(position, commit)?
                         }
                         Some(first_seal) => return Ok(Some(first_seal)),
                         None => {}

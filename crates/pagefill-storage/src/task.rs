@@ -23,6 +23,11 @@ pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + '
     }
 }
 
+/// Waits for `future` from within the work of `run_blocking`.
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    Handle::current().block_on(future)
+}
+
 /// Returns the wall clock. It labels restore points and ages them; no safety decision reads it.
 pub fn get_unix_time_ms() -> u64 {
     to_unix_time_ms(SystemTime::now())

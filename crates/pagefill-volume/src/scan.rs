@@ -72,8 +72,10 @@ impl Scan {
         Some(scan)
     }
 
-    pub fn contains_subtree(&self, root: PageNumber) -> bool {
-        self.indexes.contains_key(&root)
+    pub fn has_requested(&self, root: PageNumber) -> bool {
+        self.indexes
+            .get(&root)
+            .is_some_and(|index| *index < self.requested_count)
     }
 
     /// Advances the window when the statement enters a later subtree.
@@ -90,14 +92,11 @@ impl Scan {
     }
 
     /// Reads overflow pages from now on, as the statement has turned out to need them.
-    /// Returns false if it already did.
-    pub fn include_overflow(&mut self) -> bool {
-        let is_new = !std::mem::replace(&mut self.includes_overflow, true);
-        if is_new {
+    pub fn include_overflow(&mut self) {
+        if !std::mem::replace(&mut self.includes_overflow, true) {
             self.requested_count = self.current_index;
             self.request_window();
         }
-        is_new
     }
 
     /// Waits until the page is readable or no read of this scan is left. Returns whether it is readable.

@@ -38,7 +38,7 @@ pub(crate) struct State {
     /// The number of snapshots at each txid.
     pub readers: Mutex<BTreeMap<Txid, usize>>,
     pub min_readable_txid: Txid,
-    /// Increases when changes are dropped without a checkpoint, which expires every snapshot.
+    /// Increases when an owner is deposed or the base jumps, which expires every snapshot.
     pub generation: u64,
 }
 
@@ -138,11 +138,9 @@ impl State {
 
     pub fn discard_undurable_changes(&mut self) {
         let durable_txid = self.get_durable_txid();
-        if self.get_head().0 > durable_txid {
-            self.retain_changes(|txid| txid <= durable_txid);
-            self.header_txid = self.header_txid.min(durable_txid);
-            self.generation += 1;
-        }
+        self.retain_changes(|txid| txid <= durable_txid);
+        self.header_txid = self.header_txid.min(durable_txid);
+        self.generation += 1;
     }
 
     /// Moves the base to `checkpoints[index]`, whose pages `written` are now in the file.

@@ -51,10 +51,8 @@ pub struct Volume {
 #[derive(Clone, Debug)]
 pub struct VolumeStatus {
     pub is_complete: bool,
-    pub page_count: u32,
     pub missing_page_count: u64,
     pub path: PathBuf,
-    pub disk_bytes: u64,
     pub disk_error: Option<String>,
     /// The percentage present of each of 128 equal page ranges.
     pub presence_map: Vec<u8>,
@@ -144,6 +142,15 @@ impl Volume {
         Ok(volume)
     }
 
+    /// Returns how many pages an earlier run left in `directory`, without opening it.
+    pub fn count_stored_pages(directory: &std::path::Path) -> u64 {
+        Presence::read(directory).map_or(0, |presence| presence.pages.len())
+    }
+
+    pub fn count_present_pages(&self) -> u64 {
+        self.state.read().present.len()
+    }
+
     /// Stops all work on the files, and deletes them unless `keeps_files` is set.
     pub async fn close(self: &Arc<Self>, keeps_files: bool) {
         if keeps_files && let Err(error) = self.checkpoint_and_sync().await {
@@ -162,8 +169,24 @@ impl Volume {
     }
 
     /// Drops the commits that are not known to be durable, when their owner is deposed.
+    /// No snapshot that began earlier can read or commit afterwards.
     pub fn discard_undurable_changes(&self) {
         self.state.write().discard_undurable_changes();
+    }
+
+    pub fn get_generation(&self) -> u64 {
+        self.state.read().generation
+    }
+
+    /// Returns whether the backup stores the page together with its leaves.
+    pub fn is_subtree_root(&self, page_number: PageNumber) -> bool {
+        self.state
+            .read()
+            .base
+            .stack
+            .layers
+            .iter()
+            .any(|layer| layer.find_subtree(page_number).is_some())
     }
 
     pub fn get_head_txid(&self) -> Txid {
@@ -186,8 +209,19 @@ impl Volume {
             && !self.needs_scrub.load(Relaxed)
     }
 
+    /// Returns the disk space of the pages, their checksums and the page indexes.
+    pub fn measure_disk_usage(&self) -> u64 {
+        let index_bytes: u64 = self
+            .get_base_stack()
+            .layers
+            .iter()
+            .map(|layer| layer.get_index_file_length())
+            .sum();
+        index_bytes + self.file.measure_disk_usage()
+    }
+
     pub fn get_status(&self) -> VolumeStatus {
-        let (is_complete, file_bytes) = (self.is_complete(), self.file.measure_disk_usage());
+        let is_complete = self.is_complete();
         let state = self.state.read();
         let page_count = state.base.stack.get_page_count();
         let get_percentage = |index: u64| {
@@ -198,22 +232,8 @@ impl Volume {
         };
         VolumeStatus {
             is_complete,
-            page_count: state
-                .checkpoints
-                .back()
-                .unwrap_or(&state.base)
-                .stack
-                .get_page_count(),
             missing_page_count: state.count_missing_pages(),
             path: self.file.get_path(),
-            disk_bytes: file_bytes
-                + state
-                    .base
-                    .stack
-                    .layers
-                    .iter()
-                    .map(|layer| layer.get_index_file_length())
-                    .sum::<u64>(),
             disk_error: self.disk_error.lock().clone(),
             presence_map: (0..PRESENCE_MAP_LENGTH).map(get_percentage).collect(),
         }

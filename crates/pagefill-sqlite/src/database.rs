@@ -1,0 +1,205 @@
+//! Connections to one volume, and the execution of a request on one of them.
+
+use std::sync::Arc;
+
+use pagefill_format::Txid;
+use pagefill_hrana::{Access, Limits, Session, StreamResult};
+use pagefill_storage::run_blocking;
+use pagefill_volume::{Change, Volume};
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+
+use crate::{
+    FileError, MissStatistics, Workload,
+    live_file::{LOCK_TIMEOUT, LiveFile},
+    miss::{MissResolver, fetch_findings},
+    run_ahead::{Budget, RunAhead},
+    vfs::open_connection,
+};
+
+const MAX_IDLE_CONNECTION_COUNT: usize = 8;
+/// Deeper chains of dependent pages are left to the live connection.
+const MAX_PREFETCH_ROUND_COUNT: usize = 5;
+
+#[derive(Clone, Debug)]
+pub struct DatabaseOptions {
+    pub limits: Limits,
+    pub max_transaction_bytes: u64,
+    pub is_run_ahead_disabled: bool,
+}
+
+/// The right to commit. It ends when the volume's generation changes, as it does when an owner is deposed.
+#[derive(Clone)]
+pub struct WriteAccess {
+    pub(crate) generation: u64,
+    lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl WriteAccess {
+    pub fn new(volume: &Volume) -> Self {
+        Self {
+            generation: volume.get_generation(),
+            lock: Arc::default(),
+        }
+    }
+
+    /// Waits, in arrival order, until no other transaction writes.
+    pub async fn lock(&self) -> Result<OwnedMutexGuard<()>, FileError> {
+        tokio::time::timeout(LOCK_TIMEOUT, self.lock.clone().lock_owned())
+            .await
+            .map_err(|_| FileError::LockTimeout(LOCK_TIMEOUT))
+    }
+}
+
+pub struct Database {
+    pub volume: Arc<Volume>,
+    options: DatabaseOptions,
+    run_ahead: Arc<RunAhead>,
+    idle_connections: Mutex<Vec<Connection>>,
+}
+
+pub struct Connection {
+    pub session: Session,
+    file: Arc<Mutex<LiveFile>>,
+}
+
+/// The outcome of a request, none of which may be revealed before `dependency_txid` is durable.
+pub struct Execution {
+    pub results: Vec<StreamResult>,
+    /// Consecutive changes, which the caller must submit to the log before it drops `write_guard`.
+    pub changes: Vec<Arc<Change>>,
+    pub write_guard: Option<OwnedMutexGuard<()>>,
+    pub dependency_txid: Txid,
+    /// The volume or its owner changed under the request, so its results are not to be used.
+    pub is_expired: bool,
+    pub misses: MissStatistics,
+}
+
+impl Database {
+    pub fn new(volume: Arc<Volume>, options: DatabaseOptions) -> Arc<Self> {
+        let run_ahead = Arc::new(RunAhead::new(volume.clone(), options.clone()));
+        Arc::new(Self {
+            volume,
+            options,
+            run_ahead,
+            idle_connections: Mutex::default(),
+        })
+    }
+
+    fn create_miss_resolver(&self, workload: Option<Arc<Workload>>) -> MissResolver {
+        MissResolver::new(self.volume.clone(), self.run_ahead.clone(), workload)
+    }
+
+    /// Fetches the pages that `workload` is going to need, as far as run-ahead can tell. It takes no
+    /// lock and needs no current state, so it can overlap a catch-up, a takeover or another writer.
+    pub async fn prefetch(self: &Arc<Self>, workload: &Arc<Workload>) {
+        for _ in 0..MAX_PREFETCH_ROUND_COUNT {
+            if self.volume.count_missing_pages() == 0 {
+                return;
+            }
+            let (run_ahead, workload) = (self.run_ahead.clone(), workload.clone());
+            let findings =
+                run_blocking(move || run_ahead.speculate(&workload, Budget::INITIAL)).await;
+            let is_bounded = findings.scan.is_none() && !findings.is_over_miss_budget;
+            let has_misses = !findings.tree_pages.is_empty() || !findings.other_pages.is_empty();
+            if !(is_bounded && has_misses && fetch_findings(&self.volume, findings, 0).await) {
+                return;
+            }
+        }
+    }
+
+    /// Returns an idle connection or opens one, which may block on a missing schema page.
+    pub fn acquire_connection(&self) -> Result<Connection, FileError> {
+        let generation = self.volume.get_generation();
+        let idle = std::iter::from_fn(|| self.idle_connections.lock().pop())
+            .find(|connection| connection.file.lock().generation == generation);
+        if let Some(connection) = idle {
+            return Ok(connection);
+        }
+        let file = Arc::new(Mutex::new(LiveFile::new(
+            self.volume.clone(),
+            self.create_miss_resolver(None),
+            self.options.max_transaction_bytes,
+        )));
+        let take_error = {
+            let file = file.clone();
+            Box::new(move || file.lock().last_error.take().map(|error| error.to_string()))
+        };
+        let session = open_connection(file.clone()).and_then(|connection| {
+            Session::new(connection, self.options.limits.clone(), take_error)
+        });
+        match session {
+            Ok(session) => Ok(Connection { session, file }),
+            Err(error) => Err(file
+                .lock()
+                .last_error
+                .take()
+                .unwrap_or_else(|| FileError::Open(error.to_string()))),
+        }
+    }
+
+    /// Rolls back, and keeps the connection for another request if it holds nothing of this one.
+    pub fn release_connection(&self, mut connection: Connection) {
+        let is_reusable = connection.session.reset() && !connection.session.may_reveal_file_size();
+        let is_expired = {
+            let mut file = connection.file.lock();
+            (file.write_access, file.write_guard) = (None, None);
+            file.is_expired
+        };
+        let mut idle_connections = self.idle_connections.lock();
+        if is_reusable && !is_expired && idle_connections.len() < MAX_IDLE_CONNECTION_COUNT {
+            idle_connections.push(connection);
+        }
+    }
+
+    /// Frees the page caches of a database that is not in use.
+    pub fn drop_idle_connections(&self) {
+        std::mem::take(&mut *self.idle_connections.lock());
+        self.run_ahead.drop_idle_connections();
+    }
+
+    /// Executes `workload`, blocking on missing pages. Without `write_access` it cannot commit.
+    /// `write_guard` is the lock of `write_access`, if the caller has taken it in advance.
+    pub fn execute(
+        &self,
+        connection: &mut Connection,
+        workload: &Arc<Workload>,
+        access: Access,
+        write_access: Option<WriteAccess>,
+        write_guard: Option<OwnedMutexGuard<()>>,
+    ) -> Execution {
+        {
+            let mut file = connection.file.lock();
+            file.misses = self.create_miss_resolver(Some(workload.clone()));
+            file.write_access = write_access;
+            file.write_guard = file.write_guard.take().or(write_guard);
+            file.last_error = None;
+        }
+        let results = connection.session.execute(&workload.requests, access);
+        let may_reveal_file_size = connection.session.may_reveal_file_size();
+        let mut file = connection.file.lock();
+        Execution {
+            results,
+            changes: std::mem::take(&mut file.changes),
+            write_guard: if file.is_writing {
+                None
+            } else {
+                file.write_guard.take()
+            },
+            // Every commit changes the counters in the header, which few statements can reveal.
+            dependency_txid: file.dependency_txid.max(if may_reveal_file_size {
+                file.snapshot_txid
+            } else {
+                0
+            }),
+            is_expired: file.is_expired,
+            misses: std::mem::replace(&mut file.misses, self.create_miss_resolver(None)).statistics,
+        }
+    }
+}
+
+impl Connection {
+    pub fn holds_write_lock(&self) -> bool {
+        self.file.lock().write_guard.is_some()
+    }
+}

@@ -1,0 +1,19 @@
+//! Runs SQLite on a volume.
+//!
+//! SQLite sees an ordinary rollback-mode file with its journal in memory. Behind that, a shared
+//! lock is a snapshot of the volume, writes collect in memory, and a commit hands them to the
+//! volume as one change. So readers never block the writer, and there is no WAL to capture.
+
+mod database;
+mod live_file;
+mod miss;
+mod placeholder;
+mod run_ahead;
+mod transaction;
+mod tree_tracker;
+mod vfs;
+
+pub use database::{Connection, Database, DatabaseOptions, Execution, WriteAccess};
+pub use miss::MissStatistics;
+pub use run_ahead::Workload;
+pub use vfs::FileError;

@@ -1,0 +1,165 @@
+//! The database file of a connection whose results clients see. It returns true pages or an error.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefill_format::{PageNumber, Txid};
+use pagefill_storage::block_on;
+use pagefill_volume::{Change, Volume, VolumeError};
+use tokio::sync::OwnedMutexGuard;
+
+use crate::{
+    FileError, WriteAccess,
+    miss::MissResolver,
+    transaction::{Transaction, require_transaction},
+    vfs::DatabaseFile,
+};
+
+pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
+/// A scan contributes this many pages to the hot set, so that it cannot displace the rest.
+const MAX_HOT_PAGES_PER_TRANSACTION: usize = 256;
+
+pub(crate) struct LiveFile {
+    volume: Arc<Volume>,
+    /// SQLite's caches are valid in this generation of the volume only.
+    pub generation: u64,
+    max_transaction_bytes: u64,
+    transaction: Option<Transaction>,
+    pub is_writing: bool,
+    hot_pages: Vec<PageNumber>,
+    pub misses: MissResolver,
+    pub write_access: Option<WriteAccess>,
+    /// Held from a request's first write to its end, so that its changes are consecutive.
+    pub write_guard: Option<OwnedMutexGuard<()>>,
+    pub changes: Vec<Arc<Change>>,
+    /// The newest txid whose effects this connection has seen, in its caches or otherwise.
+    pub dependency_txid: Txid,
+    pub snapshot_txid: Txid,
+    pub last_error: Option<FileError>,
+    /// Set when the request failed only because the volume or its owner changed under it.
+    pub is_expired: bool,
+}
+
+impl LiveFile {
+    pub fn new(volume: Arc<Volume>, misses: MissResolver, max_transaction_bytes: u64) -> Self {
+        Self {
+            generation: volume.get_generation(),
+            volume,
+            max_transaction_bytes,
+            transaction: None,
+            is_writing: false,
+            hot_pages: Vec::new(),
+            misses,
+            write_access: None,
+            write_guard: None,
+            changes: Vec::new(),
+            dependency_txid: 0,
+            snapshot_txid: 0,
+            last_error: None,
+            is_expired: false,
+        }
+    }
+}
+
+impl DatabaseFile for LiveFile {
+    fn begin_read(&mut self) -> Result<(), FileError> {
+        let transaction = Transaction::begin(&self.volume);
+        if transaction.snapshot.generation != self.generation {
+            return Err(VolumeError::SnapshotExpired.into());
+        }
+        self.snapshot_txid = transaction.snapshot.txid;
+        self.transaction = Some(transaction);
+        Ok(())
+    }
+
+    fn begin_write(&mut self) -> Result<(), FileError> {
+        let access = self
+            .write_access
+            .as_ref()
+            .filter(|access| access.generation == self.generation)
+            .ok_or(FileError::NotOwner)?;
+        if self.write_guard.is_none() {
+            self.write_guard = Some(block_on(access.lock())?);
+        }
+        if !self.is_writing
+            && !require_transaction(&mut self.transaction)?
+                .snapshot
+                .is_newest()
+        {
+            return Err(FileError::StaleSnapshot);
+        }
+        self.is_writing = true;
+        Ok(())
+    }
+
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
+        // SQLite reads the header once without a lock, to learn the page size.
+        let unlocked = self
+            .transaction
+            .is_none()
+            .then(|| Transaction::begin(&self.volume));
+        let transaction = self
+            .transaction
+            .as_ref()
+            .or(unlocked.as_ref())
+            .expect("one of the two exists");
+        transaction.read(offset, buffer, |snapshot, page_number, page| {
+            self.misses.observe_read(page_number);
+            let txid = loop {
+                match snapshot.read_page(page_number, page)? {
+                    Some(txid) => break txid,
+                    None => self.misses.fetch_page(page_number)?,
+                }
+            };
+            self.dependency_txid = self.dependency_txid.max(txid);
+            if page_number > 1 && self.hot_pages.len() < MAX_HOT_PAGES_PER_TRANSACTION {
+                self.hot_pages.push(page_number);
+            }
+            Ok(())
+        })
+    }
+
+    fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
+        require_transaction(&mut self.transaction)?.write(offset, data, self.max_transaction_bytes)
+    }
+
+    fn truncate(&mut self, length: u64) -> Result<(), FileError> {
+        require_transaction(&mut self.transaction).map(|transaction| transaction.truncate(length))
+    }
+
+    fn get_length(&self) -> u64 {
+        self.transaction.as_ref().map_or(0, Transaction::get_length)
+    }
+
+    fn commit(&mut self) -> Result<(), FileError> {
+        let transaction = require_transaction(&mut self.transaction)?;
+        if transaction.written_pages.is_empty() {
+            return Ok(());
+        }
+        let change = transaction.snapshot.commit(
+            std::mem::take(&mut transaction.written_pages),
+            transaction.page_count,
+        )?;
+        self.dependency_txid = change.txid;
+        self.changes.push(change);
+        self.begin_read()
+    }
+
+    fn unlock(&mut self, keeps_read: bool) {
+        self.is_writing = false;
+        self.transaction = self.transaction.take().filter(|_| keeps_read);
+        match &mut self.transaction {
+            Some(transaction) => transaction.discard_writes(),
+            None if self.hot_pages.is_empty() => {}
+            None => self.volume.record_hot_pages(self.hot_pages.drain(..)),
+        }
+    }
+
+    fn record_error(&mut self, error: FileError) {
+        self.is_expired |= matches!(
+            error,
+            FileError::NotOwner
+                | FileError::Volume(VolumeError::SnapshotExpired | VolumeError::Closed)
+        );
+        self.last_error = Some(error);
+    }
+}

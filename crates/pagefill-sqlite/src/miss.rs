@@ -1,0 +1,172 @@
+//! Decides what else to fetch when a live connection misses a page.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use pagefill_format::{PageNumber, PageSource, btree::BtreePage};
+use pagefill_storage::block_on;
+use pagefill_volume::{FetchOptions, Scan, Volume, VolumeError};
+
+use crate::run_ahead::{Budget, Findings, RunAhead, Workload};
+
+const MIN_READ_AHEAD_BYTES: u64 = 64 << 10;
+const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
+const MAX_SCAN_COUNT: usize = 4;
+
+/// Explains where the time of a request went.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MissStatistics {
+    /// How often the request waited for pages. Each wait is one or two round trips.
+    pub wait_count: u32,
+    pub wait_time: Duration,
+    pub run_ahead_time: Duration,
+}
+
+/// The state of one request's misses.
+pub(crate) struct MissResolver {
+    volume: Arc<Volume>,
+    run_ahead: Arc<RunAhead>,
+    workload: Option<Arc<Workload>>,
+    budget: Budget,
+    /// Misses in a row that run-ahead did not foresee. It is tried again at each power of two.
+    unforeseen_count: u32,
+    read_ahead_bytes: u64,
+    scans: Vec<Scan>,
+    pub statistics: MissStatistics,
+}
+
+/// Fetches what run-ahead found. Failures are left to the connection that really needs the page.
+pub(crate) async fn fetch_findings(
+    volume: &Arc<Volume>,
+    findings: Findings,
+    read_ahead_bytes: u64,
+) -> bool {
+    let options = FetchOptions {
+        read_ahead_bytes: read_ahead_bytes.max(MIN_READ_AHEAD_BYTES),
+    };
+    let tree_pages = volume.fetch_pages(findings.tree_pages, FetchOptions::default());
+    tokio::try_join!(biased; tree_pages, volume.fetch_pages(findings.other_pages, options)).is_ok()
+}
+
+impl MissResolver {
+    pub fn new(
+        volume: Arc<Volume>,
+        run_ahead: Arc<RunAhead>,
+        workload: Option<Arc<Workload>>,
+    ) -> Self {
+        Self {
+            volume,
+            run_ahead,
+            workload,
+            budget: Budget::INITIAL,
+            unforeseen_count: 0,
+            read_ahead_bytes: 0,
+            scans: Vec::new(),
+            statistics: MissStatistics::default(),
+        }
+    }
+
+    pub fn observe_read(&mut self, page_number: PageNumber) {
+        self.scans
+            .iter_mut()
+            .for_each(|scan| scan.observe_read(page_number));
+    }
+
+    /// Blocks until the page is readable.
+    pub fn fetch_page(&mut self, page_number: PageNumber) -> Result<(), VolumeError> {
+        let started_at = Instant::now();
+        let mut run_ahead_time = Duration::ZERO;
+        let mut result = Ok(());
+        if !block_on(self.wait_for_scans(page_number)) {
+            let run_ahead_started_at = Instant::now();
+            let findings = self.find_misses(page_number);
+            run_ahead_time = run_ahead_started_at.elapsed();
+            result = block_on(self.fetch(page_number, findings));
+        }
+        self.statistics.wait_count += 1;
+        self.statistics.run_ahead_time += run_ahead_time;
+        self.statistics.wait_time += started_at.elapsed() - run_ahead_time;
+        result
+    }
+
+    async fn wait_for_scans(&mut self, page_number: PageNumber) -> bool {
+        for scan in self.scans.iter_mut().rev() {
+            if scan.wait_for_page(page_number).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn find_misses(&mut self, page_number: PageNumber) -> Findings {
+        let is_worth_trying = self.unforeseen_count == 0 || self.unforeseen_count.is_power_of_two();
+        let findings = match self.workload.as_ref().filter(|_| is_worth_trying) {
+            Some(workload) => self.run_ahead.speculate(workload, self.budget),
+            None => Findings::default(),
+        };
+        self.budget = self.budget.grow(&findings);
+        let is_foreseen = findings.tree_pages.contains(&page_number)
+            || findings.other_pages.contains(&page_number);
+        self.unforeseen_count = if is_foreseen {
+            0
+        } else {
+            self.unforeseen_count + 1
+        };
+        findings
+    }
+
+    async fn fetch(
+        &mut self,
+        page_number: PageNumber,
+        mut findings: Findings,
+    ) -> Result<(), VolumeError> {
+        let is_tree_page = findings.tree_pages.contains(&page_number);
+        if let Some(found) = findings.scan.take()
+            && !self.scans.iter().any(|scan| {
+                found
+                    .path
+                    .last()
+                    .is_some_and(|root| scan.has_requested(*root))
+            })
+            && let Some(scan) = Scan::start(
+                &self.volume,
+                found.usable_size,
+                &found.path,
+                found.direction,
+            )
+        {
+            self.scans
+                .drain(..self.scans.len().saturating_sub(MAX_SCAN_COUNT - 1));
+            self.scans.push(scan);
+            findings
+                .tree_pages
+                .retain(|page_number| !found.pages.contains(page_number));
+            if found.pages.contains(&page_number) && self.wait_for_scans(page_number).await {
+                return Ok(());
+            }
+        }
+        // What nothing foresaw is probably an overflow chain or a scan, and both continue in storage order.
+        if !is_tree_page && self.run_ahead.is_enabled() {
+            self.read_ahead_bytes =
+                (self.read_ahead_bytes * 4).clamp(MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES);
+        }
+        let options = FetchOptions {
+            read_ahead_bytes: if is_tree_page {
+                0
+            } else {
+                self.read_ahead_bytes
+            },
+        };
+        let others = fetch_findings(&self.volume, findings, self.read_ahead_bytes);
+        tokio::join!(biased; others, self.volume.fetch_pages(vec![page_number], options)).1?;
+
+        let is_overflow =
+            |page: Vec<u8>| BtreePage::parse(page_number, &page, page.len()).is_none();
+        if !self.scans.is_empty() && self.volume.read_page(page_number).is_ok_and(is_overflow) {
+            self.scans.iter_mut().for_each(Scan::include_overflow);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,137 @@
+//! Fabricates a plausible page in place of a missing one, so that run-ahead can go on to the next miss.
+//!
+//! Only `run_ahead` uses this module, on connections that cannot commit and whose rows are dropped.
+
+use std::collections::BTreeSet;
+
+use pagefill_format::{
+    PageNumber,
+    btree::{INDEX_LEAF, TABLE_LEAF},
+};
+
+use crate::tree_tracker::{Location, TreeTracker};
+
+const LEAF_HEADER_BYTES: usize = 8;
+/// Enough rows for a typical LIMIT, so that it does not run on through further placeholders.
+const TYPICAL_ROW_COUNT: usize = 64;
+/// A record of one NULL. SQLite gives the missing columns their defaults.
+const NULL_RECORD: [u8; 2] = [2, 0];
+
+fn encode_varint(value: u64) -> Vec<u8> {
+    let (high, last) = if value >> 56 == 0 {
+        (value >> 7, value & 0x7f)
+    } else {
+        (value >> 8, value & 0xff)
+    };
+    let group_count = if value >> 56 == 0 {
+        (64 - high.leading_zeros()).div_ceil(7)
+    } else {
+        8
+    };
+    (0..group_count)
+        .rev()
+        .map(|index| (high >> (7 * index)) as u8 | 0x80)
+        .chain([last as u8])
+        .collect()
+}
+
+/// Uses at most half of the page, so that an insert does not split it.
+fn write_leaf(page: &mut [u8], page_type: u8, cells: impl Iterator<Item = impl AsRef<[u8]>>) {
+    let (mut cell_count, mut content_offset) = (0, page.len());
+    for cell in cells {
+        let (cell, pointer_offset) = (cell.as_ref(), LEAF_HEADER_BYTES + 2 * cell_count);
+        if cell_count > 0 && pointer_offset + page.len() / 2 + cell.len() > content_offset {
+            break;
+        }
+        content_offset -= cell.len().max(4);
+        page[content_offset..][..cell.len()].copy_from_slice(cell);
+        page[pointer_offset..][..2].copy_from_slice(&(content_offset as u16).to_be_bytes());
+        cell_count += 1;
+    }
+    page[0] = page_type;
+    page[3..5].copy_from_slice(&(cell_count as u16).to_be_bytes());
+    page[5..7].copy_from_slice(&(content_offset as u16).to_be_bytes());
+}
+
+/// Returns rowids that the missing table page may hold: all of them if they fit, else the likely ones.
+fn choose_rowids(location: &Location, tracker: &TreeTracker, capacity: usize) -> BTreeSet<i64> {
+    let find_bound = |cell_offset: usize| {
+        location.iter_ancestry().find_map(|location| {
+            Some(
+                location
+                    .parent
+                    .parse()?
+                    .get_cell(location.child_index.checked_sub(cell_offset)?)?
+                    .rowid,
+            )
+        })
+    };
+    let last = find_bound(0).unwrap_or(i64::MAX);
+    let first = find_bound(1).map_or(last.min(1), |previous| previous.saturating_add(1).min(last));
+    if last.abs_diff(first) < capacity as u64 {
+        return (first..=last).collect();
+    }
+    let mut rowids: BTreeSet<_> = tracker
+        .iter_indexed_rowids()
+        .filter(|rowid| (first..=last).contains(rowid))
+        .take(capacity)
+        .collect();
+    rowids.extend((first..=last).take(TYPICAL_ROW_COUNT.min(capacity - rowids.len())));
+    rowids
+}
+
+/// Writes a leaf that fits at `location` into `page`, the zeroed usable part of a page.
+pub(crate) fn write_tree_placeholder(
+    page: &mut [u8],
+    location: &Location,
+    tracker: &TreeTracker,
+) -> Option<()> {
+    let parent = location.parent.parse()?;
+    if parent.is_table() {
+        let rowids = choose_rowids(location, tracker, page.len() / 32);
+        let encode_cell = |rowid: i64| {
+            [
+                &[NULL_RECORD.len() as u8][..],
+                &encode_varint(rowid as u64),
+                &NULL_RECORD,
+            ]
+            .concat()
+        };
+        write_leaf(page, TABLE_LEAF, rowids.into_iter().map(encode_cell));
+    } else {
+        let divider =
+            parent.get_cell(location.child_index.min(parent.cell_count.checked_sub(1)?))?;
+        write_leaf(
+            page,
+            INDEX_LEAF,
+            std::iter::repeat_n(divider.body, TYPICAL_ROW_COUNT),
+        );
+    }
+    Some(())
+}
+
+/// Writes an overflow page that links to itself, and so stands for the rest of its chain.
+pub(crate) fn write_overflow_placeholder(page: &mut [u8], page_number: PageNumber) {
+    page[..4].copy_from_slice(&page_number.to_be_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encode_varint_matches_the_file_format() {
+        assert_eq!(encode_varint(0), [0]);
+        assert_eq!(encode_varint(127), [0x7f]);
+        assert_eq!(encode_varint(128), [0x81, 0]);
+        assert_eq!(
+            encode_varint((1 << 56) - 1),
+            [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f]
+        );
+        assert_eq!(
+            encode_varint(1 << 56),
+            [0x80, 0xc0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0]
+        );
+        assert_eq!(encode_varint(u64::MAX), [0xff; 9]);
+    }
+}

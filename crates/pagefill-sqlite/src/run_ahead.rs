@@ -1,0 +1,387 @@
+//! Run-ahead: finds many of a request's misses at once, where SQLite alone finds one at a time.
+//!
+//! The request runs on a throwaway connection whose file answers each miss with a placeholder. The
+//! only thing that leaves that connection is `Findings`, which holds page numbers and no contents.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use pagefill_format::{PageNumber, btree::DatabaseHeader};
+use pagefill_hrana::{Intent, Session, StoredSql, StreamRequest};
+use pagefill_volume::{ScanDirection, Snapshot, Volume};
+use parking_lot::Mutex;
+
+use crate::{
+    DatabaseOptions, FileError,
+    placeholder::{write_overflow_placeholder, write_tree_placeholder},
+    transaction::{Transaction, require_transaction},
+    tree_tracker::{Location, TreeTracker},
+    vfs::{DatabaseFile, open_connection},
+};
+
+const MAX_IDLE_SPECULATOR_COUNT: usize = 2;
+const MAX_WRITTEN_BYTES: u64 = 16 << 20;
+/// Where SQLite reads the change counter to validate its page cache.
+const CHANGE_COUNTER_OFFSET: u64 = 24;
+/// A run of neighbouring misses becomes a scan at this cost.
+const SCAN_COST: usize = 96;
+/// What a missing lowest interior page, which is read with its leaves, counts toward a scan and a budget.
+const SUBTREE_SCAN_COST: usize = 24;
+const SUBTREE_BUDGET_COST: usize = 3;
+
+/// The statements of one request.
+pub struct Workload {
+    pub requests: Vec<StreamRequest>,
+    pub stored_sql: StoredSql,
+    pub intent: Intent,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Budget {
+    miss_cost: usize,
+    time: Duration,
+}
+
+impl Budget {
+    pub const INITIAL: Self = Self {
+        miss_cost: 128,
+        time: Duration::from_millis(30),
+    };
+    const MAXIMUM: Self = Self {
+        miss_cost: 8192,
+        time: Duration::from_secs(1),
+    };
+
+    /// Each round starts the request again, so geometric growth keeps the total work linear.
+    pub fn grow(self, findings: &Findings) -> Self {
+        Self {
+            miss_cost: (self.miss_cost * if findings.is_over_miss_budget { 8 } else { 1 })
+                .min(Self::MAXIMUM.miss_cost),
+            time: (self.time
+                * if findings.is_over_miss_budget || findings.is_over_time {
+                    3
+                } else {
+                    1
+                })
+            .min(Self::MAXIMUM.time),
+        }
+    }
+}
+
+pub(crate) struct FoundScan {
+    /// From the tree's root to the lowest interior page where the run of misses began.
+    pub path: Vec<PageNumber>,
+    pub direction: ScanDirection,
+    pub pages: BTreeSet<PageNumber>,
+    pub usable_size: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Findings {
+    pub tree_pages: Vec<PageNumber>,
+    /// Overflow and freelist pages.
+    pub other_pages: Vec<PageNumber>,
+    pub scan: Option<FoundScan>,
+    pub is_over_miss_budget: bool,
+    pub is_over_time: bool,
+}
+
+/// Consecutive reads of neighbouring pages on one level of one tree.
+struct Run {
+    last: Location,
+    cost: usize,
+    scan: FoundScan,
+}
+
+impl Run {
+    fn find_direction(&self, next: &Location) -> Option<ScanDirection> {
+        let is_same_parent = self.last.parent.page_number == next.parent.page_number;
+        let is_last_child =
+            |location: &Location| location.child_index + 1 == location.parent.children.len();
+        let precedes = |left: &Location, right: &Location| match is_same_parent {
+            true => left.child_index + 1 == right.child_index,
+            false => is_last_child(left) && right.child_index == 0,
+        };
+        precedes(&self.last, next)
+            .then_some(ScanDirection::Forward)
+            .or(precedes(next, &self.last).then_some(ScanDirection::Backward))
+    }
+}
+
+/// What one speculation has seen so far.
+#[derive(Default)]
+struct Trace {
+    remaining_cost: usize,
+    fetches_siblings: bool,
+    usable_size: usize,
+    tracker: TreeTracker,
+    /// By root page and depth.
+    runs: HashMap<(PageNumber, usize), Run>,
+    missed_pages: BTreeSet<PageNumber>,
+    findings: Findings,
+}
+
+impl Trace {
+    fn is_finished(&self) -> bool {
+        self.findings.is_over_miss_budget || self.findings.scan.is_some()
+    }
+
+    /// `miss_cost` is zero for a present page.
+    fn extend_run(&mut self, page_number: PageNumber, location: &Location, miss_cost: usize) {
+        let mut path = location.list_path();
+        let key = (path[0], path.len());
+        path.extend((miss_cost == SUBTREE_SCAN_COST).then_some(page_number));
+        let previous = self.runs.remove(&key).filter(|run| run.cost > 0);
+        let (cost, mut scan) =
+            match previous.and_then(|run| Some((run.find_direction(location)?, run))) {
+                Some((direction, run)) => (
+                    run.cost + miss_cost,
+                    FoundScan {
+                        direction,
+                        ..run.scan
+                    },
+                ),
+                None => (
+                    miss_cost,
+                    FoundScan {
+                        path,
+                        direction: ScanDirection::Forward,
+                        pages: BTreeSet::new(),
+                        usable_size: self.usable_size,
+                    },
+                ),
+            };
+        scan.pages.extend((miss_cost > 0).then_some(page_number));
+        match cost >= SCAN_COST {
+            true => self.findings.scan = Some(scan),
+            false => drop(self.runs.insert(
+                key,
+                Run {
+                    last: location.clone(),
+                    cost,
+                    scan,
+                },
+            )),
+        }
+    }
+
+    fn record_miss(&mut self, page_number: PageNumber, is_tree_page: bool, cost: usize) {
+        if self.missed_pages.insert(page_number) {
+            if is_tree_page {
+                &mut self.findings.tree_pages
+            } else {
+                &mut self.findings.other_pages
+            }
+            .push(page_number);
+            self.remaining_cost = self.remaining_cost.saturating_sub(cost);
+            self.findings.is_over_miss_budget = self.remaining_cost == 0;
+        }
+    }
+
+    fn read_page(
+        &mut self,
+        volume: &Volume,
+        snapshot: &Snapshot,
+        page_number: PageNumber,
+        page: &mut [u8],
+    ) -> Result<(), FileError> {
+        if self.is_finished() {
+            return Err(FileError::SpeculationEnded);
+        }
+        let is_present = snapshot.read_page(page_number, page)?.is_some();
+        if page_number == 1 && is_present {
+            self.usable_size = DatabaseHeader::parse(page)
+                .map_or(page.len(), |header| header.usable_size)
+                .min(page.len());
+        }
+        let location = self.tracker.locate(page_number);
+        let is_subtree = !is_present && volume.is_subtree_root(page_number);
+        if let Some(location) = &location {
+            self.extend_run(
+                page_number,
+                location,
+                if is_subtree {
+                    SUBTREE_SCAN_COST
+                } else {
+                    usize::from(!is_present)
+                },
+            );
+        }
+        if is_present {
+            self.tracker
+                .observe_page(page_number, &page[..self.usable_size], location);
+            return Ok(());
+        }
+        self.record_miss(
+            page_number,
+            location.is_some(),
+            if is_subtree { SUBTREE_BUDGET_COST } else { 1 },
+        );
+        page.fill(0);
+        match location {
+            // A fabricated schema would outlive this speculation in the connection's cache.
+            _ if page_number == 1 => return Err(FileError::SpeculationEnded),
+            Some(location) if location.list_path()[0] == 1 => {
+                return Err(FileError::SpeculationEnded);
+            }
+            Some(location) => {
+                if self.fetches_siblings && !is_subtree {
+                    // A write that splits or merges this leaf needs its siblings, which are stored beside it.
+                    let siblings = location
+                        .parent
+                        .children
+                        .iter()
+                        .skip(location.child_index.saturating_sub(1))
+                        .take(3);
+                    siblings.for_each(|sibling| self.record_miss(*sibling, true, 1));
+                }
+                write_tree_placeholder(&mut page[..self.usable_size], &location, &self.tracker)
+                    .ok_or(FileError::SpeculationEnded)?;
+            }
+            None => write_overflow_placeholder(page, page_number),
+        }
+        Ok(())
+    }
+}
+
+struct SpeculativeFile {
+    volume: Arc<Volume>,
+    transaction: Option<Transaction>,
+    trace: Trace,
+}
+
+impl DatabaseFile for SpeculativeFile {
+    fn begin_read(&mut self) -> Result<(), FileError> {
+        self.transaction = Some(Transaction::begin(&self.volume));
+        Ok(())
+    }
+
+    fn begin_write(&mut self) -> Result<(), FileError> {
+        Ok(())
+    }
+
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
+        if offset == CHANGE_COUNTER_OFFSET {
+            // No header matches this, so SQLite drops its cached placeholders and reads every page anew.
+            buffer.fill(0xff);
+            return Ok(true);
+        }
+        let unlocked = self
+            .transaction
+            .is_none()
+            .then(|| Transaction::begin(&self.volume));
+        let transaction = self
+            .transaction
+            .as_ref()
+            .or(unlocked.as_ref())
+            .expect("one of the two exists");
+        transaction.read(offset, buffer, |snapshot, page_number, page| {
+            self.trace
+                .read_page(&self.volume, snapshot, page_number, page)
+        })
+    }
+
+    fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
+        require_transaction(&mut self.transaction)?.write(offset, data, MAX_WRITTEN_BYTES)
+    }
+
+    fn truncate(&mut self, length: u64) -> Result<(), FileError> {
+        require_transaction(&mut self.transaction).map(|transaction| transaction.truncate(length))
+    }
+
+    fn get_length(&self) -> u64 {
+        self.transaction.as_ref().map_or(0, Transaction::get_length)
+    }
+
+    fn commit(&mut self) -> Result<(), FileError> {
+        Err(FileError::Unsupported("a commit during run-ahead"))
+    }
+
+    fn unlock(&mut self, keeps_read: bool) {
+        self.transaction = self.transaction.take().filter(|_| keeps_read);
+        self.transaction
+            .iter_mut()
+            .for_each(Transaction::discard_writes);
+    }
+}
+
+struct Speculator {
+    file: Arc<Mutex<SpeculativeFile>>,
+    /// `None` until the schema could be read.
+    session: Option<Session>,
+}
+
+pub(crate) struct RunAhead {
+    volume: Arc<Volume>,
+    options: DatabaseOptions,
+    idle_speculators: Mutex<Vec<Speculator>>,
+}
+
+impl RunAhead {
+    pub fn new(volume: Arc<Volume>, options: DatabaseOptions) -> Self {
+        Self {
+            volume,
+            options,
+            idle_speculators: Mutex::default(),
+        }
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        !self.options.is_run_ahead_disabled
+    }
+
+    pub fn drop_idle_connections(&self) {
+        std::mem::take(&mut *self.idle_speculators.lock());
+    }
+
+    /// Runs `workload` against the pages at hand, and returns the pages that it would have to wait for.
+    pub fn speculate(&self, workload: &Workload, budget: Budget) -> Findings {
+        if !self.is_enabled() {
+            return Findings::default();
+        }
+        let idle = self.idle_speculators.lock().pop();
+        let Speculator { file, session } = idle.unwrap_or_else(|| {
+            let file = SpeculativeFile {
+                volume: self.volume.clone(),
+                transaction: None,
+                trace: Trace::default(),
+            };
+            Speculator {
+                file: Arc::new(file.into()),
+                session: None,
+            }
+        });
+        file.lock().trace = Trace {
+            remaining_cost: budget.miss_cost,
+            fetches_siblings: workload.intent == Intent::Write,
+            ..Trace::default()
+        };
+        let mut session = session.or_else(|| {
+            let connection = open_connection(file.clone()).ok()?;
+            Session::new(connection, self.options.limits.clone(), Box::new(|| None)).ok()
+        });
+        let deadline = Instant::now() + budget.time;
+        if let Some(session) = &mut session {
+            let file = file.clone();
+            let should_stop = move || Instant::now() > deadline || file.lock().trace.is_finished();
+            session.speculate(
+                &workload.requests,
+                &workload.stored_sql,
+                Arc::new(should_stop),
+            );
+        }
+        let findings = Findings {
+            is_over_time: Instant::now() > deadline,
+            ..std::mem::take(&mut file.lock().trace).findings
+        };
+        let session = session.and_then(|mut session| session.reset().then_some(session));
+        let mut idle_speculators = self.idle_speculators.lock();
+        if idle_speculators.len() < MAX_IDLE_SPECULATOR_COUNT {
+            idle_speculators.push(Speculator { file, session });
+        }
+        findings
+    }
+}

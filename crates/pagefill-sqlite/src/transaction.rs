@@ -1,0 +1,112 @@
+//! A snapshot and the uncommitted writes over it, addressed by byte offset as SQLite addresses a file.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use pagefill_format::{PageNumber, PageSize};
+use pagefill_volume::{Snapshot, Volume};
+
+use crate::FileError;
+
+/// The header's write and read versions, which are 2 in a database last used in WAL mode.
+const FILE_FORMAT_VERSIONS: std::ops::Range<usize> = 18..20;
+
+pub(crate) struct Transaction {
+    pub snapshot: Snapshot,
+    pub page_count: u32,
+    pub written_pages: BTreeMap<PageNumber, Bytes>,
+    page_size: PageSize,
+}
+
+impl Transaction {
+    pub fn begin(volume: &Arc<Volume>) -> Self {
+        let snapshot = volume.begin_snapshot();
+        Self {
+            page_count: snapshot.page_count,
+            snapshot,
+            written_pages: BTreeMap::new(),
+            page_size: volume.page_size,
+        }
+    }
+
+    /// Fills `buffer` from a page that the transaction wrote, or else from `read_page`.
+    /// Returns false when `offset` is past the end.
+    pub fn read(
+        &self,
+        offset: u64,
+        buffer: &mut [u8],
+        read_page: impl FnOnce(&Snapshot, PageNumber, &mut [u8]) -> Result<(), FileError>,
+    ) -> Result<bool, FileError> {
+        if offset >= self.get_length() {
+            return Ok(false);
+        }
+        let page_size = self.page_size.get();
+        let (page_number, start) = (
+            (offset / page_size as u64) as PageNumber + 1,
+            offset as usize % page_size,
+        );
+        let fill_page = |page: &mut [u8]| {
+            match self.written_pages.get(&page_number) {
+                Some(written) => page.copy_from_slice(written),
+                None if page_number > self.snapshot.page_count => page.fill(0),
+                None => read_page(&self.snapshot, page_number, page)?,
+            }
+            if page_number == 1 && page[FILE_FORMAT_VERSIONS] == [2, 2] {
+                page[FILE_FORMAT_VERSIONS].fill(1);
+            }
+            Ok::<_, FileError>(())
+        };
+        if start == 0 && buffer.len() == page_size {
+            fill_page(buffer)?;
+        } else {
+            let mut page = vec![0; page_size];
+            fill_page(&mut page)?;
+            buffer.copy_from_slice(
+                page.get(start..start + buffer.len())
+                    .ok_or(FileError::Unsupported("a read across pages"))?,
+            );
+        }
+        Ok(true)
+    }
+
+    /// `max_bytes` limits the pages that the transaction holds.
+    pub fn write(&mut self, offset: u64, data: &[u8], max_bytes: u64) -> Result<(), FileError> {
+        if data.len() != self.page_size.get() || !offset.is_multiple_of(data.len() as u64) {
+            return Err(FileError::Unsupported("a change of page size"));
+        }
+        if self
+            .page_size
+            .to_byte_count(self.written_pages.len() as u64)
+            >= max_bytes
+        {
+            return Err(FileError::TransactionTooLarge(max_bytes));
+        }
+        let page_number = (offset / data.len() as u64) as PageNumber + 1;
+        self.written_pages
+            .insert(page_number, Bytes::copy_from_slice(data));
+        self.page_count = self.page_count.max(page_number);
+        Ok(())
+    }
+
+    pub fn truncate(&mut self, length: u64) {
+        self.page_count = (length / self.page_size.get() as u64) as u32;
+        self.written_pages.split_off(&(self.page_count + 1));
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.page_size.to_byte_count(self.page_count)
+    }
+
+    pub fn discard_writes(&mut self) {
+        self.written_pages.clear();
+        self.page_count = self.snapshot.page_count;
+    }
+}
+
+pub(crate) fn require_transaction(
+    transaction: &mut Option<Transaction>,
+) -> Result<&mut Transaction, FileError> {
+    transaction
+        .as_mut()
+        .ok_or(FileError::Unsupported("file access without a lock"))
+}

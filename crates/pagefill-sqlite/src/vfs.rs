@@ -1,0 +1,334 @@
+//! The SQLite VFS: all of the crate's foreign-function code.
+//!
+//! It forwards the main database file to a `DatabaseFile`, and temporary files to the default VFS.
+
+use std::{
+    cell::Cell,
+    ffi::{CStr, c_char, c_int, c_void},
+    panic::{AssertUnwindSafe, catch_unwind},
+    ptr, slice,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use pagefill_volume::VolumeError;
+use parking_lot::Mutex;
+use rusqlite::{Connection, OpenFlags, ffi};
+
+const VFS_NAME: &CStr = c"pagefill";
+const MAX_BUSY_RETRY_COUNT: i32 = 1;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum FileError {
+    #[error(transparent)]
+    Volume(#[from] VolumeError),
+    #[error(
+        "another transaction has committed since this one first read; roll back and use BEGIN IMMEDIATE"
+    )]
+    StaleSnapshot,
+    #[error("another transaction has held the write lock for {0:?}")]
+    LockTimeout(Duration),
+    #[error("this server does not own the tenant")]
+    NotOwner,
+    #[error("the transaction changes more than max-transaction-size, {0} bytes")]
+    TransactionTooLarge(u64),
+    #[error("SQLite made an unsupported call: {0}")]
+    Unsupported(&'static str),
+    #[error("run-ahead has reached a limit")]
+    SpeculationEnded,
+    #[error("cannot open a connection: {0}")]
+    Open(String),
+}
+
+/// What SQLite asks of its main database file.
+pub(crate) trait DatabaseFile: Send {
+    fn begin_read(&mut self) -> Result<(), FileError>;
+    fn begin_write(&mut self) -> Result<(), FileError>;
+    /// Returns false, and leaves `buffer` alone, when `offset` is past the end of the file.
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError>;
+    fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError>;
+    fn truncate(&mut self, length: u64) -> Result<(), FileError>;
+    fn get_length(&self) -> u64;
+    fn commit(&mut self) -> Result<(), FileError>;
+    /// Drops uncommitted writes, and unless `keeps_read` is set also the snapshot.
+    fn unlock(&mut self, keeps_read: bool);
+    fn record_error(&mut self, _error: FileError) {}
+}
+
+type SharedFile = Arc<Mutex<dyn DatabaseFile>>;
+
+#[repr(C)]
+struct OpenFile {
+    base: ffi::sqlite3_file,
+    file: SharedFile,
+}
+
+thread_local! {
+    /// Carries the file from `open_connection` to the `xOpen` call that it causes.
+    static OPENING_FILE: Cell<Option<SharedFile>> = const { Cell::new(None) };
+}
+
+static REGISTRATION: LazyLock<c_int> = LazyLock::new(|| {
+    // SAFETY: SQLite always has a default VFS, which lives as long as the process. The copy is
+    // leaked, as registration requires. The methods that it inherits ignore their VFS argument.
+    unsafe {
+        let default_vfs = ffi::sqlite3_vfs_find(ptr::null());
+        let vfs = ffi::sqlite3_vfs {
+            szOsFile: (*default_vfs).szOsFile.max(size_of::<OpenFile>() as c_int),
+            pNext: ptr::null_mut(),
+            zName: VFS_NAME.as_ptr(),
+            pAppData: default_vfs.cast(),
+            xOpen: Some(open_file),
+            xDelete: Some(delete_file),
+            xAccess: Some(check_access),
+            xFullPathname: Some(copy_path),
+            ..*default_vfs
+        };
+        ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0)
+    }
+});
+
+/// Opens a connection on `file`. This reads the schema.
+pub(crate) fn open_connection(file: SharedFile) -> rusqlite::Result<Connection> {
+    LazyLock::force(&REGISTRATION);
+    OPENING_FILE.set(Some(file));
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags_and_vfs("tenant", flags, VFS_NAME);
+    OPENING_FILE.take();
+    let mut connection = connection?;
+    // `begin_write` does its own waiting. One retry lets a statement that waited take a new snapshot.
+    connection.busy_handler(Some(|retry_count| retry_count < MAX_BUSY_RETRY_COUNT))?;
+    connection.execute_batch("PRAGMA journal_mode = MEMORY")?;
+    Ok(connection)
+}
+
+unsafe extern "C" fn open_file(
+    vfs: *mut ffi::sqlite3_vfs,
+    name: ffi::sqlite3_filename,
+    handle: *mut ffi::sqlite3_file,
+    flags: c_int,
+    output_flags: *mut c_int,
+) -> c_int {
+    // SAFETY: SQLite passes our VFS, whose `pAppData` is the default VFS, and `szOsFile` writable,
+    // 8-byte aligned bytes at `handle`, enough for either kind of file. `output_flags` is null or valid.
+    unsafe {
+        (*handle).pMethods = ptr::null();
+        let default_vfs = (*vfs).pAppData.cast::<ffi::sqlite3_vfs>();
+        match (OPENING_FILE.take(), (*default_vfs).xOpen) {
+            (Some(file), _) => {
+                handle.cast::<OpenFile>().write(OpenFile {
+                    base: ffi::sqlite3_file {
+                        pMethods: &IO_METHODS,
+                    },
+                    file,
+                });
+                output_flags
+                    .as_mut()
+                    .into_iter()
+                    .for_each(|output_flags| *output_flags = flags);
+                ffi::SQLITE_OK
+            }
+            // Only temporary files have no name, so no SQL can reach a path on the server.
+            (None, Some(open)) if name.is_null() => {
+                open(default_vfs, name, handle, flags, output_flags)
+            }
+            (None, _) => ffi::SQLITE_CANTOPEN,
+        }
+    }
+}
+
+extern "C" fn delete_file(_: *mut ffi::sqlite3_vfs, _: *const c_char, _: c_int) -> c_int {
+    ffi::SQLITE_OK
+}
+
+/// No journal or WAL file ever exists.
+unsafe extern "C" fn check_access(
+    _: *mut ffi::sqlite3_vfs,
+    _: *const c_char,
+    _: c_int,
+    result: *mut c_int,
+) -> c_int {
+    // SAFETY: SQLite passes a valid output pointer.
+    unsafe { *result = 0 };
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn copy_path(
+    _: *mut ffi::sqlite3_vfs,
+    name: *const c_char,
+    capacity: c_int,
+    output: *mut c_char,
+) -> c_int {
+    // SAFETY: `name` is a C string and `output` holds `capacity` bytes, which bounds the copy.
+    unsafe { ffi::sqlite3_snprintf(capacity, output, c"%s".as_ptr(), name) };
+    ffi::SQLITE_OK
+}
+
+/// Calls `operation` on the file, and turns an error or a panic into a result code.
+///
+/// # Safety
+/// `handle` must have been initialized by `open_file` with `IO_METHODS`, and not closed.
+unsafe fn call_file(
+    handle: *mut ffi::sqlite3_file,
+    error_code: c_int,
+    operation: impl FnOnce(&mut dyn DatabaseFile) -> Result<(), FileError>,
+) -> c_int {
+    // SAFETY: guaranteed by the caller.
+    let mut file = unsafe { &(*handle.cast::<OpenFile>()).file }.lock();
+    match catch_unwind(AssertUnwindSafe(|| operation(&mut *file))) {
+        Ok(Ok(())) => ffi::SQLITE_OK,
+        Ok(Err(error)) => {
+            let code = match error {
+                FileError::StaleSnapshot | FileError::LockTimeout(_) => ffi::SQLITE_BUSY,
+                FileError::TransactionTooLarge(_) => ffi::SQLITE_FULL,
+                _ => error_code,
+            };
+            file.record_error(error);
+            code
+        }
+        Err(_) => error_code,
+    }
+}
+
+static IO_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
+    iVersion: 1,
+    xClose: Some(close_file),
+    xRead: Some(read_file),
+    xWrite: Some(write_file),
+    xTruncate: Some(truncate_file),
+    xSync: Some(sync_file),
+    xFileSize: Some(get_file_size),
+    xLock: Some(lock_file),
+    xUnlock: Some(unlock_file),
+    xCheckReservedLock: Some(check_reserved_lock),
+    xFileControl: Some(control_file),
+    xSectorSize: Some(get_sector_size),
+    xDeviceCharacteristics: Some(get_device_characteristics),
+    xShmMap: None,
+    xShmLock: None,
+    xShmBarrier: None,
+    xShmUnmap: None,
+    xFetch: None,
+    xUnfetch: None,
+};
+
+unsafe extern "C" fn close_file(handle: *mut ffi::sqlite3_file) -> c_int {
+    // SAFETY: SQLite closes an open handle once, and never uses it afterwards.
+    unsafe { handle.cast::<OpenFile>().drop_in_place() };
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn read_file(
+    handle: *mut ffi::sqlite3_file,
+    buffer: *mut c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    let mut is_within_file = true;
+    // SAFETY: SQLite passes an open handle and `length` writable bytes. They are zeroed before the
+    // slice is made, which initializes them and is what a short read must leave.
+    let code = unsafe {
+        buffer.write_bytes(0, length as usize);
+        let buffer = slice::from_raw_parts_mut(buffer.cast(), length as usize);
+        call_file(handle, ffi::SQLITE_IOERR_READ, |file| {
+            file.read(offset as u64, buffer)
+                .map(|is_read| is_within_file = is_read)
+        })
+    };
+    if is_within_file {
+        code
+    } else {
+        ffi::SQLITE_IOERR_SHORT_READ
+    }
+}
+
+unsafe extern "C" fn write_file(
+    handle: *mut ffi::sqlite3_file,
+    data: *const c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: SQLite passes an open handle and `length` readable bytes.
+    unsafe {
+        call_file(handle, ffi::SQLITE_IOERR_WRITE, |file| {
+            file.write(
+                offset as u64,
+                slice::from_raw_parts(data.cast(), length as usize),
+            )
+        })
+    }
+}
+
+unsafe extern "C" fn truncate_file(handle: *mut ffi::sqlite3_file, length: i64) -> c_int {
+    // SAFETY: SQLite passes an open handle.
+    unsafe {
+        call_file(handle, ffi::SQLITE_IOERR_TRUNCATE, |file| {
+            file.truncate(length as u64)
+        })
+    }
+}
+
+/// Durability comes from the bucket, after SQLite has finished.
+extern "C" fn sync_file(_: *mut ffi::sqlite3_file, _: c_int) -> c_int {
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn get_file_size(handle: *mut ffi::sqlite3_file, length: *mut i64) -> c_int {
+    // SAFETY: SQLite passes an open handle and a valid output pointer.
+    unsafe {
+        call_file(handle, ffi::SQLITE_IOERR_FSTAT, |file| {
+            *length = file.get_length() as i64;
+            Ok(())
+        })
+    }
+}
+
+unsafe extern "C" fn lock_file(handle: *mut ffi::sqlite3_file, level: c_int) -> c_int {
+    let lock = |file: &mut dyn DatabaseFile| {
+        if level == ffi::SQLITE_LOCK_SHARED {
+            file.begin_read()
+        } else {
+            file.begin_write()
+        }
+    };
+    // SAFETY: SQLite passes an open handle.
+    unsafe { call_file(handle, ffi::SQLITE_IOERR_LOCK, lock) }
+}
+
+unsafe extern "C" fn unlock_file(handle: *mut ffi::sqlite3_file, level: c_int) -> c_int {
+    let unlock = |file: &mut dyn DatabaseFile| {
+        file.unlock(level == ffi::SQLITE_LOCK_SHARED);
+        Ok(())
+    };
+    // SAFETY: SQLite passes an open handle.
+    unsafe { call_file(handle, ffi::SQLITE_IOERR_UNLOCK, unlock) }
+}
+
+unsafe extern "C" fn check_reserved_lock(_: *mut ffi::sqlite3_file, result: *mut c_int) -> c_int {
+    // SAFETY: SQLite passes a valid output pointer.
+    unsafe { *result = 0 };
+    ffi::SQLITE_OK
+}
+
+/// SQLite sends `COMMIT_PHASETWO` after a transaction's last write and truncation, and never for a rollback.
+unsafe extern "C" fn control_file(
+    handle: *mut ffi::sqlite3_file,
+    operation: c_int,
+    _: *mut c_void,
+) -> c_int {
+    match operation {
+        // SAFETY: SQLite passes an open handle.
+        ffi::SQLITE_FCNTL_COMMIT_PHASETWO => unsafe {
+            call_file(handle, ffi::SQLITE_IOERR_WRITE, |file| file.commit())
+        },
+        _ => ffi::SQLITE_NOTFOUND,
+    }
+}
+
+extern "C" fn get_sector_size(_: *mut ffi::sqlite3_file) -> c_int {
+    512
+}
+
+extern "C" fn get_device_characteristics(_: *mut ffi::sqlite3_file) -> c_int {
+    ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE
+}
