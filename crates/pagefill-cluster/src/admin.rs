@@ -1,0 +1,322 @@
+//! Operations on tenants and servers, on the calling side and on the side that performs them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream};
+use pagefill_format::{NodeIdentity, Successor, TenantName};
+use pagefill_storage::{
+    CompactionGoal, Log, StorageError, TenantBucket, create_empty_tenant, finish_deletion,
+    list_registered_tenants, sweep_deleted_tenant,
+};
+use pagefill_store::Priority;
+
+use crate::{
+    ErrorKind, Node, NodeState, NodeStatus, Operation, RequestError, TenantState, TenantStatus,
+    message::{Reply, Request, Route, TenantRequest},
+    owner::Owner,
+    peers::FAILURE_SILENCE,
+    replica::Replica,
+};
+
+const READER_TIMEOUT: Duration = Duration::from_secs(10);
+const HANDOVER_CONCURRENCY: usize = 64;
+const MAX_DRAIN_ROUND_COUNT: usize = 4;
+
+impl Node {
+    pub async fn create_tenant(&self, tenant: &TenantName) -> Result<(), RequestError> {
+        Ok(create_empty_tenant(&self.store, tenant).await.map(drop)?)
+    }
+
+    pub async fn delete_tenant(&self, tenant: &TenantName) -> Result<(), RequestError> {
+        self.route_to_owner(tenant, 0, None, |_| TenantRequest::Delete)
+            .await
+            .map(drop)
+    }
+
+    pub async fn run_operation(
+        &self,
+        tenant: &TenantName,
+        operation: Operation,
+    ) -> Result<(), RequestError> {
+        self.route_to_owner(tenant, 0, None, |_| TenantRequest::Operate(operation))
+            .await
+            .map(drop)
+    }
+
+    async fn ask_for_status(
+        &self,
+        tenant: &TenantName,
+        route: Option<Route>,
+    ) -> Option<TenantStatus> {
+        let route = route?;
+        for peer in [route.get_owner(), route.get_standby()]
+            .into_iter()
+            .flatten()
+        {
+            if let Ok(Reply::Tenants(mut statuses)) = self
+                .peers
+                .call_live(peer, TenantRequest::GetStatus.address(tenant))
+                .await
+            {
+                return statuses.pop();
+            }
+        }
+        None
+    }
+
+    /// Asks the owner, or reads the log if there is none. It does not open the tenant.
+    pub async fn get_tenant_status(
+        &self,
+        tenant: &TenantName,
+    ) -> Result<TenantStatus, RequestError> {
+        if let Some(status) = self.ask_for_status(tenant, self.get_route(tenant)).await {
+            return Ok(status);
+        }
+        let log =
+            Log::open_current(TenantBucket::new(&self.store, tenant), Priority::Commit).await?;
+        let (route, status) = match &*log.lock_head() {
+            head if head.state.is_deleted => {
+                return Err(StorageError::TenantNotFound(tenant.clone()).into());
+            }
+            head => (
+                Route::from(&head.state),
+                TenantStatus::new_closed(tenant.clone(), head),
+            ),
+        };
+        self.learn_route(tenant, route.clone());
+        Ok(self
+            .ask_for_status(tenant, Some(route))
+            .await
+            .unwrap_or(status))
+    }
+
+    /// Lists every tenant. One that no server owns has only its name and state.
+    pub async fn list_tenants(&self) -> Result<Vec<TenantStatus>, RequestError> {
+        let members = self.get_members();
+        let replies = join_all(
+            members
+                .iter()
+                .map(|member| self.peers.call_live(member, Request::ListOwnedTenants)),
+        );
+        let (registered, replies) =
+            tokio::join!(biased; list_registered_tenants(&self.store), replies);
+        let mut statuses: Vec<_> = registered?
+            .into_iter()
+            .map(TenantStatus::new_unopened)
+            .collect();
+        for reply in replies {
+            if let Ok(Reply::Tenants(owned)) = reply {
+                statuses.extend(owned);
+            }
+        }
+        statuses.sort_by_key(|status| status.epoch);
+        Ok(statuses
+            .into_iter()
+            .map(|status| (status.name.clone(), status))
+            .collect::<BTreeMap<_, _>>()
+            .into_values()
+            .collect())
+    }
+
+    pub async fn list_nodes(&self) -> Result<Vec<NodeStatus>, RequestError> {
+        let describe_node = async |member: &NodeIdentity| {
+            let (state, load, failover_count, recent_failovers) =
+                match self.peers.call_live(member, Request::DescribeNode).await {
+                    Ok(Reply::Node {
+                        load,
+                        failover_count,
+                        recent_failovers,
+                    }) => (
+                        if load.is_draining {
+                            NodeState::Draining
+                        } else {
+                            NodeState::Up
+                        },
+                        load,
+                        failover_count,
+                        recent_failovers,
+                    ),
+                    _ => (NodeState::Unreachable, Default::default(), 0, Vec::new()),
+                };
+            NodeStatus {
+                id: member.id.clone(),
+                rack: member.rack.clone(),
+                address: member.address.clone(),
+                state,
+                owned_tenant_count: load.owned_count,
+                standby_tenant_count: load.standby_count,
+                owned_bytes: load.owned_bytes,
+                failover_count,
+                recent_failovers,
+            }
+        };
+        Ok(join_all(self.get_members().iter().map(describe_node)).await)
+    }
+
+    /// Moves every tenant off a server, which takes no new one until it restarts.
+    pub async fn drain_node(&self, node_id: &str) -> Result<(), RequestError> {
+        let members = self.get_members();
+        let unknown =
+            || ErrorKind::InvalidRequest.with_message(format!("no server has node id {node_id:?}"));
+        let member = members
+            .iter()
+            .find(|member| member.id == node_id)
+            .ok_or_else(unknown)?;
+        let others = members
+            .iter()
+            .filter(|other| *other != member)
+            .map(|other| self.peers.probe(other, FAILURE_SILENCE));
+        if !join_all(others)
+            .await
+            .into_iter()
+            .flatten()
+            .any(|load| !load.is_draining)
+        {
+            return Err(ErrorKind::InvalidRequest.with_message(format!(
+                "no other server is up to take the tenants of {node_id}"
+            )));
+        }
+        self.peers.call_live(member, Request::Drain).await.map(drop)
+    }
+
+    /// Hands a tenant to its standby or another server. With none left, the tenant is closed.
+    async fn give_up_tenant(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        owner: &Owner,
+    ) -> Result<(), RequestError> {
+        if let Some(standby) = replica.get_route().get_standby()
+            && owner.hand_over(self, replica, standby).await.is_ok()
+        {
+            return Ok(());
+        }
+        if let Some(successor) = self.find_standby(replica, true).await {
+            return owner.hand_over(self, replica, &successor).await;
+        }
+        let _quiescence = owner.quiesce().await?;
+        Ok(self
+            .seal_epoch(replica, owner.epoch, Successor::Released)
+            .await
+            .map(drop)?)
+    }
+
+    pub(crate) async fn drain(self: &Arc<Self>) -> Result<(), RequestError> {
+        self.draining.cancel();
+        let mut result = Ok(());
+        for _ in 0..MAX_DRAIN_ROUND_COUNT {
+            // A takeover that began before the drain finishes first.
+            for replica in self.list_replicas() {
+                drop(replica.takeover_lock.lock().await);
+            }
+            let give_up = |(replica, owner): (Arc<Replica>, Arc<Owner>)| async move {
+                self.give_up_tenant(&replica, &owner).await
+            };
+            let results: Vec<_> = stream::iter(self.list_owners())
+                .map(give_up)
+                .buffer_unordered(HANDOVER_CONCURRENCY)
+                .collect()
+                .await;
+            result = results.into_iter().collect();
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    pub(crate) fn describe_tenant(&self, replica: &Replica, owner: &Owner) -> TenantStatus {
+        let (volume, fill) = (replica.volume.get_status(), owner.fill.lock().clone());
+        let standby = owner
+            .replication
+            .report
+            .lock()
+            .clone()
+            .filter(|(_, report)| report.is_ready);
+        TenantStatus {
+            owner: Some(self.identity.id.clone()),
+            standby_bytes: standby.as_ref().map_or(0, |(_, report)| report.disk_bytes),
+            standby: standby.map(|(standby, _)| standby.id),
+            state: if volume.is_complete {
+                TenantState::Complete
+            } else {
+                TenantState::Incomplete
+            },
+            missing_page_count: volume.missing_page_count as u32,
+            database_path: Some(volume.path),
+            fill_paused: *owner.is_fill_paused.borrow(),
+            fill_pages_per_second: fill.pages_per_second,
+            fill_error: volume.disk_error.or(fill.error),
+            presence_map: volume.presence_map,
+            ..TenantStatus::new_closed(replica.tenant.clone(), &replica.log.lock_head())
+        }
+    }
+
+    pub(crate) async fn perform_operation(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        operation: Operation,
+    ) -> Result<Reply, RequestError> {
+        let Some((replica, owner)) = self.find_owner(tenant) else {
+            return Ok(Reply::Refused);
+        };
+        let perform = async {
+            if owner.confirm_ownership(self, &replica).await.is_err() {
+                return Ok(Reply::Refused);
+            }
+            match operation {
+                Operation::Checkpoint => replica.volume.checkpoint_fully(READER_TIMEOUT).await?,
+                Operation::Compact => {
+                    owner
+                        .compact(self, &replica, CompactionGoal::ChangeFiles)
+                        .await?
+                }
+                Operation::Snapshot => {
+                    owner
+                        .compact(self, &replica, CompactionGoal::Snapshot)
+                        .await?
+                }
+                Operation::Gc => _ = owner.collect_garbage().await?,
+                Operation::PauseFill | Operation::ResumeFill => {
+                    _ = owner
+                        .is_fill_paused
+                        .send_replace(operation == Operation::PauseFill)
+                }
+            }
+            Ok(Reply::Done)
+        };
+        owner
+            .deposed
+            .run_until_cancelled(perform)
+            .await
+            .unwrap_or(Ok(Reply::Refused))
+    }
+
+    pub(crate) async fn perform_deletion(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+    ) -> Result<Reply, RequestError> {
+        let Some((replica, owner)) = self.find_owner(tenant) else {
+            return Ok(Reply::Refused);
+        };
+        let bucket = replica.log.bucket.clone();
+        let _quiescence = owner.quiesce().await?;
+        // A deletion changes what reads return, so like a commit it needs earlier leases settled.
+        if !*owner.is_settled.borrow() {
+            return Ok(Reply::Refused);
+        }
+        bucket.request_sweep().await?;
+        let takeover = replica.takeover_lock.lock().await;
+        if !self
+            .seal_epoch(&replica, owner.epoch, Successor::Deleted)
+            .await?
+            && !replica.is_deleted()
+        {
+            return Ok(Reply::Refused);
+        }
+        drop(takeover);
+        finish_deletion(&bucket).await?;
+        self.close_replica(&replica, false).await;
+        self.spawn(async move { sweep_deleted_tenant(&bucket).await });
+        Ok(Reply::Done)
+    }
+}

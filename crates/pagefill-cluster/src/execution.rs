@@ -1,0 +1,527 @@
+//! Executes a pipeline on this server, and holds its response at the output gate.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use pagefill_format::{Epoch, Receipt, RequestId, TenantName, Txid};
+use pagefill_hrana::{Access, Intent, PipelineResponse, StreamRequest, classify_requests};
+use pagefill_sqlite::{Connection, MissStatistics, Workload};
+use pagefill_storage::{ReceiptLookup, StorageError, run_blocking};
+use pagefill_store::Priority;
+use tokio::{
+    sync::{OwnedMutexGuard, OwnedSemaphorePermit},
+    time::Instant,
+};
+
+use crate::{
+    ErrorKind, Node, RequestError,
+    commit::get_upload_allowance,
+    message::{Attempt, Pipeline, Reply, Route},
+    owner::{DURABILITY_TIMEOUT, GateError, Owner},
+    replica::Replica,
+    streams::{Baton, report_expired_stream},
+    takeover::TakeoverCause,
+};
+
+const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
+/// A read is run again when the volume or its owner changes under it.
+const MAX_READ_ATTEMPT_COUNT: usize = 4;
+const SLOW_REQUEST_THRESHOLD: Duration = Duration::from_millis(200);
+
+fn parse_workload(
+    requests: &[u8],
+    connection: Option<&Connection>,
+) -> Result<Arc<Workload>, RequestError> {
+    let requests: Vec<StreamRequest> = serde_json::from_slice(requests)
+        .map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
+    let stored_sql = connection
+        .map(|connection| connection.session.get_stored_sql())
+        .unwrap_or_default();
+    Ok(Arc::new(Workload {
+        intent: classify_requests(&requests),
+        requests,
+        stored_sql,
+    }))
+}
+
+/// One run of a pipeline on a blocking thread.
+struct Job {
+    replica: Arc<Replica>,
+    /// Absent on a follower, which cannot write or keep a stream.
+    owner: Option<(Arc<Owner>, RequestId)>,
+    workload: Arc<Workload>,
+    baton: Baton,
+    access: Access,
+    connection: Option<Connection>,
+    write_guard: Option<OwnedMutexGuard<()>>,
+}
+
+struct Outcome {
+    body: Bytes,
+    /// The stream that the response's baton names.
+    stream: Option<(Baton, Connection)>,
+    dependency_txid: Txid,
+    has_committed: bool,
+    is_expired: bool,
+    misses: MissStatistics,
+}
+
+impl Job {
+    fn run(self) -> Result<Outcome, RequestError> {
+        let database = &self.replica.database;
+        let mut connection = match self.connection {
+            Some(connection) => connection,
+            None => database.acquire_connection()?,
+        };
+        connection
+            .session
+            .set_last_insert_rowid(self.baton.last_insert_rowid);
+        let write_access = self
+            .owner
+            .as_ref()
+            .map(|(owner, _)| owner.write_access.clone());
+        let execution = database.execute(
+            &mut connection,
+            &self.workload,
+            self.access,
+            write_access,
+            self.write_guard,
+        );
+        let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
+        // After a write the connection is kept if there is room, for `changes()` in the next request.
+        let is_kept = session.has_stream_state() || has_committed;
+        let baton = (!session.is_closed()).then(|| Baton {
+            last_insert_rowid: session.get_last_insert_rowid(),
+            stream: self
+                .owner
+                .as_ref()
+                .filter(|_| is_kept)
+                .map(|(owner, _)| (owner.epoch, RequestId::generate())),
+            has_state: session.has_stream_state(),
+        });
+        let response = PipelineResponse {
+            baton: baton.as_ref().map(Baton::encode),
+            base_url: None,
+            results: execution.results,
+        };
+        let body = Bytes::from(serde_json::to_vec(&response).expect("a response is valid JSON"));
+        if let Some((owner, request_id)) = self.owner.filter(|_| has_committed) {
+            let response = (body.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| body.clone());
+            owner.submit_changes(
+                execution.changes,
+                Receipt {
+                    request_id,
+                    response,
+                },
+            );
+        }
+        drop(execution.write_guard);
+        let stream = match baton.filter(|baton| baton.stream.is_some() || baton.has_state) {
+            Some(baton) => Some((baton, connection)),
+            None => {
+                database.release_connection(connection);
+                None
+            }
+        };
+        Ok(Outcome {
+            body,
+            stream,
+            dependency_txid: execution.dependency_txid,
+            has_committed,
+            is_expired: execution.is_expired,
+            misses: execution.misses,
+        })
+    }
+}
+
+/// Logs where the time of a slow request went.
+fn log_slow_request(
+    replica: &Replica,
+    role: &str,
+    [arrived_at, started_at, executed_at]: [Instant; 3],
+    misses: MissStatistics,
+) {
+    if misses.wait_count > 0 {
+        metrics::histogram!("pagefill_page_wait_seconds").record(misses.wait_time);
+    }
+    if arrived_at.elapsed() >= SLOW_REQUEST_THRESHOLD || tracing::enabled!(tracing::Level::DEBUG) {
+        let to_ms = |duration: Duration| duration.as_micros() as f64 / 1000.0;
+        tracing::info!(
+            tenant = %replica.tenant,
+            role,
+            total_ms = to_ms(arrived_at.elapsed()),
+            before_sql_ms = to_ms(started_at - arrived_at),
+            sql_ms = to_ms((executed_at - started_at).saturating_sub(misses.wait_time + misses.run_ahead_time)),
+            run_ahead_ms = to_ms(misses.run_ahead_time),
+            page_wait_count = misses.wait_count,
+            page_wait_ms = to_ms(misses.wait_time),
+            gate_ms = to_ms(executed_at.elapsed()),
+            missing_page_count = replica.volume.count_missing_pages(),
+            "slow request"
+        );
+    }
+}
+
+impl Node {
+    /// Refuses at once when too many requests are waiting, in the tenant or on the server.
+    fn admit_request(&self, replica: &Replica) -> Result<[OwnedSemaphorePermit; 2], RequestError> {
+        replica.request_count.fetch_add(1, Relaxed);
+        let refuse = |scope: &str| {
+            ErrorKind::Overloaded.with_message(format!("too many requests are waiting {scope}"))
+        };
+        let tenant_permit = replica
+            .admission
+            .clone()
+            .try_acquire_owned()
+            .map_err(|_| refuse("in this tenant"))?;
+        Ok([
+            tenant_permit,
+            self.admission
+                .clone()
+                .try_acquire_owned()
+                .map_err(|_| refuse("on this server"))?,
+        ])
+    }
+
+    async fn run_job(&self, job: Job) -> Result<Outcome, RequestError> {
+        // The holder of the write lock takes no permit, as the holders of permits may be waiting for it.
+        let holds_write_lock = job.write_guard.is_some()
+            || job
+                .connection
+                .as_ref()
+                .is_some_and(Connection::holds_write_lock);
+        let threads = job.replica.threads.clone();
+        let _permits = if holds_write_lock {
+            None
+        } else {
+            Some((threads.acquire().await, self.threads.acquire().await))
+        };
+        run_blocking(move || job.run()).await
+    }
+
+    /// Returns `None` if nothing was executed because `owner` was deposed.
+    async fn execute_as_owner(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        owner: &Arc<Owner>,
+        pipeline: &Pipeline,
+        request_id: RequestId,
+        arrived_at: Instant,
+    ) -> Result<Option<Reply>, RequestError> {
+        let connection = owner.streams.resume(&pipeline.baton)?;
+        let workload = parse_workload(&pipeline.requests, connection.as_ref())?;
+        if connection.is_none()
+            && workload.intent != Intent::ReadOnly
+            && !matches!(workload.requests.last(), Some(StreamRequest::Close))
+        {
+            owner.streams.check_capacity()?;
+        }
+        let mut write_guard = None;
+        if workload.intent == Intent::Write
+            && pipeline.access == Access::ReadWrite
+            && !connection
+                .as_ref()
+                .is_some_and(Connection::holds_write_lock)
+        {
+            owner.check_write_backlog(&replica.volume)?;
+            // Writers fetch their pages side by side, and only then take turns.
+            replica.database.prefetch(&workload).await;
+            let Some(guard) = owner
+                .deposed
+                .run_until_cancelled(owner.write_access.lock())
+                .await
+            else {
+                return Ok(None);
+            };
+            write_guard = Some(guard?);
+        }
+        let (is_read_only, started_at) = (workload.intent == Intent::ReadOnly, Instant::now());
+        let (baton, access) = (pipeline.baton, pipeline.access);
+        let job = Job {
+            replica: replica.clone(),
+            owner: Some((owner.clone(), request_id)),
+            workload,
+            baton,
+            access,
+            connection,
+            write_guard,
+        };
+        let run = async { (self.run_job(job).await, Instant::now()) };
+        let confirm = || owner.confirm_ownership(self, replica);
+        let confirm_early = async {
+            if is_read_only {
+                Some(confirm().await)
+            } else {
+                None
+            }
+        };
+        let (confirmation, (outcome, executed_at)) = tokio::join!(biased; confirm_early, run);
+        let outcome = match outcome {
+            Err(_) if owner.deposed.is_cancelled() => return Ok(None),
+            outcome => outcome?,
+        };
+
+        if !outcome.has_committed {
+            // A commit proves ownership by entering the log. Anything else needs a lease or a probe.
+            match (
+                if let Some(confirmation) = confirmation {
+                    confirmation
+                } else {
+                    confirm().await
+                },
+                outcome.is_expired,
+            ) {
+                (Ok(()), false) => {}
+                (Ok(()), true) if baton.has_state => return Err(report_expired_stream()),
+                (Ok(()), true) | (Err(GateError::Deposed), _) => return Ok(None),
+                (Err(GateError::Failed(error)), _) => return Err(error),
+            }
+        }
+        let limit = DURABILITY_TIMEOUT + get_upload_allowance(replica.volume.get_change_bytes());
+        match (owner.wait_until_durable(outcome.dependency_txid, limit).await, outcome.has_committed) {
+            (Some(Ok(())), _) => {}
+            (Some(Err(_)), true) => return Ok(Some(Reply::Interrupted)),
+            (Some(Err(_)), false) => return Ok(None),
+            (None, true) => return Err(ErrorKind::OutcomeUnknown.with_message(format!("the object store has not confirmed the commit after {limit:.0?}; it may still be applied"))),
+            (None, false) => return Err(ErrorKind::Unavailable.with_message(format!("the result depends on a commit that the object store has not confirmed after {limit:.0?}"))),
+        }
+        if let Some((baton, connection)) = outcome.stream {
+            if let Some(evicted) =
+                owner
+                    .streams
+                    .suspend(&baton, connection, self.options.transaction_idle_timeout)
+            {
+                replica.database.release_connection(evicted);
+            }
+            owner.stream_opened.notify_one();
+        }
+        log_slow_request(
+            replica,
+            "owner",
+            [arrived_at, started_at, executed_at],
+            outcome.misses,
+        );
+        Ok(Some(Reply::Response {
+            body: outcome.body,
+            route: replica.get_route(),
+        }))
+    }
+
+    /// Answers from a state that was the end of the log after the request arrived. No ownership is needed.
+    async fn execute_as_follower(
+        &self,
+        replica: &Arc<Replica>,
+        pipeline: &Pipeline,
+        arrived_at: Instant,
+    ) -> Result<Option<Reply>, RequestError> {
+        let workload = parse_workload(&pipeline.requests, None)?;
+        {
+            let mut follower = replica.follower.lock();
+            (follower.is_owner_wanted, follower.last_use) = (true, Instant::now());
+        }
+        replica.follower_wakeup.notify_one();
+        self.overlap_prefetch(replica, Some(&workload), replica.probe_log())
+            .await?;
+        if replica.is_deleted() {
+            return Ok(None);
+        }
+        let (started_at, baton, access) = (Instant::now(), pipeline.baton, pipeline.access);
+        let generation = replica.volume.get_generation();
+        let job = Job {
+            replica: replica.clone(),
+            owner: None,
+            workload,
+            baton,
+            access,
+            connection: None,
+            write_guard: None,
+        };
+        let outcome = match self.run_job(job).await {
+            Err(_) if generation != replica.volume.get_generation() => return Ok(None),
+            outcome => outcome?,
+        };
+        let executed_at = Instant::now();
+        if outcome.stream.is_some() {
+            return Ok(Some(Reply::NeedsOwner));
+        }
+        // This server may have become the owner meanwhile, and the request may have read its commits.
+        let owner = replica.get_owner();
+        let is_durable = match owner.filter(|_| outcome.dependency_txid > replica.get_route().txid)
+        {
+            Some(owner) => matches!(
+                owner
+                    .wait_until_durable(outcome.dependency_txid, DURABILITY_TIMEOUT)
+                    .await,
+                Some(Ok(()))
+            ),
+            None => outcome.dependency_txid <= replica.get_route().txid,
+        };
+        if outcome.is_expired || !is_durable || generation != replica.volume.get_generation() {
+            return Ok(None);
+        }
+        log_slow_request(
+            replica,
+            "follower",
+            [arrived_at, started_at, executed_at],
+            outcome.misses,
+        );
+        Ok(Some(Reply::Response {
+            body: outcome.body,
+            route: replica.get_route(),
+        }))
+    }
+
+    /// Runs `step`, a round trip to the log, and meanwhile fetches the pages that `workload` needs.
+    async fn overlap_prefetch<T>(
+        &self,
+        replica: &Replica,
+        workload: Option<&Arc<Workload>>,
+        step: impl Future<Output = T>,
+    ) -> T {
+        let prefetch = async {
+            if let Some(workload) = workload {
+                replica.database.prefetch(workload).await;
+            }
+            std::future::pending().await
+        };
+        // Reads that the prefetch has started go on, and the request joins them.
+        tokio::select! { biased; output = step => output, never = prefetch => never }
+    }
+
+    /// Returns a route that the sender lacks, unless this server owns the tenant.
+    fn find_better_route(&self, tenant: &TenantName, known_route: Option<&Route>) -> Option<Route> {
+        let route = self
+            .get_route(tenant)
+            .filter(|route| route.supersedes(known_route))?;
+        route
+            .get_owner()
+            .is_some_and(|owner| *owner != self.identity)
+            .then_some(route)
+    }
+
+    pub(crate) async fn handle_read(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        pipeline: Pipeline,
+        known_route: Option<Route>,
+    ) -> Result<Reply, RequestError> {
+        let arrived_at = Instant::now();
+        for _ in 0..MAX_READ_ATTEMPT_COUNT {
+            if self.find_owner(tenant).is_none() {
+                if let Some(route) = self.find_better_route(tenant, known_route.as_ref()) {
+                    return Ok(Reply::Route(route));
+                }
+                if self.is_draining() {
+                    return Ok(Reply::Refused);
+                }
+            }
+            let replica = self.open_replica(tenant, Priority::Urgent).await?;
+            let _permits = self.admit_request(&replica)?;
+            let reply = match replica.get_owner() {
+                Some(owner) => {
+                    self.execute_as_owner(
+                        &replica,
+                        &owner,
+                        &pipeline,
+                        RequestId::generate(),
+                        arrived_at,
+                    )
+                    .await?
+                }
+                None => {
+                    self.execute_as_follower(&replica, &pipeline, arrived_at)
+                        .await?
+                }
+            };
+            if let Some(reply) = reply {
+                return Ok(reply);
+            }
+        }
+        match self
+            .find_replica(tenant)
+            .is_some_and(|replica| replica.is_deleted())
+        {
+            true => Err(StorageError::TenantNotFound(tenant.clone()).into()),
+            false => Ok(Reply::Refused),
+        }
+    }
+
+    pub(crate) async fn handle_execute(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        pipeline: Pipeline,
+        attempt: Attempt,
+    ) -> Result<Reply, RequestError> {
+        let arrived_at = Instant::now();
+        let redirect = || {
+            self.get_route(tenant)
+                .filter(|route| route.position.epoch > attempt.epoch)
+                .map_or(Reply::Refused, Reply::Route)
+        };
+        let Some((replica, owner)) = self
+            .find_owner(tenant)
+            .filter(|(_, owner)| owner.epoch == attempt.epoch)
+        else {
+            return Ok(redirect());
+        };
+        if let Some(min_txid) = attempt.retry_after_txid {
+            // Every earlier epoch is wholly in the head, so the answer is final.
+            let head = replica.log.lock_head();
+            let cause = match head.find_receipt(attempt.request_id, min_txid) {
+                ReceiptLookup::NotApplied => None,
+                ReceiptLookup::Applied(Some(body)) => {
+                    return Ok(Reply::Response {
+                        body,
+                        route: Route::from(&head.state),
+                    });
+                }
+                ReceiptLookup::Applied(None) => {
+                    Some("the write was applied, but its response was lost with its server")
+                }
+                ReceiptLookup::Unknown => {
+                    Some("the write's server failed, and it may or may not have been applied")
+                }
+            };
+            cause.map_or(Ok(()), |cause| {
+                Err(ErrorKind::OutcomeUnknown.with_message(cause))
+            })?;
+        }
+        let _permits = self.admit_request(&replica)?;
+        Ok(self
+            .execute_as_owner(&replica, &owner, &pipeline, attempt.request_id, arrived_at)
+            .await?
+            .unwrap_or_else(redirect))
+    }
+
+    pub(crate) async fn handle_acquire(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        min_epoch: Epoch,
+        prefetch: Option<Bytes>,
+        known_route: Option<Route>,
+    ) -> Result<Reply, RequestError> {
+        if self.find_owner(tenant).is_none() {
+            if let Some(route) = self.find_better_route(tenant, known_route.as_ref()) {
+                return Ok(Reply::Route(route));
+            }
+            if self.is_draining() {
+                return Ok(Reply::Refused);
+            }
+        }
+        let replica = self.open_replica(tenant, Priority::Urgent).await?;
+        replica.follower.lock().last_use = Instant::now();
+        let workload = prefetch
+            .filter(|_| replica.get_owner().is_none())
+            .map(|requests| parse_workload(&requests, None))
+            .transpose()?;
+        let _permits = self.admit_request(&replica)?;
+        let takeover = self.acquire_ownership(&replica, TakeoverCause::Demand { min_epoch });
+        Ok(Reply::Route(
+            self.overlap_prefetch(&replica, workload.as_ref(), takeover)
+                .await?,
+        ))
+    }
+}

@@ -1,0 +1,284 @@
+//! What a replica does while another server owns the tenant, or none does.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use pagefill_format::{LogRecord, NodeIdentity, TenantName, envelope::Envelope};
+use pagefill_store::Priority;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Node, RequestError,
+    message::{Reply, StandbyReport, Update},
+    replica::Replica,
+    replication::HEARTBEAT_INTERVAL,
+    takeover::TakeoverCause,
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// With no write waiting, a standby tolerates this much silence, as reads are answered meanwhile.
+const IDLE_FAILURE_SILENCE: Duration = Duration::from_millis(1500);
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// A replica with no role is closed after this long without a request.
+const STRAY_TIMEOUT: Duration = Duration::from_secs(20);
+/// A former owner keeps its whole file this long, in case the tenant is passed back.
+const RETURN_PERIOD: Duration = Duration::from_secs(90);
+
+pub(crate) struct FollowerState {
+    /// Whether the replica has ever been at the end of the log.
+    pub has_caught_up: bool,
+    /// Set by a request that this replica answered without an owner.
+    pub is_owner_wanted: bool,
+    pub last_use: Instant,
+    deposed_at: Option<Instant>,
+    /// The owner's last update, without its records, and when it came.
+    update: Option<(Update, Instant)>,
+    is_ready: bool,
+}
+
+impl FollowerState {
+    pub fn new() -> Self {
+        Self {
+            has_caught_up: false,
+            is_owner_wanted: false,
+            last_use: Instant::now(),
+            deposed_at: None,
+            update: None,
+            is_ready: false,
+        }
+    }
+
+    pub fn note_deposition(&mut self) {
+        *self = Self {
+            deposed_at: Some(Instant::now()),
+            ..Self::new()
+        };
+    }
+
+    fn may_get_tenant_back(&self) -> bool {
+        self.deposed_at
+            .is_some_and(|time| time.elapsed() < RETURN_PERIOD)
+    }
+
+    fn test_update(&self, test: impl FnOnce(&Update) -> bool) -> bool {
+        self.update.as_ref().is_some_and(|(update, _)| test(update))
+    }
+}
+
+impl Replica {
+    /// Returns whether the log names `identity` as the standby, as far as this replica has read it.
+    pub fn is_current_standby(&self, identity: &NodeIdentity) -> bool {
+        let has_caught_up = self.follower.lock().has_caught_up;
+        has_caught_up && self.get_route().get_standby() == Some(identity)
+    }
+
+    /// Reads what the owner's updates could not supply: missed records and new manifests.
+    async fn follow_bucket(self: &Arc<Self>, last_probe: &mut Instant) -> Result<(), RequestError> {
+        let (has_caught_up, update) = {
+            let follower = self.follower.lock();
+            let update = follower
+                .update
+                .as_ref()
+                .map(|(update, time)| (update.route.position, update.manifest_revision, *time));
+            (follower.has_caught_up, update)
+        };
+        let last_news = update.map_or(*last_probe, |(_, _, time)| time.max(*last_probe));
+        let is_behind = update.is_some_and(|(position, ..)| position > self.log.get_position());
+        if !has_caught_up || is_behind || last_news.elapsed() > 3 * HEARTBEAT_INTERVAL {
+            self.probe_log().await?;
+            *last_probe = Instant::now();
+        }
+        if update.is_some_and(|(_, revision, _)| revision > self.log.lock_head().manifest.revision)
+        {
+            self.log.refresh_manifest(Priority::Commit).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the working set local, and the file within a standby's budget unless the tenant is coming here.
+    async fn run_standby_upkeep(self: Arc<Self>) {
+        let mut maintained = None;
+        loop {
+            let (is_move_planned, may_trim, update_time) = {
+                let follower = self.follower.lock();
+                let may_trim = follower.test_update(|update| update.is_owner_complete)
+                    || !follower.may_get_tenant_back();
+                (
+                    follower.test_update(|update| update.is_move_planned),
+                    may_trim,
+                    follower.update.as_ref().map(|(_, time)| *time),
+                )
+            };
+            let upkeep = async {
+                self.volume.maintain_working_set().await?;
+                self.follower.lock().is_ready = true;
+                let is_move_cancelled = async {
+                    while self
+                        .follower
+                        .lock()
+                        .test_update(|update| update.is_move_planned)
+                    {
+                        sleep(CHECK_INTERVAL).await;
+                    }
+                };
+                match (is_move_planned, may_trim) {
+                    (true, _) => {
+                        tokio::select! { biased; result = self.volume.fill() => result, () = is_move_cancelled => Ok(()) }
+                    }
+                    (false, true) => self.volume.trim_to_standby_budget().await,
+                    (false, false) => Ok(()),
+                }
+            };
+            if maintained != Some(update_time) {
+                match upkeep.await {
+                    Ok(()) => maintained = Some(update_time),
+                    Err(error) => {
+                        tracing::warn!(tenant = %self.tenant, %error, "standby upkeep failed");
+                        sleep(CHECK_INTERVAL).await;
+                    }
+                }
+            }
+            sleep(UPKEEP_INTERVAL).await;
+        }
+    }
+}
+
+impl Node {
+    pub(crate) async fn apply_update(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        mut update: Update,
+    ) -> Result<Reply, RequestError> {
+        if self.is_draining() {
+            return Ok(Reply::Refused);
+        }
+        self.learn_route(tenant, update.route.clone());
+        let replica = self.open_replica(tenant, Priority::Commit).await?;
+        // An owner from before this server's own epoch has nothing to tell it.
+        if replica
+            .get_owner()
+            .is_some_and(|owner| owner.epoch > update.route.position.epoch)
+        {
+            return Ok(Reply::Refused);
+        }
+        for (position, bytes) in std::mem::take(&mut update.records) {
+            replica.log.apply(
+                position,
+                LogRecord::decode(&bytes).map_err(pagefill_storage::StorageError::from)?,
+            )?;
+        }
+        replica
+            .volume
+            .record_hot_pages(std::mem::take(&mut update.hot_pages));
+        replica.volume.report_hot_pages(false);
+        let is_current = replica.log.get_position() >= update.route.position;
+        let needs_bucket =
+            !is_current || update.manifest_revision > replica.log.lock_head().manifest.revision;
+        if is_current {
+            // The owner may submit as many again before it fails.
+            replica
+                .probe_window
+                .store(3 + 2 * update.in_flight_count, Relaxed);
+        }
+        if needs_bucket || update.is_owner_stalled {
+            replica.follower_wakeup.notify_one();
+        }
+        let mut follower = replica.follower.lock();
+        (follower.update, follower.last_use) = (Some((update, Instant::now())), Instant::now());
+        let is_ready = follower.is_ready;
+        drop(follower);
+        Ok(Reply::Standby(StandbyReport {
+            is_ready,
+            disk_bytes: replica.volume.measure_disk_usage(),
+            missing_page_count: replica.volume.count_missing_pages(),
+        }))
+    }
+
+    /// Returns why the standby should take over now, if it should.
+    async fn watch_owner(
+        &self,
+        replica: &Arc<Replica>,
+        owner: &NodeIdentity,
+    ) -> Option<TakeoverCause> {
+        let epoch = replica.log.get_position().epoch;
+        // A takeover that has begun must finish, as the owner gets no more leases.
+        if self.leases.is_retired(&replica.tenant, epoch) {
+            return Some(TakeoverCause::Succession { epoch });
+        }
+        if self
+            .peers
+            .probe(owner, IDLE_FAILURE_SILENCE)
+            .await
+            .is_none()
+        {
+            return Some(TakeoverCause::Demand { min_epoch: 0 });
+        }
+        // An owner that cannot reach the bucket is replaced only if this server can, and it still cannot a while later.
+        let is_stalled = || {
+            replica
+                .follower
+                .lock()
+                .test_update(|update| update.is_owner_stalled)
+        };
+        if is_stalled()
+            && matches!(
+                timeout(CHECK_INTERVAL, replica.probe_log()).await,
+                Ok(Ok(()))
+            )
+        {
+            sleep(2 * HEARTBEAT_INTERVAL).await;
+            return is_stalled().then_some(TakeoverCause::Succession { epoch });
+        }
+        None
+    }
+
+    /// Follows the log, stands by or takes over as the log's ownership calls for, and closes a stray replica.
+    pub(crate) async fn run_follower(self: Arc<Self>, replica: Arc<Replica>) {
+        let mut upkeep = None;
+        let mut last_probe = Instant::now();
+        loop {
+            _ = timeout(CHECK_INTERVAL, replica.follower_wakeup.notified()).await;
+            if replica.get_owner().is_some() {
+                upkeep = None;
+                continue;
+            }
+            let result = replica.follow_bucket(&mut last_probe).await;
+            let route = replica.get_route();
+            let is_standby = route.get_standby() == Some(&self.identity);
+            let (is_owner_wanted, is_stray) = {
+                let mut follower = replica.follower.lock();
+                let is_idle =
+                    follower.last_use.elapsed() > STRAY_TIMEOUT && !follower.may_get_tenant_back();
+                (
+                    std::mem::take(&mut follower.is_owner_wanted),
+                    is_idle && !is_standby && route.get_owner() != Some(&self.identity),
+                )
+            };
+            if replica.is_deleted() || (is_stray && result.is_ok()) {
+                let node = self.clone();
+                return drop(self.spawn(async move { node.close_replica(&replica, false).await }));
+            }
+            upkeep = is_standby.then(|| {
+                upkeep.take().unwrap_or_else(|| {
+                    AbortOnDropHandle::new(tokio::spawn(replica.clone().run_standby_upkeep()))
+                })
+            });
+            let cause = match route.get_owner() {
+                Some(owner) if is_standby => self.watch_owner(&replica, owner).await,
+                owner => (is_owner_wanted || owner == Some(&self.identity))
+                    .then_some(TakeoverCause::Demand { min_epoch: 0 }),
+            };
+            let result = match cause.filter(|_| result.is_ok() && !self.is_draining()) {
+                Some(cause) => self.acquire_ownership(&replica, cause).await.map(drop),
+                None => result,
+            };
+            if let Err(error) = result {
+                tracing::warn!(tenant = %replica.tenant, %error, "cannot follow the log");
+                sleep(CHECK_INTERVAL).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! A server's part in the cluster.
+//!
+//! Any server accepts any request and routes it (`router`) to the tenant's owner, or to a follower
+//! when the owner does not answer. The bucket decides who owns a tenant (`takeover`), so failure
+//! detection (`peers`) affects only speed. `docs/guarantees.md` states the protocol.
+
+mod admin;
+mod commit;
+mod error;
+mod execution;
+mod follower;
+mod housekeeping;
+mod leases;
+mod maintenance;
+mod membership;
+mod message;
+mod node;
+mod options;
+mod owner;
+mod peers;
+pub mod placement;
+mod replica;
+mod replication;
+mod router;
+mod status;
+mod streams;
+mod takeover;
+mod tcp;
+
+pub use error::{ErrorKind, RequestError};
+pub use message::Operation;
+pub use node::{Node, StartError};
+pub use options::{Mechanism, NodeOptions};
+pub use peers::{CallError, Lane, Transport};
+pub use status::{Failover, NodeState, NodeStatus, TenantState, TenantStatus};

@@ -1,0 +1,279 @@
+//! An owner's background work: the fill, compaction, collection and idle streams.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefill_storage::{CompactionGoal, CompactionJob, StorageError, run_blocking};
+use pagefill_volume::BackgroundLimits;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Node, RequestError,
+    message::{Reply, TenantRequest},
+    owner::Owner,
+    peers::FAILURE_SILENCE,
+    replica::Replica,
+};
+
+const TICK: Duration = Duration::from_secs(1);
+const STREAM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// After a takeover, the first requests have the links to themselves for this long.
+const FILL_DELAY: Duration = Duration::from_millis(300);
+/// How long the fill waits for a silent previous owner, which may only have stalled.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
+const RETURN_PERIOD: Duration = Duration::from_secs(80);
+/// A tail that has not reached its threshold is compacted after this long without a commit.
+const IDLE_TAIL_TIMEOUT: Duration = Duration::from_secs(120);
+/// Larger merges take turns on a server.
+const MAX_SMALL_JOB_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Default)]
+pub(crate) struct FillState {
+    pub pages_per_second: f64,
+    pub error: Option<String>,
+}
+
+impl Owner {
+    /// Plans to pass the tenant back if the previous owner is here again with far more of the file.
+    /// Returns false while that server is silent.
+    async fn offer_return(&self, node: &Arc<Node>, replica: &Replica) -> bool {
+        let members = node.get_members();
+        let Some(predecessor) = members.iter().find(|member| {
+            self.predecessor
+                .as_ref()
+                .is_some_and(|owner| owner.id == member.id)
+        }) else {
+            return true;
+        };
+        match node.peers.probe(predecessor, FAILURE_SILENCE).await {
+            Some(load) if !load.is_draining && self.replication.planned_move.lock().is_none() => {
+                let reply = node
+                    .peers
+                    .call_live(
+                        predecessor,
+                        TenantRequest::CountLocalPages.address(&replica.tenant),
+                    )
+                    .await;
+                let page_count = u64::from(replica.log.lock_head().stack.get_page_count());
+                let max_missing_page_count = replica.volume.count_missing_pages() / 2;
+                if matches!(reply, Ok(Reply::PageCount(count)) if page_count.saturating_sub(count) < max_missing_page_count)
+                {
+                    self.replication
+                        .plan_move(predecessor.clone(), max_missing_page_count);
+                }
+                true
+            }
+            Some(_) => true,
+            None => node.peers.get_silence(predecessor) == Duration::MAX,
+        }
+    }
+
+    /// Measures the fill's speed, and returns when the fill should stop.
+    async fn supervise_fill(&self, node: &Arc<Node>, replica: &Replica) {
+        let mut is_paused = self.is_fill_paused.subscribe();
+        while self.replication.planned_move.lock().is_none() {
+            let (missing_page_count, started_at) =
+                (replica.volume.count_missing_pages(), Instant::now());
+            if timeout(TICK, is_paused.wait_for(|is_paused| *is_paused))
+                .await
+                .is_ok()
+            {
+                return;
+            }
+            if self.started_at.elapsed() < RETURN_PERIOD {
+                self.offer_return(node, replica).await;
+            }
+            let rate = missing_page_count.saturating_sub(replica.volume.count_missing_pages())
+                as f64
+                / started_at.elapsed().as_secs_f64();
+            let mut fill = self.fill.lock();
+            fill.pages_per_second = if fill.pages_per_second == 0.0 {
+                rate
+            } else {
+                0.8 * fill.pages_per_second + 0.2 * rate
+            };
+            fill.error.take_if(|_| rate > 0.0);
+        }
+    }
+
+    async fn run_fill(&self, node: &Arc<Node>, replica: &Replica) {
+        sleep(FILL_DELAY).await;
+        while !replica.volume.is_complete()
+            && !self.offer_return(node, replica).await
+            && self.started_at.elapsed() < PREDECESSOR_TIMEOUT
+        {
+            sleep(FILL_DELAY).await;
+        }
+        let mut is_paused = self.is_fill_paused.subscribe();
+        loop {
+            _ = is_paused.wait_for(|is_paused| !*is_paused).await;
+            let result = tokio::select! {
+                biased;
+                () = self.supervise_fill(node, replica) => None,
+                result = replica.volume.fill() => Some(result),
+            };
+            *self.fill.lock() = FillState {
+                pages_per_second: 0.0,
+                error: result
+                    .as_ref()
+                    .and_then(|result| result.as_ref().err())
+                    .map(ToString::to_string),
+            };
+            match result {
+                Some(Ok(())) => {
+                    tracing::info!(tenant = %replica.tenant, seconds = self.started_at.elapsed().as_secs_f64(), "the file is complete");
+                    replica.volume.wait_for_page_loss().await;
+                }
+                Some(Err(error)) => {
+                    tracing::warn!(tenant = %replica.tenant, %error, "the fill is waiting");
+                    sleep(TICK).await;
+                }
+                None => sleep(FILL_DELAY).await,
+            }
+        }
+    }
+
+    fn check_scratch_space(node: &Node, job: &CompactionJob) -> Result<(), RequestError> {
+        match job.get_scratch_bytes() {
+            0..=MAX_SMALL_JOB_BYTES => Ok(()),
+            byte_count => Ok(BackgroundLimits::check_disk_space(
+                &node.get_scratch_directory(),
+                byte_count,
+            )?),
+        }
+    }
+
+    async fn run_job(
+        &self,
+        node: &Node,
+        replica: &Replica,
+        job: CompactionJob,
+    ) -> Result<(), RequestError> {
+        let _turn = if job.get_scratch_bytes() > MAX_SMALL_JOB_BYTES {
+            node.large_compactions.acquire().await.ok()
+        } else {
+            None
+        };
+        Self::check_scratch_space(node, &job)?;
+        let result = job.run().await;
+        if let Err(error) = &result {
+            tracing::warn!(tenant = %replica.tenant, %error, "compaction failed");
+            metrics::counter!("pagefill_compaction_failures_total").increment(1);
+            if matches!(error, StorageError::Superseded(_)) || error.is_object_missing() {
+                replica
+                    .log
+                    .refresh_manifest(pagefill_store::Priority::Commit)
+                    .await?;
+            }
+        }
+        Ok(result?)
+    }
+
+    /// Compacts the tail, and then what `goal` names, waiting for running jobs.
+    pub async fn compact(
+        &self,
+        node: &Node,
+        replica: &Replica,
+        goal: CompactionGoal,
+    ) -> Result<(), RequestError> {
+        for goal in [CompactionGoal::Tail, goal] {
+            let job = loop {
+                let was_idle = self.compactor.is_idle();
+                match self.compactor.plan(goal) {
+                    None if !(was_idle && self.compactor.is_idle()) => {
+                        sleep(Duration::from_millis(20)).await
+                    }
+                    job => break job,
+                }
+            };
+            if let Some(job) = job {
+                self.run_job(node, replica, job).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_compaction(self: &Arc<Self>, node: &Arc<Node>, replica: &Arc<Replica>) {
+        // Jitter spreads the first compactions of the tenants of a lost rack.
+        sleep(TICK.mul_f64(1.0 + 3.0 * fastrand::f64())).await;
+        let mut last_commit = (replica.log.get_position(), Instant::now());
+        let mut snapshot_due_at = Instant::now() + node.options.snapshot_interval;
+        loop {
+            if replica.log.get_position() != last_commit.0 {
+                last_commit = (replica.log.get_position(), Instant::now());
+            }
+            let plan = |goal| {
+                self.compactor
+                    .plan(goal)
+                    .filter(|job| Self::check_scratch_space(node, job).is_ok())
+            };
+            let snapshot = (Instant::now() >= snapshot_due_at)
+                .then(|| plan(CompactionGoal::Snapshot))
+                .flatten();
+            if snapshot.is_some() {
+                snapshot_due_at = Instant::now() + node.options.snapshot_interval;
+            }
+            if let Some(job) = snapshot
+                .or_else(|| plan(CompactionGoal::DueLayers))
+                .or_else(|| plan(CompactionGoal::DueChangeFiles))
+            {
+                let (owner, node, replica) = (self.clone(), node.clone(), replica.clone());
+                self.spawn(async move { _ = owner.run_job(&node, &replica, job).await });
+            }
+            let next_round = Instant::now() + TICK;
+            if let Some(job) = plan(if last_commit.1.elapsed() > IDLE_TAIL_TIMEOUT {
+                CompactionGoal::Tail
+            } else {
+                CompactionGoal::DueTail
+            }) {
+                _ = self.run_job(node, replica, job).await;
+            }
+            tokio::time::sleep_until(next_round).await;
+        }
+    }
+
+    pub async fn collect_garbage(&self) -> Result<usize, StorageError> {
+        self.compactor.find_garbage().await?.delete().await
+    }
+
+    async fn run_collection(&self, node: &Node, replica: &Replica) {
+        let interval =
+            (node.options.retention / 4).clamp(Duration::from_secs(10), Duration::from_secs(3600));
+        let mut collected_revision = 0;
+        loop {
+            sleep(interval.mul_f64(0.5 + fastrand::f64())).await;
+            let revision = replica.log.lock_head().manifest.revision;
+            if revision > collected_revision || self.compactor.has_expired_references() {
+                match self.collect_garbage().await {
+                    // The collection's own change of the manifest is one revision.
+                    Ok(_) => collected_revision = revision + 1,
+                    Err(error) => {
+                        tracing::warn!(tenant = %replica.tenant, %error, "garbage collection failed")
+                    }
+                }
+            }
+        }
+    }
+
+    async fn run_stream_expiry(&self) {
+        loop {
+            self.stream_opened.notified().await;
+            while !self.streams.is_empty() {
+                sleep(STREAM_CHECK_INTERVAL).await;
+                let expired = self.streams.take_expired();
+                if !expired.is_empty() {
+                    run_blocking(move || drop(expired)).await;
+                }
+            }
+        }
+    }
+
+    pub async fn run_maintenance(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
+        tokio::join!(
+            biased;
+            self.run_fill(&node, &replica),
+            self.run_compaction(&node, &replica),
+            self.run_collection(&node, &replica),
+            self.run_stream_expiry(),
+        );
+    }
+}

@@ -1,0 +1,168 @@
+//! Servers find each other in the bucket. Each record is all key, so one listing reads them all.
+
+use std::{sync::Arc, time::Duration};
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use futures::future::join_all;
+use pagefill_format::NodeIdentity;
+use pagefill_store::{Priority, StoreError};
+
+use crate::{
+    Node,
+    message::Request,
+    peers::{FAILURE_SILENCE, encode_message},
+};
+
+const PREFIX: &str = "nodes/";
+const FORMAT_VERSION: &str = "1";
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// A joining or leaving server tells this many members at once. The rest find out from the bucket.
+const NOTIFIED_MEMBER_COUNT: usize = 32;
+const EXPULSION_DELAY: Duration = Duration::from_secs(15 * 60);
+
+fn format_key(identity: &NodeIdentity) -> String {
+    format!(
+        "{PREFIX}{},{FORMAT_VERSION},{}",
+        identity.id,
+        BASE64_URL_SAFE_NO_PAD.encode(encode_message(identity))
+    )
+}
+
+fn parse_key(key: &str) -> Option<NodeIdentity> {
+    let [_, FORMAT_VERSION, encoded] = key.split(',').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    postcard::from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()
+}
+
+impl Node {
+    pub(crate) fn get_members(&self) -> Arc<[NodeIdentity]> {
+        self.members.borrow().clone()
+    }
+
+    fn set_members(&self, mut members: Vec<NodeIdentity>) {
+        members.retain(|member| member.id != self.identity.id);
+        members.push(self.identity.clone());
+        members.sort();
+        self.members.send_if_modified(|current| {
+            let is_changed = **current != members;
+            if is_changed {
+                *current = members.into();
+            }
+            is_changed
+        });
+    }
+
+    /// Applies a server's own announcement.
+    pub(crate) fn update_member(&self, identity: NodeIdentity, is_member: bool) {
+        let mut members = self.get_members().to_vec();
+        members.retain(|member| {
+            if is_member {
+                member.id != identity.id
+            } else {
+                *member != identity
+            }
+        });
+        members.extend(is_member.then_some(identity));
+        self.set_members(members);
+    }
+
+    async fn list_members(&self) -> Result<Vec<NodeIdentity>, StoreError> {
+        Ok(self
+            .store
+            .list(PREFIX, Priority::Commit)
+            .await?
+            .iter()
+            .filter_map(|entry| parse_key(&entry.key))
+            .collect())
+    }
+
+    pub(crate) fn sample_peers(&self, count: usize) -> Vec<NodeIdentity> {
+        fastrand::choose_multiple(
+            self.get_members()
+                .iter()
+                .filter(|member| **member != self.identity)
+                .cloned(),
+            count,
+        )
+    }
+
+    async fn notify_members(&self, request: Request) {
+        let peers = self.sample_peers(NOTIFIED_MEMBER_COUNT);
+        join_all(peers.iter().map(|peer| {
+            tokio::time::timeout(FAILURE_SILENCE, self.peers.call(peer, request.clone()))
+        }))
+        .await;
+    }
+
+    /// Registers this server, in place of its earlier incarnations.
+    pub(crate) async fn join_cluster(&self) -> Result<(), StoreError> {
+        self.store
+            .put(
+                &format_key(&self.identity),
+                Default::default(),
+                Priority::Commit,
+            )
+            .await?;
+        let members = self.list_members().await?;
+        let earlier = members
+            .iter()
+            .filter(|member| member.id == self.identity.id && **member != self.identity);
+        self.store
+            .delete(
+                &earlier.map(format_key).collect::<Vec<_>>(),
+                Priority::Commit,
+            )
+            .await?;
+        self.set_members(members);
+        self.notify_members(Request::Join(self.identity.clone()))
+            .await;
+        Ok(())
+    }
+
+    pub(crate) async fn leave_cluster(&self) -> Result<(), StoreError> {
+        self.notify_members(Request::Leave(self.identity.clone()))
+            .await;
+        self.store
+            .delete(&[format_key(&self.identity)], Priority::Commit)
+            .await
+    }
+
+    async fn refresh_members(&self) -> Result<(), StoreError> {
+        let known = self.get_members();
+        let mut members = self.list_members().await?;
+        if !members.contains(&self.identity) && !self.is_draining() {
+            return self.join_cluster().await;
+        }
+        // A server that announced itself during the listing may be missing from it.
+        let joined: Vec<_> = self
+            .get_members()
+            .iter()
+            .filter(|member| !known.contains(member) && !members.contains(member))
+            .cloned()
+            .collect();
+        members.extend(joined);
+        self.set_members(members);
+        self.peers.forget_idle_peers(4 * EXPULSION_DELAY);
+        // One random member is checked in each round. If it is alive after all, it registers again.
+        for peer in self.sample_peers(1) {
+            if self.peers.probe(&peer, FAILURE_SILENCE).await.is_none()
+                && self.peers.get_failure_duration(&peer) > EXPULSION_DELAY
+            {
+                self.store
+                    .delete(&[format_key(&peer)], Priority::Upkeep)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn run_membership(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(REFRESH_INTERVAL.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
+            if let Err(error) = self.refresh_members().await {
+                tracing::warn!(%error, "cannot read the membership");
+            }
+        }
+    }
+}

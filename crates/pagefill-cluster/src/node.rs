@@ -1,0 +1,357 @@
+//! The server: its shared state, its life cycle, and the dispatch of peer requests.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    fs::File,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use pagefill_format::{NodeIdentity, TenantName};
+use pagefill_storage::run_blocking;
+use pagefill_store::{Priority, Store, StoreError};
+use pagefill_volume::{BackgroundLimits, Volume};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, watch},
+    task::JoinHandle,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    ErrorKind, Failover, NodeOptions, RequestError, Transport,
+    leases::LeaseTable,
+    message::{Reply, Request, Route, TenantRequest},
+    owner::Owner,
+    peers::{Peers, encode_message},
+    placement::Load,
+    replica::Replica,
+    takeover::TakeoverCause,
+    tcp::{TcpTransport, bind_listener},
+};
+
+const MAX_REQUEST_COUNT: usize = 8192;
+/// A query that waits for a page occupies a thread. The runtime needs this many blocking threads, and some more.
+const MAX_SQL_THREAD_COUNT: usize = 768;
+const MAX_LARGE_COMPACTION_COUNT: usize = 2;
+/// After the handovers, peers have this long to learn the new routes from this server.
+const SHUTDOWN_LINGER: Duration = Duration::from_millis(200);
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot use --data-dir {path}: {cause}")]
+    DataDirectory { path: PathBuf, cause: String },
+    #[error("cannot serve peers on --peer-listen {address}: {cause}")]
+    PeerListener {
+        address: std::net::SocketAddr,
+        cause: String,
+    },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+pub struct Node {
+    pub(crate) identity: NodeIdentity,
+    pub(crate) options: NodeOptions,
+    pub(crate) store: Store,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) members: watch::Sender<Arc<[NodeIdentity]>>,
+    pub(crate) routes: Mutex<HashMap<TenantName, Route>>,
+    pub(crate) leases: LeaseTable,
+    pub(crate) replicas: Mutex<BTreeMap<TenantName, Arc<Replica>>>,
+    pub(crate) directory_locks: Mutex<BTreeMap<TenantName, Weak<tokio::sync::Mutex<()>>>>,
+    pub(crate) load: Mutex<Load>,
+    /// The number of failovers to this server, and the latest of them.
+    pub(crate) failovers: Mutex<(u64, VecDeque<Failover>)>,
+    pub(crate) admission: Arc<Semaphore>,
+    pub(crate) threads: Semaphore,
+    pub(crate) large_compactions: Semaphore,
+    pub(crate) background_limits: Arc<BackgroundLimits>,
+    pub(crate) draining: CancellationToken,
+    pub(crate) stopping: CancellationToken,
+    _data_directory_lock: File,
+}
+
+fn lock_data_directory(options: &mut NodeOptions) -> std::io::Result<File> {
+    for name in ["tenants", "scratch"] {
+        std::fs::create_dir_all(options.data_dir.join(name))?;
+    }
+    options.data_dir = options.data_dir.canonicalize()?;
+    let file = File::create(options.data_dir.join("lock"))?;
+    file.try_lock()
+        .map_err(|error| std::io::Error::other(format!("another server is using it ({error})")))?;
+    Ok(file)
+}
+
+impl Node {
+    /// Listens for peers and joins the cluster. Peers must hold the same `cluster_key`.
+    pub async fn start(
+        store: Store,
+        options: NodeOptions,
+        cluster_key: [u8; 32],
+    ) -> Result<Arc<Self>, StartError> {
+        let reject = |cause: String| StartError::PeerListener {
+            address: options.peer_listen,
+            cause,
+        };
+        let listener =
+            bind_listener(options.peer_listen).map_err(|error| reject(error.to_string()))?;
+        let bound = listener
+            .local_addr()
+            .map_err(|error| reject(error.to_string()))?;
+        let address = match &options.advertise {
+            Some(address)
+                if address
+                    .rsplit_once(':')
+                    .is_some_and(|(_, port)| port.parse::<u16>().is_ok()) =>
+            {
+                address.clone()
+            }
+            Some(host) => format!("{host}:{}", bound.port()),
+            None if bound.ip().is_unspecified() => {
+                return Err(reject("a wildcard address needs --advertise".to_owned()));
+            }
+            None => bound.to_string(),
+        };
+        let transport =
+            Arc::new(TcpTransport::new(cluster_key).map_err(|error| reject(error.to_string()))?);
+        let node = Self::new(store, options, address, transport.clone())?;
+        tokio::spawn(transport.serve(listener, node.clone()));
+        node.join().await?;
+        Ok(node)
+    }
+
+    /// Creates a server that `transport` reaches at `address`. It takes part in nothing until `join`.
+    pub fn new(
+        store: Store,
+        mut options: NodeOptions,
+        address: String,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Arc<Self>, StartError> {
+        let lock = lock_data_directory(&mut options);
+        let lock = lock.map_err(|error| StartError::DataDirectory {
+            path: options.data_dir.clone(),
+            cause: error.to_string(),
+        })?;
+        let identity = NodeIdentity {
+            id: options.node_id.clone(),
+            incarnation: fastrand::u64(..),
+            rack: options.rack.clone(),
+            address,
+        };
+        Ok(Arc::new_cyclic(|node| Self {
+            peers: Peers::new(identity.clone(), node.clone(), transport),
+            members: watch::Sender::new([identity.clone()].into()),
+            identity,
+            options,
+            store,
+            routes: Mutex::default(),
+            leases: LeaseTable::default(),
+            replicas: Mutex::default(),
+            directory_locks: Mutex::default(),
+            load: Mutex::default(),
+            failovers: Mutex::default(),
+            admission: Semaphore::new(MAX_REQUEST_COUNT).into(),
+            threads: Semaphore::new(MAX_SQL_THREAD_COUNT),
+            large_compactions: Semaphore::new(MAX_LARGE_COMPACTION_COUNT),
+            background_limits: Arc::default(),
+            draining: CancellationToken::new(),
+            stopping: CancellationToken::new(),
+            _data_directory_lock: lock,
+        }))
+    }
+
+    /// Checks the store, registers this server and starts its background work.
+    pub async fn join(self: &Arc<Self>) -> Result<(), StartError> {
+        let (check, ()) = tokio::join!(biased; self.store.check_conditional_writes(), self.store.warm_connections());
+        check?;
+        tokio::try_join!(biased; self.renew_long_lease(), self.join_cluster())?;
+        self.spawn(self.clone().run_long_lease());
+        self.spawn(self.clone().run_membership());
+        self.spawn(self.clone().run_load_measurement());
+        self.spawn(self.clone().run_rebalancing());
+        self.spawn(self.clone().run_cleanup());
+        Ok(())
+    }
+
+    /// Hands every tenant over and leaves the cluster. Requests are still routed afterwards.
+    pub async fn shut_down(self: &Arc<Self>) {
+        if let Err(error) = self.drain().await {
+            tracing::warn!(%error, "not every tenant was handed over; the rest fail over");
+        }
+        if let Err(error) = self.leave_cluster().await {
+            tracing::warn!(%error, "cannot remove this server's membership record");
+        }
+        tokio::time::sleep(SHUTDOWN_LINGER).await;
+        join_all(
+            self.list_replicas()
+                .iter()
+                .map(|replica| self.close_replica(replica, true)),
+        )
+        .await;
+        self.stopping.cancel();
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.is_draining()
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.draining.is_cancelled()
+    }
+
+    /// Runs `task` until the server stops.
+    pub(crate) fn spawn<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<Option<T>> {
+        tokio::spawn(self.stopping.clone().run_until_cancelled_owned(task))
+    }
+
+    pub(crate) fn get_tenants_directory(&self) -> PathBuf {
+        self.options.data_dir.join("tenants")
+    }
+
+    pub(crate) fn get_tenant_directory(&self, tenant: &TenantName) -> PathBuf {
+        self.get_tenants_directory().join(tenant.as_str())
+    }
+
+    pub(crate) fn get_scratch_directory(&self) -> PathBuf {
+        self.options.data_dir.join("scratch")
+    }
+
+    pub(crate) fn find_owner(&self, tenant: &TenantName) -> Option<(Arc<Replica>, Arc<Owner>)> {
+        let replica = self.find_replica(tenant)?;
+        replica.get_owner().map(|owner| (replica, owner))
+    }
+
+    pub(crate) fn list_owners(&self) -> Vec<(Arc<Replica>, Arc<Owner>)> {
+        self.list_replicas()
+            .into_iter()
+            .filter_map(|replica| replica.get_owner().map(|owner| (replica, owner)))
+            .collect()
+    }
+
+    /// Answers a message from another server's `Transport::call`.
+    pub async fn handle_message(self: &Arc<Self>, message: Bytes) -> Bytes {
+        encode_message(&match postcard::from_bytes::<(u64, Request)>(&message) {
+            Ok((incarnation, _)) if incarnation != self.identity.incarnation => {
+                Reply::WrongIncarnation
+            }
+            Ok((_, request)) => self
+                .clone()
+                .spawn_handler(request)
+                .await
+                .unwrap_or(Reply::Interrupted),
+            Err(error) => Reply::Failed(
+                ErrorKind::Internal.with_message(format!("a peer message is malformed: {error}")),
+            ),
+        })
+    }
+
+    /// A handler is a task of its own, so that no caller can cancel it halfway.
+    pub(crate) fn spawn_handler(self: Arc<Self>, request: Request) -> JoinHandle<Reply> {
+        tokio::spawn(async move {
+            self.handle_request(request)
+                .await
+                .unwrap_or_else(Reply::Failed)
+        })
+    }
+
+    async fn handle_request(self: &Arc<Self>, request: Request) -> Result<Reply, RequestError> {
+        match request {
+            Request::Ping => {
+                return Ok(Reply::Load(Load {
+                    is_draining: self.is_draining(),
+                    ..*self.load.lock()
+                }));
+            }
+            Request::Join(identity) => self.update_member(identity, true),
+            Request::Leave(identity) => self.update_member(identity, false),
+            Request::Drain => self.drain().await?,
+            Request::DescribeNode => {
+                let (failover_count, recent) = self.failovers.lock().clone();
+                return Ok(Reply::Node {
+                    load: self.measure_load(),
+                    failover_count,
+                    recent_failovers: recent.into(),
+                });
+            }
+            Request::ListOwnedTenants => {
+                return Ok(Reply::Tenants(
+                    self.list_owners()
+                        .iter()
+                        .map(|(replica, owner)| self.describe_tenant(replica, owner))
+                        .collect(),
+                ));
+            }
+            Request::Tenant(tenant, request) => {
+                return Box::pin(self.handle_tenant_request(&tenant, *request)).await;
+            }
+        }
+        Ok(Reply::Done)
+    }
+
+    async fn handle_tenant_request(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        request: TenantRequest,
+    ) -> Result<Reply, RequestError> {
+        Ok(match request {
+            TenantRequest::Read {
+                pipeline,
+                known_route,
+            } => self.handle_read(tenant, pipeline, known_route).await?,
+            TenantRequest::Execute { pipeline, attempt } => {
+                self.handle_execute(tenant, pipeline, attempt).await?
+            }
+            TenantRequest::Acquire {
+                min_epoch,
+                prefetch,
+                known_route,
+            } => {
+                self.handle_acquire(tenant, min_epoch, prefetch, known_route)
+                    .await?
+            }
+            TenantRequest::TakeOver { .. } if self.is_draining() => Reply::Refused,
+            TenantRequest::TakeOver { epoch } => {
+                let replica = self.open_replica(tenant, Priority::Urgent).await?;
+                Reply::Route(
+                    self.acquire_ownership(&replica, TakeoverCause::Succession { epoch })
+                        .await?,
+                )
+            }
+            TenantRequest::GrantLease { epoch } if self.leases.grant_short_lease(tenant, epoch) => {
+                Reply::Done
+            }
+            TenantRequest::GrantLease { .. } => Reply::Refused,
+            TenantRequest::RetireEpoch { epoch } => {
+                self.retire_epoch(tenant, epoch);
+                Reply::Done
+            }
+            TenantRequest::Follow(update) => self.apply_update(tenant, update).await?,
+            TenantRequest::AnnounceRoute(route) => {
+                self.learn_route(tenant, route);
+                Reply::Done
+            }
+            TenantRequest::CountLocalPages => {
+                let directory = self.get_tenant_directory(tenant);
+                Reply::PageCount(match self.find_replica(tenant) {
+                    Some(replica) => replica.volume.count_present_pages(),
+                    None => run_blocking(move || Volume::count_stored_pages(&directory)).await,
+                })
+            }
+            TenantRequest::GetStatus => match self.find_owner(tenant) {
+                Some((replica, owner)) => {
+                    Reply::Tenants(vec![self.describe_tenant(&replica, &owner)])
+                }
+                None => Reply::Refused,
+            },
+            TenantRequest::Operate(operation) => self.perform_operation(tenant, operation).await?,
+            TenantRequest::Delete => self.perform_deletion(tenant).await?,
+        })
+    }
+}

@@ -1,0 +1,133 @@
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
+
+use bytesize::ByteSize;
+use clap::{Args, ValueEnum};
+use pagefill_hrana::Limits;
+use pagefill_sqlite::DatabaseOptions;
+use pagefill_store::Tuning;
+
+/// A speed mechanism that can be turned off to measure what it gains. None affects correctness.
+/// `journal/round-trips.md` has the gain of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Mechanism {
+    /// Sending small urgent store requests twice.
+    Duplicates,
+    /// Run-ahead and read-ahead.
+    RunAhead,
+    /// The delay-driven window of background reads.
+    Scheduler,
+    /// A standby for each tenant.
+    Standby,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Cluster options")]
+pub struct NodeOptions {
+    /// Address for other servers
+    #[arg(long, env = "PAGEFILL_PEER_LISTEN", default_value = "127.0.0.1:8081", value_name = "ADDR", value_parser = resolve_address)]
+    pub peer_listen: SocketAddr,
+
+    /// HOST or HOST:PORT at which other servers reach --peer-listen [default: its address]
+    #[arg(long, env = "PAGEFILL_ADVERTISE", value_name = "ADDR")]
+    pub advertise: Option<String>,
+
+    /// Directory for local database files, which are a cache of the bucket
+    #[arg(long, env = "PAGEFILL_DATA_DIR", value_name = "DIR")]
+    pub data_dir: PathBuf,
+
+    /// Name of this server, unique in the cluster and the same after a restart
+    #[arg(long, env = "PAGEFILL_NODE_ID", value_name = "ID", value_parser = parse_label)]
+    pub node_id: String,
+
+    /// Failure domain of this server; a tenant's standby is in another one
+    #[arg(long, env = "PAGEFILL_RACK", default_value = "default", value_name = "NAME", value_parser = parse_label)]
+    pub rack: String,
+
+    /// Cap on this server's background fill [default: whatever the links have spare]
+    #[arg(long, env = "PAGEFILL_FILL_MB_PER_S", value_name = "N", value_parser = parse_rate)]
+    pub fill_mb_per_s: Option<f64>,
+
+    /// How far back restore points are kept
+    #[arg(long, env = "PAGEFILL_RETENTION", default_value = "24h", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub retention: Duration,
+
+    /// Longest time between snapshots of a tenant that changes; heavy changes cause one sooner
+    #[arg(long, env = "PAGEFILL_SNAPSHOT_INTERVAL", default_value = "7d", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub snapshot_interval: Duration,
+
+    /// Time between moves of a tenant off an overloaded server; 0s turns them off
+    #[arg(long, env = "PAGEFILL_REBALANCE_INTERVAL", default_value = "2m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub rebalance_interval: Duration,
+
+    /// Time after which an idle interactive transaction is rolled back
+    #[arg(long, env = "PAGEFILL_TRANSACTION_IDLE_TIMEOUT", default_value = "5s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub transaction_idle_timeout: Duration,
+
+    /// Most page data that one transaction may change; it is held in memory until it is durable
+    #[arg(
+        long,
+        env = "PAGEFILL_MAX_TRANSACTION_SIZE",
+        default_value = "2GiB",
+        value_name = "SIZE"
+    )]
+    pub max_transaction_size: ByteSize,
+
+    /// Speed mechanisms to turn off, for measurements
+    #[arg(
+        long,
+        env = "PAGEFILL_DISABLE",
+        value_delimiter = ',',
+        value_name = "LIST"
+    )]
+    pub disable: Vec<Mechanism>,
+
+    #[command(flatten)]
+    pub limits: Limits,
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr, String> {
+    let mut addresses = std::net::ToSocketAddrs::to_socket_addrs(text)
+        .map_err(|error| format!("expected HOST:PORT: {error}"))?;
+    addresses
+        .next()
+        .ok_or_else(|| "the host has no address".to_owned())
+}
+
+fn parse_label(text: &str) -> Result<String, &'static str> {
+    let is_valid = (1..=63).contains(&text.len())
+        && text
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    is_valid
+        .then(|| text.to_owned())
+        .ok_or("expected 1 to 63 letters, digits, '-', '_' or '.'")
+}
+
+fn parse_rate(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|rate: &f64| rate.is_finite() && *rate > 0.0)
+        .ok_or("expected a positive number")
+}
+
+impl NodeOptions {
+    pub(crate) fn is_disabled(&self, mechanism: Mechanism) -> bool {
+        self.disable.contains(&mechanism)
+    }
+
+    pub fn get_store_tuning(&self) -> Tuning {
+        Tuning {
+            fill_mb_per_s: self.fill_mb_per_s,
+            duplicates_disabled: self.is_disabled(Mechanism::Duplicates),
+            scheduler_disabled: self.is_disabled(Mechanism::Scheduler),
+        }
+    }
+
+    pub(crate) fn get_database_options(&self) -> DatabaseOptions {
+        DatabaseOptions {
+            limits: self.limits.clone(),
+            max_transaction_bytes: self.max_transaction_size.as_u64(),
+            is_run_ahead_disabled: self.is_disabled(Mechanism::RunAhead),
+        }
+    }
+}

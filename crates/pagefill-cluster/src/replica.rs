@@ -1,0 +1,251 @@
+//! A tenant as one server has it open: its log, volume and connections, as owner or as follower.
+
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use pagefill_format::{Epoch, TenantName};
+use pagefill_sqlite::Database;
+use pagefill_storage::{Log, LogHead, LogObserver, StorageError, TenantBucket};
+use pagefill_store::Priority;
+use pagefill_volume::Volume;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::Instant,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Node, RequestError, follower::FollowerState, message::Route, owner::Owner};
+
+/// Requests that arrive within this time of a probe share the next one.
+const PROBE_INTERVAL: Duration = Duration::from_millis(8);
+const MAX_REQUESTS_PER_TENANT: usize = 1024;
+const MAX_THREADS_PER_TENANT: usize = 128;
+
+type Probe = Shared<BoxFuture<'static, Result<(), StorageError>>>;
+
+#[derive(Default)]
+struct Probes {
+    /// Has not sent a request yet.
+    next: Option<Probe>,
+    last_start: Option<Instant>,
+}
+
+pub(crate) struct Replica {
+    pub tenant: TenantName,
+    pub log: Arc<Log>,
+    pub volume: Arc<Volume>,
+    pub database: Arc<Database>,
+    /// Changed only with the log head locked.
+    owner: Mutex<Option<Arc<Owner>>>,
+    pub follower: Mutex<FollowerState>,
+    /// Wakes the task that does a follower's background work.
+    pub follower_wakeup: Notify,
+    pub takeover_lock: tokio::sync::Mutex<()>,
+    /// How many slots the first round of a probe or a seal covers.
+    pub probe_window: AtomicU64,
+    probes: Mutex<Probes>,
+    pub request_count: AtomicU64,
+    pub requests_per_second: AtomicU64,
+    pub admission: Arc<Semaphore>,
+    pub threads: Arc<Semaphore>,
+    pub closing: CancellationToken,
+}
+
+impl LogObserver for Replica {
+    fn observe_head(&self, head: &LogHead) {
+        let is_current =
+            |owner: &Arc<Owner>| owner.epoch == head.state.position.epoch && !head.state.is_deleted;
+        self.depose_locked(|owner| !is_current(owner));
+        self.volume.observe_head(head);
+        if let Some(owner) = self.get_owner() {
+            owner.durable_txid.send_replace(head.state.txid);
+        }
+    }
+}
+
+impl Replica {
+    pub fn get_owner(&self) -> Option<Arc<Owner>> {
+        self.owner.lock().clone()
+    }
+
+    pub fn get_route(&self) -> Route {
+        Route::from(&self.log.lock_head().state)
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.log.lock_head().state.is_deleted
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.volume
+            .page_size
+            .to_byte_count(self.log.lock_head().stack.get_page_count())
+    }
+
+    /// `_head` proves that the log head is locked.
+    pub fn set_owner(&self, _head: &LogHead, owner: Arc<Owner>) {
+        *self.owner.lock() = Some(owner);
+    }
+
+    fn depose_locked(&self, should_depose: impl FnOnce(&mut Arc<Owner>) -> bool) {
+        let Some(owner) = self.owner.lock().take_if(should_depose) else {
+            return;
+        };
+        owner.deposed.cancel();
+        self.volume.discard_undurable_changes();
+        self.follower.lock().note_deposition();
+        self.follower_wakeup.notify_one();
+        tracing::info!(tenant = %self.tenant, epoch = owner.epoch, "no longer the owner");
+    }
+
+    /// Ends this server's ownership, if it is of `epoch` or an earlier one.
+    pub fn depose(&self, epoch: Epoch) {
+        let _head = self.log.lock_head();
+        self.depose_locked(|owner| owner.epoch <= epoch);
+    }
+
+    /// On return the replica holds every commit that was durable when the call began.
+    pub async fn probe_log(self: &Arc<Self>) -> Result<(), StorageError> {
+        let probe = {
+            let mut probes = self.probes.lock();
+            let earliest_start = probes
+                .last_start
+                .map(|start| start + PROBE_INTERVAL)
+                .filter(|start| *start > Instant::now());
+            probes
+                .next
+                .get_or_insert_with(|| self.clone().spawn_probe(earliest_start))
+                .clone()
+        };
+        probe.await
+    }
+
+    fn spawn_probe(self: Arc<Self>, earliest_start: Option<Instant>) -> Probe {
+        let task = tokio::spawn(async move {
+            if let Some(start) = earliest_start {
+                tokio::time::sleep_until(start).await;
+            }
+            *self.probes.lock() = Probes {
+                next: None,
+                last_start: Some(Instant::now()),
+            };
+            let start = self.log.get_position();
+            self.log
+                .catch_up(self.probe_window.load(Relaxed), Priority::Urgent)
+                .await?;
+            if self.log.get_position() == start {
+                self.probe_window.store(1, Relaxed);
+            }
+            self.follower.lock().has_caught_up = true;
+            Ok(())
+        });
+        task.map(|result| result.expect("a probe does not panic"))
+            .boxed()
+            .shared()
+    }
+}
+
+impl Node {
+    pub(crate) fn find_replica(&self, tenant: &TenantName) -> Option<Arc<Replica>> {
+        self.replicas.lock().get(tenant).cloned()
+    }
+
+    pub(crate) fn list_replicas(&self) -> Vec<Arc<Replica>> {
+        self.replicas.lock().values().cloned().collect()
+    }
+
+    /// Serializes whatever opens, closes or deletes the tenant's directory.
+    pub(crate) async fn lock_directory(
+        &self,
+        tenant: &TenantName,
+    ) -> tokio::sync::OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.directory_locks.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks
+                .get(tenant)
+                .and_then(Weak::upgrade)
+                .unwrap_or_default();
+            locks.insert(tenant.clone(), Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
+    }
+
+    /// Returns the replica, opening it in one round trip if needed. It may be behind the log.
+    pub(crate) async fn open_replica(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        priority: Priority,
+    ) -> Result<Arc<Replica>, RequestError> {
+        match self.find_replica(tenant) {
+            Some(replica) if replica.is_deleted() => self.close_replica(&replica, false).await,
+            Some(replica) => return Ok(replica),
+            None => {}
+        }
+        let _directory = self.lock_directory(tenant).await;
+        if let Some(replica) = self.find_replica(tenant) {
+            return Ok(replica);
+        }
+        let log = Arc::new(Log::open(TenantBucket::new(&self.store, tenant), priority).await?);
+        let volume = Volume::open(
+            self.get_tenant_directory(tenant),
+            log.clone(),
+            self.background_limits.clone(),
+        )
+        .await?;
+        let tail_length_hint = log.lock_head().manifest.tail_length_hint;
+        let replica = Arc::new(Replica {
+            tenant: tenant.clone(),
+            log,
+            database: Database::new(volume.clone(), self.options.get_database_options()),
+            volume,
+            owner: Mutex::default(),
+            follower: FollowerState::new().into(),
+            follower_wakeup: Notify::new(),
+            takeover_lock: Default::default(),
+            probe_window: u64::from(tail_length_hint).into(),
+            probes: Mutex::default(),
+            request_count: 0.into(),
+            requests_per_second: 0.into(),
+            admission: Semaphore::new(MAX_REQUESTS_PER_TENANT).into(),
+            threads: Semaphore::new(MAX_THREADS_PER_TENANT).into(),
+            closing: self.stopping.child_token(),
+        });
+        replica
+            .log
+            .set_observer(Arc::downgrade(&replica) as Weak<dyn LogObserver>);
+        self.replicas.lock().insert(tenant.clone(), replica.clone());
+        tokio::spawn(
+            replica
+                .closing
+                .clone()
+                .run_until_cancelled_owned(self.clone().run_follower(replica.clone())),
+        );
+        Ok(replica)
+    }
+
+    pub(crate) async fn close_replica(&self, replica: &Arc<Replica>, keeps_files: bool) {
+        let _directory = self.lock_directory(&replica.tenant).await;
+        if self
+            .find_replica(&replica.tenant)
+            .is_some_and(|current| Arc::ptr_eq(&current, replica))
+        {
+            // An owner is activated only on a replica that is not closing, and so always on a listed one.
+            replica.closing.cancel();
+            replica.depose(Epoch::MAX);
+            self.replicas.lock().remove(&replica.tenant);
+            replica.volume.close(keeps_files).await;
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! The owner's side of a standby: choosing one, keeping it current, and moving the tenant to it.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use pagefill_format::{NodeIdentity, Position};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
+
+use crate::{
+    Mechanism, Node,
+    message::{Reply, StandbyReport, TenantRequest, Update},
+    owner::Owner,
+    peers::FAILURE_SILENCE,
+    placement::{CHOICE_COUNT, choose_standby, list_standby_candidates, rank_members},
+    replica::Replica,
+};
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// The standby hears from its owner at least this often.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
+const STANDBY_FAILURE_SILENCE: Duration = Duration::from_secs(2);
+const CANDIDATE_SILENCE: Duration = Duration::from_millis(100);
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(60);
+/// A standby that lags by more than this reads the records from the bucket.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+
+/// A plan to pass the tenant to `target` once that has at most `max_missing_page_count` pages left to fill.
+#[derive(Clone)]
+pub(crate) struct PlannedMove {
+    pub target: NodeIdentity,
+    pub max_missing_page_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Replication {
+    records: Mutex<(Vec<(Position, Bytes)>, usize)>,
+    update_due: Notify,
+    /// The standby and its last reply.
+    pub report: Mutex<Option<(NodeIdentity, StandbyReport)>>,
+    pub planned_move: Mutex<Option<PlannedMove>>,
+}
+
+impl Replication {
+    pub fn queue_record(&self, position: Position, bytes: Bytes) {
+        let (records, byte_count) = &mut *self.records.lock();
+        *byte_count += bytes.len();
+        records.extend((*byte_count <= MAX_QUEUED_BYTES).then_some((position, bytes)));
+        self.update_due.notify_one();
+    }
+
+    pub fn plan_move(&self, target: NodeIdentity, max_missing_page_count: u64) {
+        *self.planned_move.lock() = Some(PlannedMove {
+            target,
+            max_missing_page_count,
+        });
+        self.update_due.notify_one();
+    }
+}
+
+impl Node {
+    /// Returns a live server for the standby: the least loaded of a few in other racks, or else one in this rack.
+    pub(crate) async fn find_standby(
+        &self,
+        replica: &Replica,
+        accepts_same_rack: bool,
+    ) -> Option<NodeIdentity> {
+        let members = self.get_members();
+        let tiers = list_standby_candidates(&members, &replica.tenant, &self.identity);
+        for mut candidates in tiers.into_iter().take(1 + usize::from(accepts_same_rack)) {
+            candidates.sort_by_cached_key(|candidate| {
+                self.peers.get_silence(candidate) >= FAILURE_SILENCE
+            });
+            for candidates in candidates.chunks(CHOICE_COUNT).take(CHOICE_COUNT) {
+                let probe = async |candidate: &&NodeIdentity| {
+                    Some((
+                        (*candidate).clone(),
+                        self.peers.probe(candidate, CANDIDATE_SILENCE).await?,
+                    ))
+                };
+                if let Some(standby) = choose_standby(
+                    join_all(candidates.iter().map(probe))
+                        .await
+                        .into_iter()
+                        .flatten(),
+                ) {
+                    return Some(standby);
+                }
+            }
+        }
+        None
+    }
+
+    /// Tells the servers that others ask first where the tenant is.
+    fn announce_route(self: &Arc<Self>, replica: &Replica) {
+        let route = replica.get_route();
+        self.learn_route(&replica.tenant, route.clone());
+        for member in rank_members(&self.get_members(), &replica.tenant)
+            .into_iter()
+            .take(CHOICE_COUNT)
+        {
+            let (node, member, request) = (
+                self.clone(),
+                member.clone(),
+                TenantRequest::AnnounceRoute(route.clone()).address(&replica.tenant),
+            );
+            self.spawn(async move { node.peers.call_live(&member, request).await });
+        }
+    }
+}
+
+/// What the owner knows about its current standby.
+struct StandbyLink {
+    standby: Option<NodeIdentity>,
+    is_usable: bool,
+    /// The manifest revision and time of the last update that it acknowledged.
+    last_update: Option<(u64, Instant)>,
+}
+
+impl Owner {
+    /// Returns the server that should be the standby now.
+    async fn select_standby(
+        &self,
+        node: &Node,
+        replica: &Replica,
+        link: &StandbyLink,
+    ) -> Option<NodeIdentity> {
+        let current = link.standby.clone().filter(|_| link.is_usable);
+        let planned = self
+            .replication
+            .planned_move
+            .lock()
+            .as_ref()
+            .map(|planned| planned.target.clone());
+        if planned.is_some() || node.options.is_disabled(Mechanism::Standby) {
+            return planned;
+        }
+        match current {
+            Some(current) if current.rack != node.identity.rack => Some(current),
+            Some(current) => node.find_standby(replica, false).await.or(Some(current)),
+            None => node.find_standby(replica, true).await,
+        }
+    }
+
+    async fn update_standby(
+        &self,
+        node: &Arc<Node>,
+        replica: &Arc<Replica>,
+        link: &mut StandbyLink,
+    ) {
+        let (mut records, _) = std::mem::take(&mut *self.replication.records.lock());
+        let Some(standby) = link.standby.clone() else {
+            return;
+        };
+        records.sort_by_key(|(position, _)| *position);
+        let (planned_move, manifest_revision) = (
+            self.replication.planned_move.lock().clone(),
+            replica.log.lock_head().manifest.revision,
+        );
+        let (in_flight_count, is_owner_stalled) = {
+            let commits = self.commits.lock();
+            (commits.count_in_flight(), commits.is_stalled())
+        };
+        let hot_pages = replica.volume.report_hot_pages(link.last_update.is_none());
+        let is_ready = self
+            .replication
+            .report
+            .lock()
+            .as_ref()
+            .is_some_and(|(_, report)| report.is_ready);
+        let is_current = link.last_update.is_some_and(|(revision, time)| {
+            revision == manifest_revision && time.elapsed() < HEARTBEAT_INTERVAL
+        });
+        if is_ready
+            && is_current
+            && records.is_empty()
+            && hot_pages.is_empty()
+            && planned_move.is_none()
+            && !is_owner_stalled
+        {
+            return;
+        }
+        let update = Update {
+            route: replica.get_route(),
+            records,
+            in_flight_count,
+            manifest_revision,
+            hot_pages,
+            is_move_planned: planned_move.is_some(),
+            is_owner_complete: replica.volume.is_complete(),
+            is_owner_stalled,
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = node.peers.call(&standby, TenantRequest::Follow(update).address(&replica.tenant)) => reply.ok(),
+            () = node.peers.wait_for_failure(&standby, STANDBY_FAILURE_SILENCE) => None,
+        };
+        let Some(Reply::Standby(report)) = reply else {
+            link.last_update = None;
+            // A standby that failed to open the tenant, as during an outage of the store, is tried again.
+            link.is_usable = !matches!(reply, Some(Reply::Refused))
+                && node
+                    .peers
+                    .probe(&standby, STANDBY_FAILURE_SILENCE)
+                    .await
+                    .is_some();
+            if !link.is_usable {
+                self.replication
+                    .planned_move
+                    .lock()
+                    .take_if(|planned| planned.target == standby);
+                self.replication.update_due.notify_one();
+            }
+            return;
+        };
+        link.last_update = Some((manifest_revision, Instant::now()));
+        *self.replication.report.lock() = Some((standby.clone(), report));
+        if planned_move.is_some_and(|planned| {
+            planned.target == standby
+                && report.is_ready
+                && report.missing_page_count <= planned.max_missing_page_count
+        }) && let Err(error) = self.hand_over(node, replica, &standby).await
+        {
+            tracing::warn!(tenant = %replica.tenant, %error, "abandoning a move");
+            *self.replication.planned_move.lock() = None;
+        }
+    }
+
+    pub async fn run_replication(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
+        let mut link = StandbyLink {
+            standby: None,
+            is_usable: false,
+            last_update: None,
+        };
+        let mut members = node.members.subscribe();
+        let (mut selected_at, mut announced_at) = (None::<Instant>, Instant::now());
+        node.announce_route(&replica);
+        loop {
+            let has_new_members = members.has_changed().unwrap_or(false);
+            members.mark_unchanged();
+            let mut is_announcement_due =
+                has_new_members || announced_at.elapsed() > ANNOUNCEMENT_INTERVAL;
+            let is_lost = link.standby.is_some() && !link.is_usable;
+            if is_lost
+                || has_new_members
+                || selected_at.is_none_or(|time| time.elapsed() >= UPDATE_INTERVAL)
+            {
+                let standby = self.select_standby(&node, &replica, &link).await;
+                // The first record of an epoch also tells successors that earlier owners are settled.
+                if standby != link.standby || selected_at.is_none() {
+                    *self.replication.report.lock() = None;
+                    self.replace_standby(standby.clone()).await;
+                    (link.standby, link.last_update, is_announcement_due) = (standby, None, true);
+                }
+                (link.is_usable, selected_at) = (true, Some(Instant::now()));
+            }
+            if is_announcement_due {
+                node.announce_route(&replica);
+                announced_at = Instant::now();
+            }
+            self.update_standby(&node, &replica, &mut link).await;
+            _ = timeout(UPDATE_INTERVAL, self.replication.update_due.notified()).await;
+        }
+    }
+}

@@ -1,0 +1,363 @@
+//! Takes a client's request to a server that can answer it, through any failure on the way.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use pagefill_format::{Epoch, NodeIdentity, RequestId, TenantName};
+use pagefill_hrana::{Access, Intent, PipelineRequest, classify_requests};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    CallError, ErrorKind, Node, RequestError,
+    message::{Attempt, Pipeline, Reply, Route, TenantRequest},
+    peers::FAILURE_SILENCE,
+    placement::rank_members,
+    streams::Baton,
+};
+
+/// After this much silence a request also goes to the next server. For a read that costs only
+/// duplicate work. A standby that is asked to take over waits out `FAILURE_SILENCE` itself.
+const SUSPICION_SILENCE: Duration = Duration::from_millis(20);
+/// Passing over a standby makes a third server open the tenant, so it takes more evidence.
+const STANDBY_SUSPICION_SILENCE: Duration = Duration::from_millis(100);
+const MAX_CANDIDATE_COUNT: usize = 8;
+const ROUTING_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_PREFETCH_REQUEST_BYTES: usize = 256 << 10;
+
+/// Paces the rounds of one request, and ends them at a deadline.
+struct Rounds {
+    deadline: Instant,
+    count: u32,
+}
+
+impl Rounds {
+    fn new() -> Self {
+        Self {
+            deadline: Instant::now() + ROUTING_TIMEOUT,
+            count: 0,
+        }
+    }
+
+    /// The first few rounds follow routes at once; later ones back off.
+    async fn start_next(&mut self, tenant: &TenantName) -> Result<(), RequestError> {
+        self.count += 1;
+        if self.count > 5 {
+            sleep(RETRY_DELAY * (self.count - 5).min(10)).await;
+        }
+        let message =
+            || format!("no server took a request for tenant {tenant} within {ROUTING_TIMEOUT:?}");
+        (Instant::now() < self.deadline)
+            .then_some(())
+            .ok_or_else(|| ErrorKind::Unavailable.with_message(message()))
+    }
+}
+
+impl Node {
+    /// Returns the newest route that this server knows.
+    pub(crate) fn get_route(&self, tenant: &TenantName) -> Option<Route> {
+        let local = self.find_replica(tenant).map(|replica| replica.get_route());
+        local
+            .into_iter()
+            .chain(self.routes.lock().get(tenant).cloned())
+            .max_by_key(|route| route.position)
+    }
+
+    pub(crate) fn learn_route(&self, tenant: &TenantName, route: Route) {
+        let mut routes = self.routes.lock();
+        if routes
+            .get(tenant)
+            .is_none_or(|known| known.position < route.position)
+        {
+            routes.insert(tenant.clone(), route);
+        }
+    }
+
+    /// Returns the servers to try in order: the owner, its standby, and then the members by rank.
+    fn iter_candidates(
+        &self,
+        tenant: &TenantName,
+        route: Option<&Route>,
+    ) -> impl Iterator<Item = NodeIdentity> + Send {
+        let named: Vec<_> = route
+            .into_iter()
+            .flat_map(|route| [route.get_owner(), route.get_standby()])
+            .flatten()
+            .cloned()
+            .collect();
+        let ranked = std::iter::once(named.clone()).flat_map(move |named| {
+            let members = self.get_members();
+            let mut ranked: Vec<_> = rank_members(&members, tenant)
+                .into_iter()
+                .filter(|member| !named.contains(member))
+                .collect();
+            ranked.truncate(8 * MAX_CANDIDATE_COUNT);
+            ranked.sort_by_cached_key(|member| self.peers.get_silence(member) >= FAILURE_SILENCE);
+            // This server comes last at the latest, in case it is the only one left.
+            let others = ranked.into_iter().take(MAX_CANDIDATE_COUNT).cloned();
+            others.chain([self.identity.clone()]).collect::<Vec<_>>()
+        });
+        named.into_iter().chain(ranked)
+    }
+
+    /// Sends `request` to the first candidate, and to the next whenever the latest fails, refuses or
+    /// falls silent. Earlier calls stay open, and the first useful reply wins.
+    async fn call_candidates(
+        &self,
+        mut candidates: impl Iterator<Item = NodeIdentity>,
+        route: Option<&Route>,
+        request: crate::message::Request,
+    ) -> Result<Option<Reply>, RequestError> {
+        let mut calls = FuturesUnordered::new();
+        let mut latest = None::<NodeIdentity>;
+        loop {
+            if latest.is_none() {
+                latest = candidates.next();
+                match latest.clone() {
+                    // Requests would only pile up behind a ping that has long gone unanswered.
+                    Some(peer)
+                        if (FAILURE_SILENCE..Duration::MAX)
+                            .contains(&self.peers.get_silence(&peer)) => {}
+                    Some(peer) => calls.push({
+                        let request = request.clone();
+                        async move { (self.peers.call(&peer, request).await, peer) }
+                    }),
+                    None if calls.is_empty() => return Ok(None),
+                    None => {}
+                }
+            }
+            let suspect_latest = async {
+                match &latest {
+                    Some(peer) if route.is_some_and(|route| route.get_standby() == Some(peer)) => {
+                        self.peers
+                            .wait_for_silence(peer, STANDBY_SUSPICION_SILENCE)
+                            .await
+                    }
+                    Some(peer) => self.peers.wait_for_silence(peer, SUSPICION_SILENCE).await,
+                    None => sleep(FAILURE_SILENCE).await,
+                }
+            };
+            let finished = tokio::select! { biased; Some(finished) = calls.next() => Some(finished), () = suspect_latest => None };
+            match finished {
+                Some((Ok(Reply::Failed(error)), _)) => return Err(error),
+                Some((Ok(Reply::Refused) | Err(_), peer)) => {
+                    drop(latest.take_if(|latest| *latest == peer))
+                }
+                Some((Ok(reply), _)) => return Ok(Some(reply)),
+                None if latest.take().is_none() => return Ok(None),
+                None => {}
+            }
+        }
+    }
+
+    /// Returns `None` if the request needs the owner after all.
+    async fn route_read(
+        &self,
+        tenant: &TenantName,
+        pipeline: &Pipeline,
+    ) -> Result<Option<Bytes>, RequestError> {
+        let mut rounds = Rounds::new();
+        loop {
+            rounds.start_next(tenant).await?;
+            let route = self.get_route(tenant);
+            let request = TenantRequest::Read {
+                pipeline: pipeline.clone(),
+                known_route: route.clone(),
+            }
+            .address(tenant);
+            match self
+                .call_candidates(
+                    self.iter_candidates(tenant, route.as_ref()),
+                    route.as_ref(),
+                    request,
+                )
+                .await?
+            {
+                Some(Reply::Response { body, route }) => {
+                    self.learn_route(tenant, route);
+                    return Ok(Some(body));
+                }
+                Some(Reply::Route(route)) => self.learn_route(tenant, route),
+                Some(_) => return Ok(None),
+                None => {}
+            }
+        }
+    }
+
+    /// Asks for a live owner of at least `min_epoch`, starting with the standby if `skips_owner` is set.
+    async fn request_owner(
+        &self,
+        tenant: &TenantName,
+        min_epoch: Epoch,
+        prefetch: Option<&Bytes>,
+        skips_owner: bool,
+    ) -> Result<(), RequestError> {
+        let route = self.get_route(tenant);
+        let prefetch = prefetch
+            .filter(|requests| requests.len() <= MAX_PREFETCH_REQUEST_BYTES)
+            .cloned();
+        let request = TenantRequest::Acquire {
+            min_epoch,
+            prefetch,
+            known_route: route.clone(),
+        }
+        .address(tenant);
+        let skipped_count =
+            usize::from(skips_owner && route.as_ref().and_then(Route::get_owner).is_some());
+        let candidates = self
+            .iter_candidates(tenant, route.as_ref())
+            .skip(skipped_count);
+        if let Some(Reply::Route(route)) = self
+            .call_candidates(candidates, route.as_ref(), request)
+            .await?
+        {
+            self.learn_route(tenant, route);
+        }
+        Ok(())
+    }
+
+    /// Returns once `owner` has fallen silent and a later epoch has begun.
+    async fn wait_for_successor(
+        &self,
+        tenant: &TenantName,
+        owner: &NodeIdentity,
+        epoch: Epoch,
+        prefetch: Option<&Bytes>,
+    ) {
+        loop {
+            self.peers
+                .wait_for_silence(owner, 2 * SUSPICION_SILENCE)
+                .await;
+            _ = self.request_owner(tenant, 0, prefetch, true).await;
+            if self
+                .get_route(tenant)
+                .is_some_and(|route| route.position.epoch > epoch)
+            {
+                return;
+            }
+            if self.peers.get_failure_duration(owner) > ROUTING_TIMEOUT {
+                return;
+            }
+            sleep(5 * RETRY_DELAY).await;
+        }
+    }
+
+    /// Delivers a request to the owner so that it takes effect at most once.
+    ///
+    /// An attempt is valid in one epoch. Once one may have been delivered, the next goes to a later
+    /// epoch only, whose owner knows from the log whether it was applied.
+    pub(crate) async fn route_to_owner(
+        &self,
+        tenant: &TenantName,
+        mut min_epoch: Epoch,
+        prefetch: Option<&Bytes>,
+        create_request: impl Fn(Attempt) -> TenantRequest,
+    ) -> Result<Reply, RequestError> {
+        let (request_id, mut retry_after_txid) = (RequestId::generate(), None);
+        let mut rounds = Rounds::new();
+        let mut has_failed = false;
+        let error = loop {
+            if let Err(error) = rounds.start_next(tenant).await {
+                break error;
+            }
+            let find_target = || {
+                let route = self
+                    .get_route(tenant)
+                    .filter(|route| route.position.epoch >= min_epoch)?;
+                Some((route.get_owner()?.clone(), route))
+            };
+            let is_suspected =
+                |owner: &NodeIdentity| self.peers.get_silence(owner) >= 2 * SUSPICION_SILENCE;
+            if (has_failed || find_target().is_none_or(|(owner, _)| is_suspected(&owner)))
+                && let Err(error) = self.request_owner(tenant, min_epoch, prefetch, false).await
+            {
+                break error;
+            }
+            let Some((owner, route)) =
+                find_target().filter(|(owner, _)| self.peers.get_silence(owner) < FAILURE_SILENCE)
+            else {
+                continue;
+            };
+            let epoch = route.position.epoch;
+            let reply = tokio::select! {
+                biased;
+                reply = self.peers.call(&owner, create_request(Attempt { epoch, request_id, retry_after_txid }).address(tenant)) => reply,
+                () = self.wait_for_successor(tenant, &owner, epoch, prefetch) => Err(CallError::Lost),
+            };
+            has_failed = true;
+            match reply {
+                Ok(Reply::Route(route)) => {
+                    self.learn_route(tenant, route);
+                    has_failed = false;
+                }
+                Ok(Reply::Refused) | Err(CallError::NotSent) => {}
+                Ok(Reply::Interrupted) | Err(CallError::Lost) => {
+                    min_epoch = epoch + 1;
+                    if retry_after_txid.is_none() {
+                        (retry_after_txid, rounds) = (Some(route.txid), Rounds::new());
+                    }
+                }
+                // An owner fails a retry only after it has found no receipt, or says that it cannot tell.
+                Ok(Reply::Failed(error)) => return Err(error),
+                Ok(reply) => return Ok(reply),
+            }
+        };
+        match retry_after_txid {
+            Some(_) => Err(ErrorKind::OutcomeUnknown.with_message(format!(
+                "the request's server failed, and it may or may not have been applied: {error}"
+            ))),
+            None => Err(error),
+        }
+    }
+
+    /// Executes a pipeline on whichever server can, and returns the JSON encoding of its response.
+    pub async fn execute(
+        &self,
+        tenant: &TenantName,
+        request: PipelineRequest,
+        access: Access,
+    ) -> Result<Bytes, RequestError> {
+        let baton = request
+            .baton
+            .as_deref()
+            .map(Baton::decode)
+            .transpose()?
+            .unwrap_or_default();
+        let requests = serde_json::to_vec(&request.requests)
+            .map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
+        let pipeline = Pipeline {
+            requests: requests.into(),
+            baton,
+            access,
+        };
+        if !baton.has_state
+            && classify_requests(&request.requests) == Intent::ReadOnly
+            && let Some(body) = self.route_read(tenant, &pipeline).await?
+        {
+            return Ok(body);
+        }
+        // A baton is the client's word, so its epoch may cause a lookup but never a takeover.
+        let stream_epoch = baton
+            .stream
+            .filter(|_| baton.has_state)
+            .map(|(epoch, _)| epoch);
+        if stream_epoch > self.get_route(tenant).map(|route| route.position.epoch) {
+            self.request_owner(tenant, 0, None, false).await?;
+        }
+        let create_request = |attempt| TenantRequest::Execute {
+            pipeline: pipeline.clone(),
+            attempt,
+        };
+        match self
+            .route_to_owner(tenant, 0, Some(&pipeline.requests), create_request)
+            .await?
+        {
+            Reply::Response { body, route } => {
+                self.learn_route(tenant, route);
+                Ok(body)
+            }
+            reply => Err(ErrorKind::Internal.with_message(format!("unexpected reply {reply:?}"))),
+        }
+    }
+}

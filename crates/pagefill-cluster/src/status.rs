@@ -1,0 +1,124 @@
+//! What the admin API reports.
+
+use std::{fmt, path::PathBuf};
+
+use pagefill_format::{Epoch, TenantName, Txid};
+use pagefill_storage::LogHead;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TenantState {
+    /// No reachable server owns the tenant. Its next request opens it.
+    Closed,
+    Incomplete,
+    Complete,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    Draining,
+    Unreachable,
+}
+
+impl fmt::Display for TenantState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl fmt::Display for NodeState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TenantStatus {
+    pub name: TenantName,
+    pub owner: Option<String>,
+    /// Named once it has loaded its indexes and interior pages.
+    pub standby: Option<String>,
+    pub epoch: Epoch,
+    /// The newest durable transaction.
+    pub txid: Txid,
+    pub state: TenantState,
+    pub page_size: u32,
+    pub page_count: u32,
+    pub missing_page_count: u32,
+    pub database_path: Option<PathBuf>,
+    pub fill_paused: bool,
+    pub fill_pages_per_second: f64,
+    pub fill_error: Option<String>,
+    /// Disk space that the standby uses.
+    pub standby_bytes: u64,
+    pub layer_count: usize,
+    /// The size in the bucket of the current layers.
+    pub stored_bytes: u64,
+    /// The percentage present of each of 128 equal page ranges.
+    pub presence_map: Vec<u8>,
+}
+
+impl TenantStatus {
+    /// Describes a tenant of which only the name is known.
+    pub(crate) fn new_unopened(name: TenantName) -> Self {
+        Self {
+            name,
+            owner: None,
+            standby: None,
+            epoch: 0,
+            txid: 0,
+            state: TenantState::Closed,
+            page_size: 0,
+            page_count: 0,
+            missing_page_count: 0,
+            database_path: None,
+            fill_paused: false,
+            fill_pages_per_second: 0.0,
+            fill_error: None,
+            standby_bytes: 0,
+            layer_count: 0,
+            stored_bytes: 0,
+            presence_map: Vec::new(),
+        }
+    }
+
+    /// Describes a tenant from its log alone.
+    pub(crate) fn new_closed(name: TenantName, head: &LogHead) -> Self {
+        Self {
+            epoch: head.state.position.epoch,
+            txid: head.state.txid,
+            page_size: head.stack.page_size.into(),
+            page_count: head.stack.get_page_count(),
+            missing_page_count: head.stack.get_page_count(),
+            layer_count: head.stack.layers.len(),
+            stored_bytes: head.stack.get_stored_bytes(),
+            ..Self::new_unopened(name)
+        }
+    }
+}
+
+/// A takeover from an owner that had stopped answering.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failover {
+    pub tenant: TenantName,
+    pub previous_owner: String,
+    pub unix_ms: u64,
+    /// From the decision to take over until the seal was durable.
+    pub takeover_ms: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: String,
+    pub rack: String,
+    pub address: String,
+    pub state: NodeState,
+    pub owned_tenant_count: u64,
+    pub standby_tenant_count: u64,
+    pub owned_bytes: u64,
+    pub failover_count: u64,
+    pub recent_failovers: Vec<Failover>,
+}

@@ -1,0 +1,128 @@
+//! Hrana streams that stay open between requests, and the batons that name them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use pagefill_format::{Epoch, RequestId};
+use pagefill_sqlite::Connection;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{ErrorKind, RequestError, peers::encode_message};
+
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_STREAM_COUNT: usize = 256;
+const MAX_OPTIONAL_STREAM_COUNT: usize = 16;
+
+/// The default is a new stream.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Baton {
+    pub last_insert_rowid: i64,
+    /// The owner's epoch, and an identifier that is valid for one request.
+    pub stream: Option<(Epoch, RequestId)>,
+    /// Without this, a stream that is gone continues on a new connection, on any server.
+    pub has_state: bool,
+}
+
+impl Baton {
+    pub fn decode(text: &str) -> Result<Self, RequestError> {
+        let baton = BASE64_URL_SAFE_NO_PAD
+            .decode(text)
+            .ok()
+            .and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        baton.ok_or_else(|| {
+            ErrorKind::InvalidRequest.with_message("the baton was not issued by this service")
+        })
+    }
+
+    pub fn encode(&self) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(encode_message(self))
+    }
+}
+
+pub(crate) fn report_expired_stream() -> RequestError {
+    ErrorKind::StreamExpired.with_message("the stream has expired, through idleness or a change of server; any open transaction was rolled back")
+}
+
+struct Stream {
+    connection: Connection,
+    has_state: bool,
+    expires_at: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Streams(Mutex<BTreeMap<RequestId, Stream>>);
+
+impl Streams {
+    /// Takes the connection of `baton`, if it has one.
+    pub fn resume(&self, baton: &Baton) -> Result<Option<Connection>, RequestError> {
+        match baton
+            .stream
+            .and_then(|(_, stream_id)| self.0.lock().remove(&stream_id))
+        {
+            None if baton.has_state => Err(report_expired_stream()),
+            stream => Ok(stream.map(|stream| stream.connection)),
+        }
+    }
+
+    pub fn check_capacity(&self) -> Result<(), RequestError> {
+        let message = || format!("the tenant has {MAX_STREAM_COUNT} open streams");
+        (self.0.lock().len() < MAX_STREAM_COUNT)
+            .then_some(())
+            .ok_or_else(|| ErrorKind::Overloaded.with_message(message()))
+    }
+
+    /// Keeps `connection` for the next request with `baton`. Returns a connection that is no longer kept.
+    pub fn suspend(
+        &self,
+        baton: &Baton,
+        connection: Connection,
+        transaction_timeout: Duration,
+    ) -> Option<Connection> {
+        let Some((_, stream_id)) = baton.stream else {
+            return Some(connection);
+        };
+        let timeout = if connection.session.is_in_transaction() {
+            transaction_timeout
+        } else {
+            STREAM_IDLE_TIMEOUT
+        };
+        let mut streams = self.0.lock();
+        streams.insert(
+            stream_id,
+            Stream {
+                connection,
+                has_state: baton.has_state,
+                expires_at: Instant::now() + timeout,
+            },
+        );
+        let optional = || streams.iter().filter(|(_, stream)| !stream.has_state);
+        let (oldest_id, _) = optional()
+            .min_by_key(|(_, stream)| stream.expires_at)
+            .filter(|_| optional().count() > MAX_OPTIONAL_STREAM_COUNT)?;
+        let oldest_id = *oldest_id;
+        streams.remove(&oldest_id).map(|stream| stream.connection)
+    }
+
+    /// Removes the streams that have been idle too long. Dropping them rolls back.
+    pub fn take_expired(&self) -> Vec<Connection> {
+        let now = Instant::now();
+        self.0
+            .lock()
+            .extract_if(.., |_, stream| stream.expires_at <= now)
+            .map(|(_, stream)| stream.connection)
+            .collect()
+    }
+
+    pub fn has_open_transaction(&self) -> bool {
+        self.0
+            .lock()
+            .values()
+            .any(|stream| stream.connection.session.is_in_transaction())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+}
