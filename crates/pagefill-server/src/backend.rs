@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use pagefill_cluster::{Node, RequestError};
 use pagefill_format::TenantName;
 use pagefill_hrana::{Access, PipelineRequest};
 
@@ -17,22 +18,14 @@ pub trait Backend: Send + Sync {
     ) -> Result<Bytes, RequestError>;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ErrorKind {
-    InvalidRequest,
-    TenantNotFound,
-    TenantExists,
-    StreamExpired,
-    Overloaded,
-    Unavailable,
-    OutcomeUnknown,
-    Internal,
-}
-
-/// The failure of a whole request, as opposed to that of one statement in it.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{message}")]
-pub struct RequestError {
-    pub kind: ErrorKind,
-    pub message: String,
+#[async_trait]
+impl Backend for Node {
+    async fn execute(
+        &self,
+        tenant: &TenantName,
+        request: PipelineRequest,
+        access: Access,
+    ) -> Result<Bytes, RequestError> {
+        Node::execute(self, tenant, request, access).await
+    }
 }

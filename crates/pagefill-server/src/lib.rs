@@ -1,5 +1,6 @@
 //! The HTTP front end of a pagefill server.
 
+mod admin;
 mod auth;
 mod backend;
 mod error;
@@ -22,11 +23,13 @@ use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 use tower_http::cors::{AllowHeaders, CorsLayer};
 
+pub use admin::build_admin_router;
 pub use auth::{Authenticator, Claims, Permission, get_bearer_token};
-pub use backend::{Backend, ErrorKind, RequestError};
+pub use backend::Backend;
 pub use error::ApiError;
 pub use key::RootKey;
 pub use listener::Listener;
+pub use pagefill_cluster::{ErrorKind, RequestError};
 
 /// The state shared by all connections.
 #[derive(Clone)]

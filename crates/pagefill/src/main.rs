@@ -1,16 +1,22 @@
 //! The `pagefill` command.
 
+mod admin_client;
 mod backup;
+mod demo;
+mod dev;
 mod import_source;
+mod local_cluster;
+mod operate;
 mod output;
 mod process;
+mod serve;
 mod timestamp;
 mod token;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::process::ProcessOptions;
 
@@ -29,6 +35,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Kill a server of a local cluster and watch its tenants come back
+    Demo(demo::DemoArgs),
+    /// Run a stand-in store and several servers on this machine
+    Dev(dev::DevArgs),
+    /// Run one server
+    Serve(Box<serve::ServeArgs>),
     /// Run the stand-in for S3, with its latency and rate limits
     Store(pagefill_s3sim::StoreArgs),
     /// Make a tenant from a SQLite file, which may be in use
@@ -39,6 +51,16 @@ enum Command {
     Fork(backup::ForkArgs),
     /// Check the chain, checksums and page coverage of a tenant's backup
     Verify(backup::VerifyArgs),
+    /// Show the servers, the fills in progress and recent failovers
+    Status(operate::StatusArgs),
+    /// List the tenants with their fill progress
+    Tenants(operate::TenantsArgs),
+    /// Create an empty tenant
+    Create(operate::CreateArgs),
+    /// Delete a tenant and its backup
+    Delete(operate::DeleteArgs),
+    /// Move every tenant off a server
+    Drain(operate::DrainArgs),
     /// Write a new cluster key file
     Keygen(token::KeygenArgs),
     /// Print a token for a tenant or for the admin API
@@ -48,11 +70,19 @@ enum Command {
 impl Command {
     async fn run(self) -> Result<()> {
         match self {
+            Self::Demo(args) => process::run_until_signal(args.run()).await,
+            Self::Dev(args) => args.run().await,
+            Self::Serve(args) => args.run().await,
             Self::Store(args) => pagefill_s3sim::run(args).await,
             Self::Import(args) => process::run_until_signal(args.run()).await,
             Self::Restore(args) => process::run_until_signal(args.run()).await,
             Self::Fork(args) => args.run().await,
             Self::Verify(args) => args.run().await,
+            Self::Status(args) => args.run().await,
+            Self::Tenants(args) => args.run().await,
+            Self::Create(args) => args.run().await,
+            Self::Delete(args) => args.run().await,
+            Self::Drain(args) => args.run().await,
             Self::Keygen(args) => args.run(),
             Self::Token(args) => args.run(),
         }
@@ -60,8 +90,12 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, process } = Cli::parse();
-    let is_daemon = matches!(command, Command::Store(_));
+    // A variable can hold a secret, so `--help` shows no variable's value.
+    let hide_values = |command: clap::Command| command.mut_args(|arg| arg.hide_env_values(true));
+    let matches = Cli::command().mut_subcommands(hide_values).get_matches();
+    let Cli { command, process } =
+        Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let is_daemon = matches!(command, Command::Serve(_) | Command::Store(_));
     match process.run(is_daemon, command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -73,5 +107,5 @@ fn main() -> ExitCode {
 
 #[test]
 fn command_definition_is_consistent() {
-    <Cli as clap::CommandFactory>::command().debug_assert();
+    Cli::command().debug_assert();
 }

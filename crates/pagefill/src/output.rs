@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,6 +25,16 @@ pub fn print_result(is_json: bool, json: serde_json::Value, text: impl Display) 
     } else {
         print_line(text)
     }
+}
+
+/// Returns a table without borders, which `grep` and `awk` can read.
+pub fn create_table<const N: usize>(header: [&str; N]) -> Table {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(header);
+    table
+        .column_iter_mut()
+        .for_each(|column| _ = column.set_padding((0, 2)));
+    table
 }
 
 pub fn format_bytes(byte_count: u64) -> String {

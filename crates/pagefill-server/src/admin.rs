@@ -1,0 +1,141 @@
+//! The admin API, the health check and metrics.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, Path, Request, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use metrics_exporter_prometheus::PrometheusHandle;
+use pagefill_cluster::{Node, NodeStatus, Operation, TenantStatus};
+use pagefill_format::TenantName;
+
+use crate::{ApiError, Authenticator, Permission, get_bearer_token};
+
+const OPERATIONS: [(&str, Operation); 6] = [
+    ("checkpoint", Operation::Checkpoint),
+    ("compact", Operation::Compact),
+    ("snapshot", Operation::Snapshot),
+    ("gc", Operation::Gc),
+    ("fill/pause", Operation::PauseFill),
+    ("fill/resume", Operation::ResumeFill),
+];
+
+type NodeState = State<Arc<Node>>;
+type JsonResult<T> = Result<Json<T>, ApiError>;
+
+/// Returns the endpoints for operators. All except `/health` require an admin token.
+pub fn build_admin_router(
+    node: Arc<Node>,
+    authenticator: Authenticator,
+    metrics: PrometheusHandle,
+) -> Router {
+    let mut router = Router::new();
+    for (name, operation) in OPERATIONS {
+        let handler = move |node, tenant| run_operation(node, tenant, operation);
+        router = router.route(
+            &format!("/admin/v1/tenants/{{tenant}}/{name}"),
+            post(handler),
+        );
+    }
+    router
+        .route("/admin/v1/tenants", get(list_tenants))
+        .route(
+            "/admin/v1/tenants/{tenant}",
+            get(get_tenant).put(create_tenant).delete(delete_tenant),
+        )
+        .route("/admin/v1/nodes", get(list_nodes))
+        .route("/admin/v1/nodes/{node_id}/drain", post(drain_node))
+        .route("/metrics", get(async move || metrics.render()))
+        .route_layer(from_fn_with_state(authenticator, require_admin_token))
+        .route("/health", get(check_health))
+        .with_state(node)
+}
+
+async fn require_admin_token(
+    State(authenticator): State<Authenticator>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let required = if request.method().is_safe() {
+        Permission::ReadOnly
+    } else {
+        Permission::ReadWrite
+    };
+    authenticator.authorize_admin(get_bearer_token(request.headers()), required)?;
+    Ok(next.run(request).await)
+}
+
+/// The validated `{tenant}` segment of a path.
+struct TenantPath(TenantName);
+
+impl<S: Send + Sync> FromRequestParts<S> for TenantPath {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        let path = Path::<String>::from_request_parts(parts, state).await;
+        let Path(name) = path.map_err(ApiError::invalid_request)?;
+        name.parse().map(Self).map_err(ApiError::invalid_request)
+    }
+}
+
+async fn list_tenants(State(node): NodeState) -> JsonResult<Vec<TenantStatus>> {
+    Ok(Json(node.list_tenants().await?))
+}
+
+async fn get_tenant(
+    State(node): NodeState,
+    TenantPath(tenant): TenantPath,
+) -> JsonResult<TenantStatus> {
+    Ok(Json(node.get_tenant_status(&tenant).await?))
+}
+
+async fn create_tenant(
+    State(node): NodeState,
+    TenantPath(tenant): TenantPath,
+) -> Result<StatusCode, ApiError> {
+    node.create_tenant(&tenant).await?;
+    tracing::info!(%tenant, "created tenant");
+    Ok(StatusCode::CREATED)
+}
+
+async fn delete_tenant(
+    State(node): NodeState,
+    TenantPath(tenant): TenantPath,
+) -> Result<StatusCode, ApiError> {
+    node.delete_tenant(&tenant).await?;
+    tracing::info!(%tenant, "deleted tenant");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn run_operation(
+    State(node): NodeState,
+    TenantPath(tenant): TenantPath,
+    operation: Operation,
+) -> JsonResult<TenantStatus> {
+    node.run_operation(&tenant, operation).await?;
+    tracing::info!(%tenant, ?operation, "ran operation");
+    Ok(Json(node.get_tenant_status(&tenant).await?))
+}
+
+async fn list_nodes(State(node): NodeState) -> JsonResult<Vec<NodeStatus>> {
+    Ok(Json(node.list_nodes().await?))
+}
+
+async fn drain_node(
+    State(node): NodeState,
+    Path(node_id): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    node.drain_node(&node_id).await?;
+    tracing::info!(node_id, "drained server");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn check_health(State(node): NodeState) -> Result<&'static str, StatusCode> {
+    node.is_ready()
+        .then_some("ok\n")
+        .ok_or(StatusCode::SERVICE_UNAVAILABLE)
+}

@@ -1,0 +1,122 @@
+//! The client of a server's admin API.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use pagefill_server::{Claims, Permission, RootKey};
+use reqwest::{Certificate, Method, Response, Url};
+use serde::de::DeserializeOwned;
+
+use crate::token::compute_expiry;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Long enough for a drain and for clock skew.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(Args, Default)]
+pub struct AdminOptions {
+    /// URL of any server of the cluster
+    #[arg(long, env = "PAGEFILL_URL", default_value = "http://127.0.0.1:8080")]
+    url: String,
+
+    /// Token from `pagefill token --admin`; the variable keeps it out of the process list
+    #[arg(long, env = "PAGEFILL_TOKEN")]
+    token: Option<String>,
+
+    /// Cluster key, to sign a short-lived admin token if --token is absent
+    #[arg(long, env = "PAGEFILL_KEY_FILE", value_name = "FILE")]
+    key_file: Option<PathBuf>,
+
+    /// PEM certificates to trust instead of the system's
+    #[arg(long, env = "PAGEFILL_TLS_CA", value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl AdminOptions {
+    /// Returns the options for a server that runs with `--no-auth`.
+    pub fn from_url(url: &str) -> Self {
+        Self {
+            url: url.to_owned(),
+            ..Self::default()
+        }
+    }
+
+    /// Sends a request for `/admin/v1/` + `segments`. Any status other than 2xx is an error.
+    pub async fn send_request(&self, method: Method, segments: &[&str]) -> Result<Response> {
+        let mut request = self
+            .build_http_client()?
+            .request(method, self.build_url(segments)?);
+        if let Some(token) = self.get_token()? {
+            request = request.bearer_auth(token);
+        }
+        let response = request.send().await?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body: serde_json::Value = response.json().await.unwrap_or_default();
+        match body["message"].as_str() {
+            _ if body["code"] == "AUTH_JWT_REQUIRED" => {
+                bail!("the server requires --token or --key-file")
+            }
+            Some(message) => bail!("{message}"),
+            None => bail!("--url answered with status {status}; is it a pagefill server?"),
+        }
+    }
+
+    pub async fn get_json<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<T> {
+        let response = self.send_request(Method::GET, segments).await?;
+        response
+            .json()
+            .await
+            .context("--url did not answer as a pagefill server does")
+    }
+
+    fn build_url(&self, segments: &[&str]) -> Result<Url> {
+        let scheme = if self.url.contains("://") {
+            ""
+        } else {
+            "http://"
+        };
+        let mut url =
+            Url::parse(&format!("{scheme}{}", self.url.trim())).context("invalid --url")?;
+        ensure!(
+            matches!(url.scheme(), "http" | "https"),
+            "--url must start with http:// or https://"
+        );
+        let mut path = url.path_segments_mut().expect("an HTTP URL has a path");
+        path.pop_if_empty().extend(["admin", "v1"]).extend(segments);
+        drop(path);
+        Ok(url)
+    }
+
+    fn build_http_client(&self) -> Result<reqwest::Client> {
+        let mut builder = reqwest::Client::builder()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(REQUEST_TIMEOUT);
+        if let Some(path) = &self.tls_ca {
+            let pem =
+                std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+        }
+        Ok(builder.build()?)
+    }
+
+    fn get_token(&self) -> Result<Option<String>> {
+        let (None, Some(key_path)) = (&self.token, &self.key_file) else {
+            return Ok(self.token.as_deref().map(|token| token.trim().to_owned()));
+        };
+        let claims = Claims {
+            admin_permission: Some(Permission::ReadWrite),
+            expiry_unix_seconds: Some(compute_expiry(REQUEST_TIMEOUT)),
+            ..Claims::default()
+        };
+        RootKey::read_file(key_path)?.sign_token(&claims).map(Some)
+    }
+}

@@ -1,0 +1,187 @@
+//! A stand-in store and servers as child processes on loopback, for `dev` and `demo`.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::{join_all, try_join_all};
+use pagefill_store::StoreOptions;
+use pagefill_testkit::{Process, allocate_address, build_http_client, wait_until};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::Serialize;
+
+pub const STORE_LOCATION: &str = "s3://pagefill";
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const RACK_COUNT: usize = 3;
+
+/// A running child, which is killed when this is dropped or the parent dies.
+#[derive(Serialize)]
+pub struct Member {
+    pub node_id: String,
+    pub rack: Option<String>,
+    pub url: String,
+    pub pid: u32,
+    pub data_directory: PathBuf,
+    pub log_path: PathBuf,
+    #[serde(skip)]
+    pub process: Process,
+}
+
+#[derive(Serialize)]
+pub struct LocalCluster {
+    pub servers: Vec<Member>,
+    pub store: Member,
+    #[serde(skip)]
+    directory: PathBuf,
+}
+
+impl LocalCluster {
+    /// Starts the store, on the objects of an earlier run if `directory` has any.
+    pub async fn start(directory: &Path) -> Result<Self> {
+        fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        let directory = fs::canonicalize(directory)?;
+        let store = Member::spawn(&directory, "store", None, None, &["store", "--dir"], |_| {})?;
+        store.wait_until_ready("_stats").await?;
+        Ok(Self {
+            servers: Vec::new(),
+            store,
+            directory,
+        })
+    }
+
+    /// Starts `count` servers in three racks, on consecutive ports if `first_port` is given.
+    pub async fn start_servers(
+        &mut self,
+        count: u16,
+        first_port: Option<u16>,
+        serve_arguments: &[String],
+    ) -> Result<()> {
+        for index in 0..count {
+            let node_id = format!("server-{}", index + 1);
+            let rack = format!("rack-{}", usize::from(index) % RACK_COUNT + 1);
+            let port = first_port
+                .map(|port| port.checked_add(index).context("--port is too high"))
+                .transpose()?;
+            let configure = |command: &mut Command| {
+                command
+                    .args([
+                        "--store",
+                        STORE_LOCATION,
+                        "--store-endpoint",
+                        &self.store.url,
+                        "--no-auth",
+                    ])
+                    .args(["--node-id", &node_id, "--rack", &rack])
+                    .args(["--peer-listen", &allocate_address().to_string()])
+                    .args(serve_arguments)
+                    .env("AWS_ACCESS_KEY_ID", &node_id)
+                    .env("AWS_SECRET_ACCESS_KEY", "pagefill")
+                    .env_remove("AWS_SESSION_TOKEN");
+            };
+            let subcommand = ["serve", "--data-dir"];
+            let server = Member::spawn(
+                &self.directory,
+                &node_id,
+                Some(rack.clone()),
+                port,
+                &subcommand,
+                configure,
+            )?;
+            self.servers.push(server);
+        }
+        try_join_all(
+            self.servers
+                .iter()
+                .map(|server| server.wait_until_ready("health")),
+        )
+        .await?;
+        Ok(())
+    }
+
+    pub fn get_store_options(&self) -> StoreOptions {
+        StoreOptions::for_stand_in(STORE_LOCATION, &self.store.url)
+    }
+
+    /// Lets the servers release their tenants, then kills whatever still runs.
+    pub async fn stop(self) {
+        let stop_server = async |server: &Member| {
+            server.process.send_signal(Signal::TERM)?;
+            server.process.wait_for_exit(STOP_TIMEOUT).await
+        };
+        join_all(self.servers.iter().map(stop_server)).await;
+    }
+}
+
+impl Member {
+    /// Runs this program with `subcommand`, whose last element is the flag for its data directory.
+    fn spawn(
+        directory: &Path,
+        node_id: &str,
+        rack: Option<String>,
+        port: Option<u16>,
+        subcommand: &[&str],
+        configure: impl FnOnce(&mut Command),
+    ) -> Result<Self> {
+        let address = port.map_or_else(allocate_address, |port| ([127, 0, 0, 1], port).into());
+        let data_directory = directory.join(node_id);
+        let log_path = data_directory.with_extension("log");
+        let mut command = Command::new(std::env::current_exe()?);
+        command
+            .args(subcommand)
+            .arg(&data_directory)
+            .args(["--listen", &address.to_string()]);
+        configure(&mut command);
+        // Ctrl-C reaches only the parent, which stops the servers before their store.
+        command.process_group(0);
+        // SAFETY: the closure makes one system call and neither allocates nor locks, so it is
+        // async-signal-safe.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let process = Process::spawn(&mut command, &log_path)?;
+        let (node_id, url) = (node_id.to_owned(), format!("http://{address}"));
+        Ok(Self {
+            node_id,
+            rack,
+            url,
+            pid: process.id(),
+            data_directory,
+            log_path,
+            process,
+        })
+    }
+
+    async fn wait_until_ready(&self, path: &str) -> Result<()> {
+        let client = build_http_client(Duration::from_secs(5));
+        wait_until(
+            &format!("{} is ready", self.node_id),
+            START_TIMEOUT,
+            || async {
+                if self.process.get_exit_status().is_none() {
+                    client
+                        .get(format!("{}/{path}", self.url))
+                        .send()
+                        .await?
+                        .error_for_status()?;
+                }
+                Ok(Some(()))
+            },
+        )
+        .await?;
+        if let Some(status) = self.process.get_exit_status() {
+            let log = fs::read_to_string(&self.log_path)?;
+            let message = log
+                .rfind("error: ")
+                .map_or("", |index| log[index..].trim_end());
+            bail!(
+                "{} ended with {status}; see {}\n{message}",
+                self.node_id,
+                self.log_path.display()
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,189 @@
+//! `pagefill serve`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use clap::builder::BoolishValueParser;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use pagefill_cluster::{Node, NodeOptions};
+use pagefill_server::{
+    AppState, Authenticator, Listener, RootKey, build_admin_router, build_router,
+};
+use pagefill_store::{Store, StoreOptions};
+
+use crate::process::StopSignals;
+
+/// Finest between one store round trip and the failover target of 200 ms.
+const DURATION_BUCKETS: [f64; 17] = [
+    0.0005, 0.001, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.5, 10.0, 60.0,
+    600.0,
+];
+const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+pub struct ServeArgs {
+    #[command(flatten)]
+    store: StoreOptions,
+
+    /// Address for SQL clients, the admin API and the status page
+    #[arg(long, env = "PAGEFILL_LISTEN", default_value = "127.0.0.1:8080", value_name = "ADDR", value_parser = resolve_address)]
+    listen: SocketAddr,
+
+    /// Time that handing over tenants and finishing requests may take after SIGTERM
+    #[arg(
+        long,
+        env = "PAGEFILL_SHUTDOWN_TIMEOUT",
+        default_value = "60s",
+        value_name = "DURATION"
+    )]
+    shutdown_timeout: humantime::Duration,
+
+    #[command(flatten)]
+    node: NodeOptions,
+
+    #[command(flatten)]
+    security: SecurityOptions,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Security options")]
+struct SecurityOptions {
+    /// Cluster key from `pagefill keygen`, the same on every server
+    #[arg(long, env = "PAGEFILL_KEY_FILE", value_name = "FILE")]
+    key_file: Option<PathBuf>,
+
+    /// Accept requests without a token; --listen and --peer-listen must be loopback addresses
+    #[arg(long, env = "PAGEFILL_NO_AUTH", value_parser = BoolishValueParser::new())]
+    no_auth: bool,
+
+    /// PEM certificate chain for --listen
+    #[arg(
+        long,
+        env = "PAGEFILL_TLS_CERT",
+        value_name = "FILE",
+        requires = "tls_key"
+    )]
+    tls_cert: Option<PathBuf>,
+
+    /// PEM private key of --tls-cert
+    #[arg(
+        long,
+        env = "PAGEFILL_TLS_KEY",
+        value_name = "FILE",
+        requires = "tls_cert"
+    )]
+    tls_key: Option<PathBuf>,
+
+    /// Allow plain HTTP on a non-loopback --listen, behind a proxy that terminates TLS
+    #[arg(long, env = "PAGEFILL_NO_TLS", value_parser = BoolishValueParser::new())]
+    no_tls: bool,
+}
+
+impl SecurityOptions {
+    /// Returns the root key and the authenticator, unless the options leave an address exposed.
+    fn load_credentials(
+        &self,
+        listen: SocketAddr,
+        peer_listen: SocketAddr,
+    ) -> Result<(RootKey, Authenticator)> {
+        let key = self
+            .key_file
+            .as_deref()
+            .map(RootKey::read_file)
+            .transpose()?;
+        if self.no_auth {
+            for (flag, address) in [("--listen", listen), ("--peer-listen", peer_listen)] {
+                ensure!(
+                    address.ip().is_loopback(),
+                    "--no-auth requires loopback addresses, but {flag} is {address}"
+                );
+            }
+            return Ok((
+                key.unwrap_or_else(|| RootKey::from_secret(b"")),
+                Authenticator::disabled(),
+            ));
+        }
+        let key = key.context(
+            "no --key-file: create one with `pagefill keygen FILE`, or pass --no-auth on loopback addresses",
+        )?;
+        let authenticator = Authenticator::new(&key);
+        Ok((key, authenticator))
+    }
+
+    fn bind_listener(&self, listen: SocketAddr) -> Result<Listener> {
+        match self.tls_cert.as_deref().zip(self.tls_key.as_deref()) {
+            Some((certificate_path, key_path)) => {
+                Listener::bind(listen)?.with_tls(certificate_path, key_path)
+            }
+            None if self.no_tls || listen.ip().is_loopback() => Listener::bind(listen),
+            None => bail!(
+                "--listen {listen} would carry tokens and data in plain text: pass --tls-cert and \
+                 --tls-key, or --no-tls behind a proxy that terminates TLS"
+            ),
+        }
+    }
+}
+
+impl ServeArgs {
+    pub async fn run(self) -> Result<()> {
+        let (key, authenticator) = self
+            .security
+            .load_credentials(self.listen, self.node.peer_listen)?;
+        let listener = self.security.bind_listener(self.listen)?;
+        let metrics = install_metrics_recorder()?;
+        let store = Store::connect(&self.store, self.node.get_store_tuning())?;
+        let node = Node::start(store, self.node, key.derive_cluster_key()).await?;
+        let mut signals = StopSignals::register()?;
+
+        let admin_router = build_admin_router(node.clone(), authenticator.clone(), metrics);
+        let state = AppState::new(node.clone(), authenticator);
+        let router = build_router(state.clone(), admin_router);
+        tracing::info!(
+            url = listener.get_url()?,
+            version = env!("CARGO_PKG_VERSION"),
+            "serving"
+        );
+        let server = tokio::spawn(listener.serve(router, state.clone()));
+
+        signals.receive().await;
+        tracing::info!("shutting down");
+        // The listener outlives the handover, during which requests go to the new owners.
+        let shut_down = async {
+            node.shut_down().await;
+            state.shutdown.cancel();
+            server.await
+        };
+        let timeout = self.shutdown_timeout;
+        tokio::select! {
+            result = shut_down => result?,
+            () = signals.receive() => bail!("shutdown interrupted by a second signal"),
+            () = tokio::time::sleep(*timeout) => bail!("shutdown exceeded --shutdown-timeout {timeout}"),
+        }
+        tracing::info!("shut down");
+        Ok(())
+    }
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr> {
+    let mut addresses =
+        std::net::ToSocketAddrs::to_socket_addrs(text).context("expected HOST:PORT")?;
+    addresses.next().context("the host has no address")
+}
+
+fn install_metrics_recorder() -> Result<PrometheusHandle> {
+    let handle = PrometheusBuilder::new()
+        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &DURATION_BUCKETS)?
+        .install_recorder()?;
+    // Samples accumulate until upkeep or a scrape folds them into buckets.
+    let upkeep_handle = handle.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(METRICS_UPKEEP_INTERVAL).await;
+            upkeep_handle.run_upkeep();
+        }
+    });
+    Ok(handle)
+}
