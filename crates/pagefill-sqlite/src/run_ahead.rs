@@ -6,7 +6,6 @@
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
-    time::{Duration, Instant},
 };
 
 use pagefill_format::{PageNumber, btree::DatabaseHeader};
@@ -42,17 +41,18 @@ pub struct Workload {
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
     miss_cost: usize,
-    time: Duration,
+    /// Counts page reads and progress callbacks, each a few microseconds, so load does not change it.
+    step_count: usize,
 }
 
 impl Budget {
     pub const INITIAL: Self = Self {
         miss_cost: 128,
-        time: Duration::from_millis(30),
+        step_count: 8000,
     };
     const MAXIMUM: Self = Self {
         miss_cost: 8192,
-        time: Duration::from_secs(1),
+        step_count: 400_000,
     };
 
     /// Each round starts the request again, so geometric growth keeps the total work linear.
@@ -60,13 +60,13 @@ impl Budget {
         Self {
             miss_cost: (self.miss_cost * if findings.is_over_miss_budget { 8 } else { 1 })
                 .min(Self::MAXIMUM.miss_cost),
-            time: (self.time
-                * if findings.is_over_miss_budget || findings.is_over_time {
+            step_count: (self.step_count
+                * if findings.is_over_miss_budget || findings.is_over_step_budget {
                     3
                 } else {
                     1
                 })
-            .min(Self::MAXIMUM.time),
+            .min(Self::MAXIMUM.step_count),
         }
     }
 }
@@ -86,7 +86,7 @@ pub(crate) struct Findings {
     pub other_pages: Vec<PageNumber>,
     pub scan: Option<FoundScan>,
     pub is_over_miss_budget: bool,
-    pub is_over_time: bool,
+    pub is_over_step_budget: bool,
 }
 
 /// Consecutive reads of neighbouring pages on one level of one tree.
@@ -115,6 +115,7 @@ impl Run {
 #[derive(Default)]
 struct Trace {
     remaining_cost: usize,
+    remaining_step_count: usize,
     fetches_siblings: bool,
     usable_size: usize,
     tracker: TreeTracker,
@@ -125,8 +126,13 @@ struct Trace {
 }
 
 impl Trace {
-    fn is_finished(&self) -> bool {
-        self.findings.is_over_miss_budget || self.findings.scan.is_some()
+    /// Counts one step, and returns whether the speculation is to end.
+    fn take_step(&mut self) -> bool {
+        self.remaining_step_count = self.remaining_step_count.saturating_sub(1);
+        self.findings.is_over_step_budget = self.remaining_step_count == 0;
+        self.findings.is_over_step_budget
+            || self.findings.is_over_miss_budget
+            || self.findings.scan.is_some()
     }
 
     /// `miss_cost` is zero for a present page.
@@ -188,7 +194,7 @@ impl Trace {
         page_number: PageNumber,
         page: &mut [u8],
     ) -> Result<(), FileError> {
-        if self.is_finished() {
+        if self.take_step() {
             return Err(FileError::SpeculationEnded);
         }
         let is_present = snapshot.read_page(page_number, page)?.is_some();
@@ -356,6 +362,7 @@ impl RunAhead {
         });
         file.lock().trace = Trace {
             remaining_cost: budget.miss_cost,
+            remaining_step_count: budget.step_count,
             fetches_siblings: workload.intent == Intent::Write,
             ..Trace::default()
         };
@@ -363,20 +370,16 @@ impl RunAhead {
             let connection = open_connection(file.clone()).ok()?;
             Session::new(connection, self.options.limits.clone(), Box::new(|| None)).ok()
         });
-        let deadline = Instant::now() + budget.time;
         if let Some(session) = &mut session {
             let file = file.clone();
-            let should_stop = move || Instant::now() > deadline || file.lock().trace.is_finished();
+            let should_stop = move || file.lock().trace.take_step();
             session.speculate(
                 &workload.requests,
                 &workload.stored_sql,
                 Arc::new(should_stop),
             );
         }
-        let findings = Findings {
-            is_over_time: Instant::now() > deadline,
-            ..std::mem::take(&mut file.lock().trace).findings
-        };
+        let findings = std::mem::take(&mut file.lock().trace).findings;
         let session = session.and_then(|mut session| session.reset().then_some(session));
         let mut idle_speculators = self.idle_speculators.lock();
         if idle_speculators.len() < MAX_IDLE_SPECULATOR_COUNT {

@@ -1,0 +1,211 @@
+//! Run-ahead must change no result, and must bring serial misses down to a query's dependency depth.
+
+use std::{path::Path, sync::Arc};
+
+use pagefill_hrana::{Access, Limits, Session, Stmt, StreamRequest, classify_requests};
+use pagefill_sqlite::{Database, DatabaseOptions, Execution, Workload, WriteAccess};
+use pagefill_storage::{Log, TenantBucket, import_database, run_blocking};
+use pagefill_store::{Priority, Store};
+use pagefill_volume::Volume;
+use tempfile::TempDir;
+
+const SCHEMA: &str = "
+    PRAGMA page_size = 1024;
+    CREATE TABLE orders (id INTEGER PRIMARY KEY, customer INTEGER, code TEXT, note TEXT);
+    CREATE INDEX orders_by_customer ON orders (customer);
+    CREATE UNIQUE INDEX orders_by_code ON orders (code);
+    CREATE TABLE products (id INTEGER PRIMARY KEY, name TEXT);
+    CREATE TABLE items (order_id INTEGER, line INTEGER, product INTEGER, PRIMARY KEY (order_id, line)) WITHOUT ROWID;
+    CREATE TABLE events (id INTEGER PRIMARY KEY, kind INTEGER, payload TEXT);
+    CREATE INDEX events_by_kind ON events (kind);
+    CREATE TABLE documents (id INTEGER PRIMARY KEY, body TEXT);
+    CREATE TEMP TABLE series AS
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 40000) SELECT n FROM series;
+    INSERT INTO orders SELECT n, n % 2000, printf('%x', n * 2654435761 % 4294967291), printf('%0100d', n) FROM series;
+    INSERT INTO products SELECT n, printf('%060d', n) FROM series;
+    INSERT INTO items SELECT n, line, (n * 7919 + line * 10007) % 40000 + 1 FROM series, (SELECT n AS line FROM series LIMIT 3);
+    INSERT INTO events SELECT n * 2654435761 % 4294967291 * 1000003, n % 2000, printf('%0100d', n) FROM series;
+    INSERT INTO documents SELECT n, printf('%030000d', n) FROM series LIMIT 200;";
+
+struct Fixture {
+    directory: TempDir,
+    store: Store,
+}
+
+fn create_workload(statements: &[&str]) -> Arc<Workload> {
+    let requests: Vec<_> = statements
+        .iter()
+        .map(|sql| StreamRequest::Execute {
+            stmt: Stmt::new(sql, Vec::new()),
+        })
+        .collect();
+    Arc::new(Workload {
+        intent: classify_requests(&requests),
+        requests,
+        stored_sql: Default::default(),
+    })
+}
+
+fn execute_in_stock_sqlite(path: &Path, workload: &Workload) -> serde_json::Value {
+    let copy = tempfile::NamedTempFile::new().unwrap();
+    std::fs::copy(path, &copy).unwrap();
+    let connection = rusqlite::Connection::open(&copy).unwrap();
+    let mut session = Session::new(connection, Limits::default(), Box::new(|| None)).unwrap();
+    serde_json::to_value(session.execute(&workload.requests, Access::ReadWrite)).unwrap()
+}
+
+impl Fixture {
+    async fn new() -> Self {
+        let (directory, store) = (TempDir::new().unwrap(), Store::new_in_memory());
+        let path = directory.path().join("source.db");
+        rusqlite::Connection::open(&path)
+            .unwrap()
+            .execute_batch(SCHEMA)
+            .unwrap();
+        import_database(&store, &"shop".parse().unwrap(), &path, &|_, _| {})
+            .await
+            .unwrap();
+        Self { directory, store }
+    }
+
+    /// Executes `statements` on a new standby, checks the results, and returns the pages that it fetched.
+    async fn execute(&self, statements: &[&str], is_run_ahead_disabled: bool) -> (Execution, u64) {
+        let log = Log::open(
+            TenantBucket::new(&self.store, &"shop".parse().unwrap()),
+            Priority::Urgent,
+        )
+        .await
+        .unwrap();
+        let volume = Volume::open(
+            self.directory.path().join("volume"),
+            log.into(),
+            Arc::default(),
+        )
+        .await
+        .unwrap();
+        volume.maintain_working_set().await.unwrap();
+        let initial_page_count = volume.count_present_pages();
+        let options = DatabaseOptions {
+            limits: Limits::default(),
+            max_transaction_bytes: 1 << 30,
+            is_run_ahead_disabled,
+        };
+        let (database, workload) = (
+            Database::new(volume.clone(), options),
+            create_workload(statements),
+        );
+        let expected = execute_in_stock_sqlite(&self.directory.path().join("source.db"), &workload);
+        let execution = run_blocking(move || {
+            let write_access = Some(WriteAccess::new(&database.volume));
+            database.execute(
+                &mut database.acquire_connection().unwrap(),
+                &workload,
+                Access::ReadWrite,
+                write_access,
+                None,
+            )
+        })
+        .await;
+        let actual = serde_json::to_value(&execution.results).unwrap();
+        assert!(
+            actual
+                .as_array()
+                .unwrap()
+                .iter()
+                .all(|result| result["type"] == "ok"),
+            "{statements:?}: {actual}"
+        );
+        assert_eq!(actual, expected, "{statements:?}");
+        volume.checkpoint_and_sync().await.unwrap();
+        let fetched_page_count = volume.count_present_pages() - initial_page_count;
+        volume.close(false).await;
+        (execution, fetched_page_count)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serial_misses_follow_the_dependency_depth() {
+    let fixture = Fixture::new().await;
+    let join = "SELECT orders.note, products.name FROM orders JOIN items ON order_id = orders.id
+        JOIN products ON products.id = product WHERE customer = 77";
+    let cases: [(&[&str], u32); 8] = [
+        (&["SELECT note FROM orders WHERE id = 12345"], 1),
+        (&["SELECT note FROM orders WHERE customer = 77"], 3),
+        (
+            &["SELECT note FROM orders WHERE customer = 77 ORDER BY id DESC LIMIT 20"],
+            3,
+        ),
+        (&["SELECT payload FROM events WHERE kind = 77"], 3),
+        (&[join], 4),
+        (
+            &[
+                "SELECT note FROM orders WHERE id = 100",
+                "SELECT name FROM products WHERE id = 30000",
+            ],
+            1,
+        ),
+        (
+            &["UPDATE orders SET customer = 5, code = 'abcd' WHERE id = 20000"],
+            3,
+        ),
+        (
+            &["SELECT length(body), substr(body, -5) FROM documents WHERE id = 100"],
+            2,
+        ),
+    ];
+    for (statements, max_wait_count) in cases {
+        let (with_run_ahead, _) = fixture.execute(statements, false).await;
+        let (without_run_ahead, _) = fixture.execute(statements, true).await;
+        let wait_counts = [
+            with_run_ahead.misses.wait_count,
+            without_run_ahead.misses.wait_count,
+        ];
+        println!("{wait_counts:?} {statements:?}");
+        assert!(
+            wait_counts[0] <= max_wait_count && wait_counts[0] <= wait_counts[1],
+            "{statements:?}: {wait_counts:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limit_does_not_fetch_the_table() {
+    let fixture = Fixture::new().await;
+    for sql in [
+        "SELECT * FROM orders LIMIT 10",
+        "SELECT * FROM orders ORDER BY id DESC LIMIT 10",
+        "SELECT * FROM orders ORDER BY code LIMIT 10",
+    ] {
+        let (_, fetched_page_count) = fixture.execute(&[sql], false).await;
+        assert!(
+            fetched_page_count < 1000,
+            "{sql}: {fetched_page_count} pages"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scans_and_bulk_writes_match_stock_sqlite() {
+    let fixture = Fixture::new().await;
+    let cases: [&[&str]; 5] = [
+        &["SELECT count(*), sum(length(note)) FROM orders"],
+        &["SELECT sum(length(note)) FROM (SELECT note FROM orders ORDER BY id DESC LIMIT 30000)"],
+        &["SELECT sum(length(note)) FROM orders INDEXED BY orders_by_code WHERE code > '8'"],
+        &["SELECT sum(length(body || id)) FROM documents"],
+        &[
+            "DELETE FROM orders WHERE id % 3 = 0",
+            "UPDATE documents SET body = id",
+            "SELECT count(*) FROM orders",
+            "PRAGMA integrity_check",
+        ],
+    ];
+    for statements in cases {
+        let (execution, fetched_page_count) = fixture.execute(statements, false).await;
+        println!("{:?} {fetched_page_count} {statements:?}", execution.misses);
+        assert!(
+            fetched_page_count > 20 * u64::from(execution.misses.wait_count),
+            "{statements:?}: {:?}",
+            execution.misses
+        );
+    }
+}
