@@ -27,7 +27,7 @@ const SERVER_COUNT: u16 = 3;
 /// The approximate size of one customer with its index entry.
 const BYTES_PER_CUSTOMER: u64 = 280;
 const WRITE_COUNT_BEFORE_CRASH: i64 = 20;
-/// The fill is capped so that one tenant takes a few seconds, as a large one takes hours.
+/// The fill is capped so that it lasts long enough to watch.
 const FILL_SECONDS: f64 = 8.0;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -54,9 +54,11 @@ impl DemoArgs {
 
         print_line("1. Starting a stand-in for S3 (30-80 ms a request) and three servers")?;
         let mut cluster = LocalCluster::start(directory.path()).await?;
+        let server_megabytes =
+            self.size.as_mb() * f64::from(self.tenants) / f64::from(SERVER_COUNT);
         let fill_argument = format!(
             "--fill-mb-per-s={}",
-            (self.size.as_mb() / FILL_SECONDS).max(0.5)
+            (server_megabytes / FILL_SECONDS).max(0.5)
         );
         cluster
             .start_servers(SERVER_COUNT, None, &[fill_argument])

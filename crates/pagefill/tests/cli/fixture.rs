@@ -2,13 +2,15 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use pagefill_s3sim::{Config, Handle};
-use pagefill_testkit::StoreLocation;
+use pagefill_testkit::{Cluster, StoreLocation, wait_until};
 use rusqlite::Connection;
 use tempfile::TempDir;
 
-pub const BINARY: &str = env!("CARGO_BIN_EXE_pagefill");
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+const BINARY: &str = env!("CARGO_BIN_EXE_pagefill");
 
 pub struct Fixture {
     pub store: Handle,
@@ -42,6 +44,26 @@ impl Fixture {
         command
     }
 
+    /// Starts `server_count` servers with `--no-auth`, each in its own rack.
+    pub async fn start_cluster(&self, server_count: usize, serve_arguments: &[&str]) -> Cluster {
+        let arguments: Vec<_> = serve_arguments.iter().map(ToString::to_string).collect();
+        let mut cluster = Cluster::new(&self.location, self.directory.path(), &arguments);
+        let racks: Vec<_> = (0..server_count)
+            .map(|index| format!("rack-{index}"))
+            .collect();
+        cluster.add_servers(&racks).await.unwrap();
+        for server in &cluster.servers {
+            let check_members = || async {
+                let nodes = server.admin().list_nodes().await?;
+                Ok(nodes.get(server_count - 1).map(drop))
+            };
+            wait_until("the server knows all others", TIMEOUT, check_members)
+                .await
+                .unwrap();
+        }
+        cluster
+    }
+
     /// Imports `file` as `tenant` and returns the path of its restored copy.
     pub async fn round_trip(&self, tenant: &str, file: &str) -> PathBuf {
         let restored = format!("{tenant}.restored");
@@ -49,6 +71,12 @@ impl Fixture {
         expect_success(self.build_store_command("restore", &[tenant, &restored])).await;
         self.get_path(&restored)
     }
+}
+
+pub fn build_command(arguments: &[&str]) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(arguments);
+    command
 }
 
 async fn run_command(command: Command) -> (bool, String, String) {

@@ -1,5 +1,8 @@
 //! Runs the `pagefill` binary as a user does.
 
 mod backup;
+mod dev;
 mod fixture;
 mod import;
+mod operate;
+mod security;
