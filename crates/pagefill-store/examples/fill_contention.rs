@@ -1,0 +1,256 @@
+//! Measures miss latency and link use while servers fill tenants.
+//!
+//! Misses arrive open loop, first on idle links and then while all servers start to fill at once.
+
+#[path = "../tests/support/network.rs"]
+mod network;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use clap::Parser;
+use futures::{StreamExt, future::join_all, stream};
+use network::{Network, SimulatedBackend};
+use pagefill_store::{Priority, Store, Tuning};
+use tokio::time::{Instant, sleep, sleep_until};
+
+const OBJECT_BYTES: u64 = 64 << 20;
+const PAGE_BYTES: u64 = 4096;
+const SCAN_BYTES: u64 = 144_000_000;
+const SCAN_READ_BYTES: u64 = 2_000_000;
+const SCAN_READ_AHEAD_COUNT: usize = 50;
+
+#[derive(Parser, Clone)]
+struct Arguments {
+    #[arg(long, default_value_t = 1)]
+    servers: usize,
+    /// Tenants that each server fills
+    #[arg(long, default_value_t = 4)]
+    tenants: usize,
+    #[arg(long, default_value_t = 125.0)]
+    client_mb_per_s: f64,
+    #[arg(long, default_value_t = 1e6)]
+    total_mb_per_s: f64,
+    /// Puts every tenant in one prefix with this request limit
+    #[arg(long)]
+    prefix_reads_per_s: Option<f64>,
+    #[arg(long, default_value_t = 1_500_000)]
+    read_bytes: u64,
+    /// Reads that each tenant keeps queued
+    #[arg(long, default_value_t = 64)]
+    queue_depth: usize,
+    /// Misses a second, over all servers
+    #[arg(long, default_value_t = 80.0)]
+    misses_per_s: f64,
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    #[arg(long, default_value_t = 15)]
+    idle_seconds: u64,
+    /// Scans 144 MB on the first server at this interval
+    #[arg(long)]
+    scan_interval_s: Option<f64>,
+    /// Spreads the servers' clocks over this interval
+    #[arg(long, default_value_t = 0)]
+    clock_skew_ms: u64,
+    #[arg(long)]
+    long_tail: bool,
+    #[arg(long)]
+    no_scheduler: bool,
+    #[arg(long)]
+    no_duplicates: bool,
+    /// Prints link use and miss p99 for each second
+    #[arg(long)]
+    timeline: bool,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+impl Arguments {
+    fn get_tuning(&self) -> Tuning {
+        Tuning {
+            fill_mb_per_s: None,
+            duplicates_disabled: self.no_duplicates,
+            scheduler_disabled: self.no_scheduler,
+        }
+    }
+
+    fn get_key(&self, tenant: usize) -> String {
+        let prefix = if self.prefix_reads_per_s.is_some() {
+            0
+        } else {
+            tenant
+        };
+        format!("{prefix:02x}/tenant{tenant}/layer")
+    }
+}
+
+/// Returns the second in which each miss was due and its latency in ms, infinite on failure.
+async fn measure_misses(arguments: &Arguments, stores: &[Store], seconds: u64) -> Vec<(u64, f64)> {
+    let (started_at, mut offset, mut misses) = (Instant::now(), 0.0, Vec::new());
+    while offset < seconds as f64 {
+        let due_at = started_at + Duration::from_secs_f64(offset);
+        sleep_until(due_at).await;
+        let store = stores[fastrand::usize(..stores.len())].clone();
+        let key = arguments.get_key(fastrand::usize(..MISS_TENANT_COUNT));
+        let start = fastrand::u64(..OBJECT_BYTES - PAGE_BYTES);
+        misses.push(tokio::spawn(async move {
+            let result = store
+                .get_range(&key, start..start + PAGE_BYTES, Priority::Urgent)
+                .await;
+            let latency = result.map_or(f64::INFINITY, |_| due_at.elapsed().as_secs_f64() * 1e3);
+            (offset as u64, latency)
+        }));
+        offset -= (1.0 - fastrand::f64()).ln() / arguments.misses_per_s;
+    }
+    join_all(misses).await.into_iter().flatten().collect()
+}
+const MISS_TENANT_COUNT: usize = 16;
+
+fn compute_quantile(values: impl IntoIterator<Item = f64>, quantile: f64) -> f64 {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    let index = (values.len().saturating_sub(1) as f64 * quantile).round() as usize;
+    values.get(index).copied().unwrap_or(f64::NAN)
+}
+
+async fn read_repeatedly(store: Store, key: String, size: u64, total: Arc<AtomicU64>) {
+    loop {
+        let start = fastrand::u64(..=OBJECT_BYTES - size);
+        if let Ok(bytes) = store
+            .get_range(&key, start..start + size, Priority::Fill)
+            .await
+        {
+            total.fetch_add(bytes.len() as u64, Relaxed);
+        }
+    }
+}
+
+/// Returns the duration of each scan in ms.
+async fn measure_scans(arguments: &Arguments, store: &Store, total: &AtomicU64) -> Vec<u128> {
+    let (started_at, key, mut durations) = (Instant::now(), arguments.get_key(0), Vec::new());
+    while let Some(interval) = arguments.scan_interval_s.map(Duration::from_secs_f64)
+        && (started_at.elapsed() + interval).as_secs() < arguments.seconds
+    {
+        sleep(interval).await;
+        let scan_started_at = Instant::now();
+        let mut reads = stream::iter(0..SCAN_BYTES / SCAN_READ_BYTES)
+            .map(|_| store.get_range(&key, 0..SCAN_READ_BYTES, Priority::Prefetch))
+            .buffered(SCAN_READ_AHEAD_COUNT);
+        while let Some(result) = reads.next().await {
+            total.fetch_add(result.expect("scan read failed").len() as u64, Relaxed);
+        }
+        durations.push(scan_started_at.elapsed().as_millis());
+    }
+    durations
+}
+
+/// `get_counts` returns the store's totals of requests and of throttled requests.
+async fn run_benchmark(
+    arguments: &Arguments,
+    stores: &[Store],
+    get_counts: impl AsyncFn() -> (u64, u64),
+) {
+    join_all(stores.iter().map(Store::warm_connections)).await;
+    let idle = measure_misses(arguments, stores, arguments.idle_seconds).await;
+    let counts_before = get_counts().await;
+
+    let mut fills = tokio::task::JoinSet::new();
+    let totals = Vec::from_iter(stores.iter().map(|_| Arc::new(AtomicU64::new(0))));
+    for (store, total) in stores.iter().zip(&totals) {
+        for index in 0..arguments.tenants * arguments.queue_depth {
+            let key = arguments.get_key(index % arguments.tenants);
+            fills.spawn(read_repeatedly(
+                store.clone(),
+                key,
+                arguments.read_bytes,
+                total.clone(),
+            ));
+        }
+    }
+    let capacity = (arguments.client_mb_per_s * stores.len() as f64).min(arguments.total_mb_per_s);
+    let sample_totals = async {
+        let (started_at, mut samples) = (Instant::now(), Vec::new());
+        for second in 0..=arguments.seconds {
+            sleep_until(started_at + Duration::from_secs(second)).await;
+            samples.push(Vec::from_iter(
+                totals.iter().map(|total| total.load(Relaxed) as f64),
+            ));
+        }
+        (samples, get_counts().await)
+    };
+    let (loaded, scans, (samples, counts)) = tokio::join!(
+        measure_misses(arguments, stores, arguments.seconds),
+        measure_scans(arguments, &stores[0], &totals[0]),
+        sample_totals
+    );
+
+    let compute_link_use = |start: u64, end: u64| {
+        let [before, after] = [start, end].map(|i| samples[i as usize].iter().sum::<f64>());
+        (after - before) / 1e4 / capacity / (end - start) as f64
+    };
+    let compute_p99 = |start: u64, end: u64| {
+        let misses = loaded.iter().filter(|miss| (start..end).contains(&miss.0));
+        compute_quantile(misses.map(|miss| miss.1), 0.99)
+    };
+    for second in (0..arguments.seconds).filter(|_| arguments.timeline) {
+        let (link_use, p99) = (
+            compute_link_use(second, second + 1),
+            compute_p99(second, second + 1),
+        );
+        println!("second {second}: link {link_use:.0}%, p99 {p99:.0} ms");
+    }
+    let (seconds, p99) = (arguments.seconds, compute_p99(0, arguments.seconds));
+    let idle_p99 = compute_quantile(idle.iter().map(|miss| miss.1), 0.99);
+    let server_totals = &samples[seconds as usize];
+    println!(
+        "p99 idle {idle_p99:.0} loaded {p99:.0} ms ({:.2}x), first 3 s {:.0} ms; link {:.0}%, first 5 s {:.0}%; \
+         slowest server {:.2}x mean; {} requests/s, {} throttled/s, {} failed misses{}",
+        p99 / idle_p99,
+        compute_p99(0, 3),
+        compute_link_use(0, seconds),
+        compute_link_use(0, seconds.min(5)),
+        compute_quantile(server_totals.clone(), 0.0) * stores.len() as f64
+            / server_totals.iter().sum::<f64>(),
+        (counts.0 - counts_before.0) / seconds,
+        (counts.1 - counts_before.1) / seconds,
+        loaded.iter().filter(|miss| miss.1.is_infinite()).count(),
+        if scans.is_empty() {
+            String::new()
+        } else {
+            format!("; scans {scans:?} ms")
+        },
+    );
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn run_in_virtual_time(arguments: &Arguments) {
+    let reads_per_s = arguments.prefix_reads_per_s.unwrap_or(f64::INFINITY);
+    let network = Network::new(arguments.total_mb_per_s, reads_per_s);
+    network.lock().is_long_tailed = arguments.long_tail;
+    let stores = join_all((0..arguments.servers).map(async |_| {
+        sleep(Duration::from_millis(fastrand::u64(
+            ..=arguments.clock_skew_ms,
+        )))
+        .await;
+        let backend = SimulatedBackend::new(&network, arguments.client_mb_per_s);
+        Store::from_object_store(backend, arguments.get_tuning())
+    }));
+    let stores = stores.await;
+    sleep(Duration::from_millis(fastrand::u64(..10_000))).await;
+    let get_counts = async || {
+        let network = network.lock();
+        (network.request_count, network.throttled_count)
+    };
+    run_benchmark(arguments, &stores, get_counts).await;
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    fastrand::seed(arguments.seed);
+    run_in_virtual_time(&arguments);
+}

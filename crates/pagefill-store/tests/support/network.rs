@@ -1,0 +1,205 @@
+//! A read-only object store in virtual time: first-byte latency, FIFO links and a rate limit.
+//!
+//! Every key exists and holds zeros. Headers and bodies pass a shared link and then the client's.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream, stream::BoxStream};
+use object_store::{path::Path, *};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+const STREAM_BYTES_PER_S: f64 = 100e6;
+const CHUNK_BYTES: u64 = 128 << 10;
+/// The unacknowledged chunks that one stream may have: a 6 MiB TCP window.
+const STREAM_WINDOW_CHUNKS: usize = 48;
+static ZEROS: [u8; CHUNK_BYTES as usize] = [0; CHUNK_BYTES as usize];
+
+/// A FIFO queue that is served at a constant rate.
+#[derive(Debug)]
+pub struct Link {
+    units_per_s: f64,
+    busy_until: Instant,
+}
+
+impl Link {
+    pub fn new(units_per_s: f64) -> Self {
+        let busy_until = Instant::now();
+        Self {
+            units_per_s,
+            busy_until,
+        }
+    }
+
+    /// Returns when `size` units that arrive at `arrival` have passed.
+    fn transmit(&mut self, arrival: Instant, size: u64) -> Instant {
+        let duration = Duration::from_secs_f64(size as f64 / self.units_per_s);
+        self.busy_until = self.busy_until.max(arrival) + duration;
+        self.busy_until
+    }
+}
+
+/// What all clients share.
+#[derive(Debug)]
+pub struct Network {
+    pub link: Link,
+    /// One limit for all keys, with a burst of 100 ms.
+    pub request_limit: Link,
+    pub is_long_tailed: bool,
+    pub extra_latency: Duration,
+    pub request_count: u64,
+    pub throttled_count: u64,
+}
+
+impl Network {
+    pub fn new(mb_per_s: f64, reads_per_s: f64) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self {
+            link: Link::new(mb_per_s * 1e6),
+            request_limit: Link::new(reads_per_s),
+            is_long_tailed: false,
+            extra_latency: Duration::ZERO,
+            request_count: 0,
+            throttled_count: 0,
+        }))
+    }
+
+    /// Returns the request's first-byte latency and whether it is throttled.
+    fn admit_request(&mut self) -> (Duration, bool) {
+        let now = Instant::now();
+        let is_throttled = self.request_limit.busy_until > now + Duration::from_millis(100);
+        self.request_count += 1;
+        self.throttled_count += u64::from(is_throttled);
+        if !is_throttled {
+            self.request_limit.transmit(now, 1);
+        }
+        let uniform = fastrand::f64();
+        let milliseconds = if self.is_long_tailed {
+            // Log-logistic: p50 45 ms, p99 230 ms, p99.9 610 ms.
+            15.0 + 30.0 * (uniform / (1.0 - uniform)).powf(0.43).min(100.0)
+        } else {
+            30.0 + 50.0 * uniform
+        };
+        (
+            self.extra_latency + Duration::from_secs_f64(milliseconds / 1e3),
+            is_throttled,
+        )
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct SimulatedBackend {
+    network: Arc<Mutex<Network>>,
+    link: Arc<Mutex<Link>>,
+}
+
+impl SimulatedBackend {
+    pub fn new(network: &Arc<Mutex<Network>>, mb_per_s: f64) -> Arc<Self> {
+        Arc::new(Self {
+            network: network.clone(),
+            link: Arc::new(Mutex::new(Link::new(mb_per_s * 1e6))),
+        })
+    }
+
+    fn transmit(&self, size: u64) -> Instant {
+        let arrival = self.network.lock().link.transmit(Instant::now(), size);
+        self.link.lock().transmit(arrival, size)
+    }
+
+    fn stream_body(&self, size: u64) -> BoxStream<'static, Result<Bytes>> {
+        let (sender, mut receiver) = tokio::sync::mpsc::channel(STREAM_WINDOW_CHUNKS);
+        let backend = self.clone();
+        tokio::spawn(async move {
+            let mut stream_limit = Link::new(STREAM_BYTES_PER_S);
+            for offset in (0..size).step_by(CHUNK_BYTES as usize) {
+                let length = CHUNK_BYTES.min(size - offset);
+                let Ok(slot) = sender.reserve().await else {
+                    return;
+                };
+                slot.send((backend.transmit(length), length as usize));
+                let timer_resolution = Duration::from_millis(1);
+                sleep_until(stream_limit.transmit(Instant::now() - timer_resolution, length)).await;
+            }
+        });
+        let chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
+        let deliver_chunk = |(arrival, length)| async move {
+            sleep_until(arrival).await;
+            Ok(Bytes::from_static(&ZEROS[..length]))
+        };
+        chunks.then(deliver_chunk).boxed()
+    }
+}
+
+impl std::fmt::Display for SimulatedBackend {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("SimulatedBackend")
+    }
+}
+
+#[async_trait]
+impl ObjectStore for SimulatedBackend {
+    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        let (latency, is_throttled) = self.network.lock().admit_request();
+        sleep(latency).await;
+        let headers_arrival = self.transmit(300);
+        if is_throttled {
+            sleep_until(headers_arrival).await;
+            let source = "status code: 503 Service Unavailable".into();
+            return Err(Error::Generic {
+                store: "S3",
+                source,
+            });
+        }
+        let range = match options.range {
+            Some(GetRange::Bounded(range)) => range,
+            _ => 0..0,
+        };
+        let body = self.stream_body(range.end - range.start);
+        sleep_until(headers_arrival).await;
+        Ok(GetResult {
+            payload: GetResultPayload::Stream(body),
+            meta: ObjectMeta {
+                location: location.clone(),
+                last_modified: Default::default(),
+                size: range.end,
+                e_tag: Some("0".to_owned()),
+                version: None,
+            },
+            range,
+            attributes: Default::default(),
+            extensions: Default::default(),
+        })
+    }
+
+    async fn put_opts(&self, _: &Path, _: PutPayload, _: PutOptions) -> Result<PutResult> {
+        unimplemented!("only reads are simulated")
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unimplemented!("only reads are simulated")
+    }
+
+    fn delete_stream(
+        &self,
+        _: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        unimplemented!("only reads are simulated")
+    }
+
+    fn list(&self, _: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        unimplemented!("only reads are simulated")
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unimplemented!("only reads are simulated")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unimplemented!("only reads are simulated")
+    }
+}
