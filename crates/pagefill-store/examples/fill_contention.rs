@@ -15,10 +15,12 @@ use std::{
 
 use clap::Parser;
 use futures::{StreamExt, future::join_all, stream};
-use network::{Network, SimulatedBackend};
-use pagefill_store::{Priority, Store, Tuning};
+use network::{CONTENTS, Network, SimulatedBackend};
+use pagefill_s3sim::{Config, LatencyProfile};
+use pagefill_store::{Credentials, Priority, Store, StoreError, StoreOptions, Tuning};
 use tokio::time::{Instant, sleep, sleep_until};
 
+const TENANT_COUNT: usize = 16;
 const OBJECT_BYTES: u64 = 64 << 20;
 const PAGE_BYTES: u64 = 4096;
 const SCAN_BYTES: u64 = 144_000_000;
@@ -27,6 +29,9 @@ const SCAN_READ_AHEAD_COUNT: usize = 50;
 
 #[derive(Parser, Clone)]
 struct Arguments {
+    /// Uses a model in virtual time instead of the stand-in store over HTTP
+    #[arg(long)]
+    virtual_time: bool,
     #[arg(long, default_value_t = 1)]
     servers: usize,
     /// Tenants that each server fills
@@ -38,14 +43,14 @@ struct Arguments {
     total_mb_per_s: f64,
     /// Puts every tenant in one prefix with this request limit
     #[arg(long)]
-    prefix_reads_per_s: Option<f64>,
+    prefix_reads_per_s: Option<u32>,
     #[arg(long, default_value_t = 1_500_000)]
     read_bytes: u64,
     /// Reads that each tenant keeps queued
     #[arg(long, default_value_t = 64)]
     queue_depth: usize,
     /// Misses a second, over all servers
-    #[arg(long, default_value_t = 80.0)]
+    #[arg(long, default_value_t = 60.0)]
     misses_per_s: f64,
     #[arg(long, default_value_t = 30)]
     seconds: u64,
@@ -54,7 +59,7 @@ struct Arguments {
     /// Scans 144 MB on the first server at this interval
     #[arg(long)]
     scan_interval_s: Option<f64>,
-    /// Spreads the servers' clocks over this interval
+    /// Spreads the servers' clocks over this interval (virtual time only)
     #[arg(long, default_value_t = 0)]
     clock_skew_ms: u64,
     #[arg(long)]
@@ -80,6 +85,7 @@ impl Arguments {
     }
 
     fn get_key(&self, tenant: usize) -> String {
+        let tenant = tenant % TENANT_COUNT;
         let prefix = if self.prefix_reads_per_s.is_some() {
             0
         } else {
@@ -89,6 +95,21 @@ impl Arguments {
     }
 }
 
+async fn read_and_check(
+    store: &Store,
+    key: &str,
+    start: u64,
+    size: u64,
+    priority: Priority,
+) -> Result<(), StoreError> {
+    let actual = store.get_range(key, start..start + size, priority).await?;
+    assert!(
+        actual == CONTENTS[start as usize..][..size as usize],
+        "wrong bytes at offset {start} of {key}"
+    );
+    Ok(())
+}
+
 /// Returns the second in which each miss was due and its latency in ms, infinite on failure.
 async fn measure_misses(arguments: &Arguments, stores: &[Store], seconds: u64) -> Vec<(u64, f64)> {
     let (started_at, mut offset, mut misses) = (Instant::now(), 0.0, Vec::new());
@@ -96,12 +117,10 @@ async fn measure_misses(arguments: &Arguments, stores: &[Store], seconds: u64) -
         let due_at = started_at + Duration::from_secs_f64(offset);
         sleep_until(due_at).await;
         let store = stores[fastrand::usize(..stores.len())].clone();
-        let key = arguments.get_key(fastrand::usize(..MISS_TENANT_COUNT));
+        let key = arguments.get_key(fastrand::usize(..TENANT_COUNT));
         let start = fastrand::u64(..OBJECT_BYTES - PAGE_BYTES);
         misses.push(tokio::spawn(async move {
-            let result = store
-                .get_range(&key, start..start + PAGE_BYTES, Priority::Urgent)
-                .await;
+            let result = read_and_check(&store, &key, start, PAGE_BYTES, Priority::Urgent).await;
             let latency = result.map_or(f64::INFINITY, |_| due_at.elapsed().as_secs_f64() * 1e3);
             (offset as u64, latency)
         }));
@@ -109,7 +128,6 @@ async fn measure_misses(arguments: &Arguments, stores: &[Store], seconds: u64) -
     }
     join_all(misses).await.into_iter().flatten().collect()
 }
-const MISS_TENANT_COUNT: usize = 16;
 
 fn compute_quantile(values: impl IntoIterator<Item = f64>, quantile: f64) -> f64 {
     let mut values = Vec::from_iter(values);
@@ -121,11 +139,8 @@ fn compute_quantile(values: impl IntoIterator<Item = f64>, quantile: f64) -> f64
 async fn read_repeatedly(store: Store, key: String, size: u64, total: Arc<AtomicU64>) {
     loop {
         let start = fastrand::u64(..=OBJECT_BYTES - size);
-        if let Ok(bytes) = store
-            .get_range(&key, start..start + size, Priority::Fill)
-            .await
-        {
-            total.fetch_add(bytes.len() as u64, Relaxed);
+        if let Ok(()) = read_and_check(&store, &key, start, size, Priority::Fill).await {
+            total.fetch_add(size, Relaxed);
         }
     }
 }
@@ -139,10 +154,11 @@ async fn measure_scans(arguments: &Arguments, store: &Store, total: &AtomicU64) 
         sleep(interval).await;
         let scan_started_at = Instant::now();
         let mut reads = stream::iter(0..SCAN_BYTES / SCAN_READ_BYTES)
-            .map(|_| store.get_range(&key, 0..SCAN_READ_BYTES, Priority::Prefetch))
+            .map(|_| read_and_check(store, &key, 0, SCAN_READ_BYTES, Priority::Prefetch))
             .buffered(SCAN_READ_AHEAD_COUNT);
         while let Some(result) = reads.next().await {
-            total.fetch_add(result.expect("scan read failed").len() as u64, Relaxed);
+            result.expect("scan read failed");
+            total.fetch_add(SCAN_READ_BYTES, Relaxed);
         }
         durations.push(scan_started_at.elapsed().as_millis());
     }
@@ -161,9 +177,9 @@ async fn run_benchmark(
 
     let mut fills = tokio::task::JoinSet::new();
     let totals = Vec::from_iter(stores.iter().map(|_| Arc::new(AtomicU64::new(0))));
-    for (store, total) in stores.iter().zip(&totals) {
+    for (server, (store, total)) in stores.iter().zip(&totals).enumerate() {
         for index in 0..arguments.tenants * arguments.queue_depth {
-            let key = arguments.get_key(index % arguments.tenants);
+            let key = arguments.get_key(server + index % arguments.tenants);
             fills.spawn(read_repeatedly(
                 store.clone(),
                 key,
@@ -206,10 +222,11 @@ async fn run_benchmark(
     }
     let (seconds, p99) = (arguments.seconds, compute_p99(0, arguments.seconds));
     let idle_p99 = compute_quantile(idle.iter().map(|miss| miss.1), 0.99);
-    let server_totals = &samples[seconds as usize];
+    let [middle, end] = [seconds / 2, seconds].map(|second| &samples[second as usize]);
+    let server_totals = Vec::from_iter(end.iter().zip(middle).map(|(end, middle)| end - middle));
     println!(
         "p99 idle {idle_p99:.0} loaded {p99:.0} ms ({:.2}x), first 3 s {:.0} ms; link {:.0}%, first 5 s {:.0}%; \
-         slowest server {:.2}x mean; {} requests/s, {} throttled/s, {} failed misses{}",
+         slowest server in the second half {:.2}x mean; {} requests/s, {} throttled/s, {} failed misses{}",
         p99 / idle_p99,
         compute_p99(0, 3),
         compute_link_use(0, seconds),
@@ -229,7 +246,9 @@ async fn run_benchmark(
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn run_in_virtual_time(arguments: &Arguments) {
-    let reads_per_s = arguments.prefix_reads_per_s.unwrap_or(f64::INFINITY);
+    let reads_per_s = arguments
+        .prefix_reads_per_s
+        .map_or(f64::INFINITY, f64::from);
     let network = Network::new(arguments.total_mb_per_s, reads_per_s);
     network.lock().is_long_tailed = arguments.long_tail;
     let stores = join_all((0..arguments.servers).map(async |_| {
@@ -249,8 +268,57 @@ async fn run_in_virtual_time(arguments: &Arguments) {
     run_benchmark(arguments, &stores, get_counts).await;
 }
 
+#[tokio::main(worker_threads = 8)]
+async fn run_against_stand_in(arguments: &Arguments) {
+    let defaults = Config::default();
+    let config = Config {
+        client_mb_per_s: arguments.client_mb_per_s,
+        total_mb_per_s: arguments.total_mb_per_s,
+        prefix_reads_per_s: arguments
+            .prefix_reads_per_s
+            .unwrap_or(defaults.prefix_reads_per_s),
+        latency_profile: if arguments.long_tail {
+            LatencyProfile::LongTail
+        } else {
+            LatencyProfile::Uniform
+        },
+        no_fsync: true,
+        ..defaults
+    };
+    let stand_in = pagefill_s3sim::start(config)
+        .await
+        .expect("stand-in failed to start");
+    // The stand-in gives each access key its own link.
+    let connect = |index: usize| {
+        let mut options = StoreOptions::for_stand_in("s3://benchmark", stand_in.url());
+        options.credentials = Some(Credentials {
+            access_key_id: format!("server{index}"),
+            secret_access_key: "secret".to_owned(),
+        });
+        Store::connect(&options, arguments.get_tuning()).expect("invalid options")
+    };
+    for tenant in 0..TENANT_COUNT {
+        let (loader, key) = (connect(usize::MAX), arguments.get_key(tenant));
+        loader
+            .put(&key, CONTENTS.clone(), Priority::Bulk)
+            .await
+            .expect("upload failed");
+    }
+    let stores = Vec::from_iter((0..arguments.servers).map(connect));
+    let get_counts = async || {
+        let stats = stand_in.get_stats();
+        (stats.get_count, stats.throttled_count)
+    };
+    run_benchmark(arguments, &stores, get_counts).await;
+    stand_in.shutdown().await;
+}
+
 fn main() {
     let arguments = Arguments::parse();
     fastrand::seed(arguments.seed);
-    run_in_virtual_time(&arguments);
+    if arguments.virtual_time {
+        run_in_virtual_time(&arguments)
+    } else {
+        run_against_stand_in(&arguments)
+    }
 }

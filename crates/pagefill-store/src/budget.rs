@@ -48,9 +48,13 @@ pub(crate) struct Budgets {
     late: TokenBucket,
     retries: TokenBucket,
     suspended_until: Instant,
+    /// When the first failure after the latest success occurred, and the latest failure's cause.
+    outage: Option<(Instant, String)>,
     /// Moving mean and mean deviation of the latency of small requests, in seconds.
     latency_mean: f64,
     latency_deviation: f64,
+    /// Whether the latest reply was late. Duplicates only add to a delay that all requests share.
+    is_latest_reply_late: bool,
 }
 
 impl Budgets {
@@ -61,8 +65,10 @@ impl Budgets {
             late: TokenBucket::new(256.0, 2.0),
             retries: TokenBucket::new(256.0, 50.0),
             suspended_until: Instant::now(),
+            outage: None,
             latency_mean: 0.06,
             latency_deviation: 0.02,
+            is_latest_reply_late: false,
         }
     }
 
@@ -73,7 +79,9 @@ impl Budgets {
     }
 
     pub fn take_late_duplicate(&mut self) -> bool {
-        Instant::now() >= self.suspended_until && self.late.take_token()
+        Instant::now() >= self.suspended_until
+            && !self.is_latest_reply_late
+            && self.late.take_token()
     }
 
     pub fn take_retry(&mut self) -> bool {
@@ -84,12 +92,28 @@ impl Budgets {
         self.suspended_until = Instant::now() + THROTTLE_SUSPENSION;
     }
 
+    pub fn record_failure(&mut self, cause: &str) {
+        let started_at = self
+            .outage
+            .take()
+            .map_or_else(Instant::now, |outage| outage.0);
+        self.outage = Some((started_at, cause.to_owned()));
+    }
+
+    /// Returns the latest failure's cause if no request has succeeded for `duration`.
+    pub fn get_outage_cause(&self, duration: Duration) -> Option<String> {
+        let (started_at, cause) = self.outage.as_ref()?;
+        (started_at.elapsed() >= duration).then(|| cause.clone())
+    }
+
     pub fn record_success(&mut self) {
+        self.outage = None;
         self.late.add_tokens(0.1);
         self.retries.add_tokens(0.2);
     }
 
     pub fn record_latency(&mut self, latency: Duration) {
+        self.is_latest_reply_late = latency > self.get_late_threshold();
         // Clipped, so that the tail does not raise the threshold that is meant to detect it.
         let limit = 2.0 * self.get_late_threshold().as_secs_f64();
         let error = latency.as_secs_f64().min(limit) - self.latency_mean;

@@ -51,6 +51,7 @@ impl From<object_store::Error> for Failure {
             (_, Some(408 | 409)) => Self::Transient(cause),
             _ if code == "RequestTimeout" => Self::Transient(cause),
             (_, Some(300..=499 | 501)) => Self::Permanent(cause),
+            _ if message.contains("Invalid range") => Self::Permanent(cause),
             (Error::Generic { .. } | Error::JoinError { .. }, _) => Self::Transient(cause),
             _ => Self::Permanent(cause),
         }

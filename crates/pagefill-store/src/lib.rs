@@ -5,7 +5,10 @@
 //! reads under a window that follows the observed queueing delay. It uses only `tokio::time` and
 //! `fastrand`, so over an in-process store it is deterministic under a paused runtime.
 
+mod attempt;
+mod baseline;
 mod budget;
+mod congestion;
 mod error;
 mod options;
 mod request;

@@ -116,15 +116,16 @@ impl StoreOptions {
             .or_else(|| builder.get_config_value(&S3Endpoint))
             .or_else(|| builder.get_config_value(&Endpoint));
         if let Some(endpoint) = endpoint {
-            let endpoint = endpoint.trim().trim_end_matches('/');
-            let Some((scheme @ ("http" | "https"), _)) = endpoint.split_once("://") else {
+            let url = url::Url::parse(endpoint.trim()).ok();
+            let Some(url) = url.filter(|url| matches!(url.scheme(), "http" | "https")) else {
                 return Err(StoreError::Configuration(
-                    "--store-endpoint must start with http:// or https://".to_owned(),
+                    "--store-endpoint must be a URL that starts with http:// or https://"
+                        .to_owned(),
                 ));
             };
             builder = builder
-                .with_allow_http(scheme == "http")
-                .with_config(S3Endpoint, endpoint);
+                .with_allow_http(url.scheme() == "http")
+                .with_config(S3Endpoint, url.as_str().trim_end_matches('/'));
         }
         match builder.build() {
             Ok(client) => Ok(Arc::new(client)),

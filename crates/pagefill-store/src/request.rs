@@ -2,7 +2,6 @@
 
 use std::{
     hash::{DefaultHasher, Hash, Hasher},
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -10,19 +9,20 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use metrics::counter;
-use object_store::{GetOptions, ObjectStore, PutMode, path::Path};
+use object_store::{ObjectStore, path::Path};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Priority, StoreError, Version,
+    Priority, StoreError, Tuning,
+    attempt::Attempt,
     budget::Budgets,
+    congestion::MINIMUM_STREAM_BYTES_PER_S,
     error::Failure,
-    scheduler::{Lane, Permit, SMALL_REQUEST_BYTES, Scheduler},
+    scheduler::{Lane, Permit, Scheduler, Waiter},
 };
 
 const FOREGROUND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,7 +44,7 @@ pub(crate) struct Client {
     pub key_prefix: String,
     pub scheduler: Scheduler,
     pub budgets: Mutex<Budgets>,
-    pub duplicates_disabled: bool,
+    pub tuning: Tuning,
     pub is_keepalive_running: AtomicBool,
 }
 
@@ -59,17 +59,18 @@ pub(crate) enum Operation {
 
 /// One call of the API.
 pub(crate) struct Request {
-    client: Arc<Client>,
+    pub client: Arc<Client>,
     key: String,
-    path: Path,
-    operation: Operation,
-    priority: Priority,
+    pub path: Path,
+    pub operation: Operation,
+    pub priority: Priority,
     /// Bytes to transfer, or zero if unknown.
     size: u64,
-    lane: Lane,
+    pub lane: Lane,
     flow: u64,
-    is_finished: AtomicBool,
-    last_failure: Mutex<Option<String>>,
+    /// Admits the first attempt, for a part of a divided read.
+    permit: Mutex<Option<Permit>>,
+    pub is_finished: AtomicBool,
 }
 
 impl Request {
@@ -92,14 +93,90 @@ impl Request {
             lane: Lane::select(priority, size, operation != Operation::Get),
             flow: hasher.finish(),
             is_finished: AtomicBool::new(false),
-            last_failure: Mutex::new(None),
+            permit: Mutex::new(None),
         }))
     }
 
-    /// Runs `send` until an attempt succeeds or the timeout expires.
+    pub fn enqueue(&self, size: u64) -> Waiter {
+        self.client
+            .scheduler
+            .enqueue_request(self.lane, self.flow, size)
+    }
+
+    /// Returns the request for the part of this read that `permit` admits.
+    pub fn create_part(&self, permit: Permit) -> Arc<Self> {
+        Arc::new(Self {
+            client: self.client.clone(),
+            key: self.key.clone(),
+            path: self.path.clone(),
+            size: permit.size,
+            permit: Mutex::new(Some(permit)),
+            is_finished: AtomicBool::new(false),
+            ..*self
+        })
+    }
+
+    /// Waits until `waiter` is admitted for `size` bytes or, if `is_divisible`, for a part of them.
     ///
-    /// The work is a task of its own, so a caller that stops polling holds no permit and distorts
-    /// no latency sample. Dropping the future aborts the task.
+    /// A long wait is normal for background work, so it fails only during an outage of the store.
+    pub async fn acquire_permit(
+        &self,
+        waiter: &Waiter,
+        size: u64,
+        is_divisible: bool,
+    ) -> Result<Permit, StoreError> {
+        let started_at = Instant::now();
+        loop {
+            if let Ok(permit) = timeout(
+                self.get_timeout(),
+                waiter.acquire_permit(size, is_divisible),
+            )
+            .await
+            {
+                return Ok(permit);
+            }
+            let outage = self
+                .client
+                .budgets
+                .lock()
+                .get_outage_cause(BACKGROUND_TIMEOUT / 2);
+            if outage.is_some() || self.priority.is_foreground() {
+                return Err(self.report_timeout(started_at, outage));
+            }
+        }
+    }
+
+    async fn admit_attempt(&self, is_retry: bool) -> Result<Permit, StoreError> {
+        if let Some(permit) = self.permit.lock().take() {
+            return Ok(permit);
+        }
+        // A retry has had its turn. As a flow of its own, it starts at the front of the queue.
+        let flow = if is_retry {
+            fastrand::u64(..)
+        } else {
+            self.flow
+        };
+        let waiter = self
+            .client
+            .scheduler
+            .enqueue_request(self.lane, flow, self.size);
+        self.acquire_permit(&waiter, self.size, false).await
+    }
+
+    /// Runs `work` as a task, so that a caller that stops polling holds no permit and distorts no
+    /// latency sample. Dropping the future aborts the task.
+    pub async fn run_task<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        match AbortOnDropHandle::new(tokio::spawn(work)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_) => Err(self.reject("the runtime is shutting down".to_owned())),
+        }
+    }
+
+    /// Runs `send` until an attempt succeeds or the timeout expires.
     pub async fn execute<T, F>(
         self: Arc<Self>,
         send: impl Fn(Attempt) -> F + Send + Sync + 'static,
@@ -109,12 +186,8 @@ impl Request {
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
         let request = self.clone();
-        let task = tokio::spawn(async move { request.retry(send).await });
-        match AbortOnDropHandle::new(task).await {
-            Ok(result) => result,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            Err(_) => Err(self.reject("the runtime is shutting down".to_owned())),
-        }
+        self.run_task(async move { request.retry(send).await })
+            .await
     }
 
     async fn retry<T, F>(self: &Arc<Self>, send: impl Fn(Attempt) -> F) -> Result<T, StoreError>
@@ -123,22 +196,20 @@ impl Request {
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
         let started_at = Instant::now();
-        let is_foreground = self.priority.is_foreground();
-        let mut deadline = started_at + self.get_transfer_allowance();
-        deadline += [BACKGROUND_TIMEOUT, FOREGROUND_TIMEOUT][usize::from(is_foreground)];
+        let mut deadline = started_at + self.get_timeout() + self.get_transfer_allowance();
         let mut stall_timeout = INITIAL_STALL_TIMEOUT;
         let mut backoff = INITIAL_BACKOFF;
+        let mut last_cause = None;
         'attempts: loop {
             let queued_at = Instant::now();
-            let admission = (self.client.scheduler).acquire_permit(self.lane, self.flow, self.size);
-            let permit = if is_foreground {
+            let admission = self.admit_attempt(last_cause.is_some());
+            let permit = if self.priority.is_foreground() || last_cause.is_some() {
                 let Ok(permit) = tokio::time::timeout_at(deadline, admission).await else {
                     break;
                 };
-                permit
+                permit?
             } else {
-                // Waiting for the window is normal for background work and has no timeout.
-                let permit = admission.await;
+                let permit = admission.await?;
                 deadline += queued_at.elapsed();
                 permit
             };
@@ -155,7 +226,8 @@ impl Request {
                 Err(_) => break,
             };
             tracing::debug!(key = self.key, cause, "object store request failed");
-            *self.last_failure.lock() = Some(cause);
+            self.client.budgets.lock().record_failure(&cause);
+            last_cause = Some(cause);
             if sent_at.elapsed() >= stall_timeout {
                 stall_timeout *= 2;
             }
@@ -172,12 +244,7 @@ impl Request {
             }
             self.increment_counter("pagefill_store_retries_total", 1);
         }
-        self.increment_counter("pagefill_store_timeouts_total", 1);
-        Err(StoreError::Unavailable {
-            key: self.key.clone(),
-            elapsed: started_at.elapsed(),
-            cause: (self.last_failure.lock().take()).unwrap_or_else(|| "timeout".to_owned()),
-        })
+        Err(self.report_timeout(started_at, last_cause))
     }
 
     /// Sends one attempt and its duplicates, and returns the first conclusive reply.
@@ -205,11 +272,11 @@ impl Request {
             let permit = self.acquire_duplicate(|b| b.take_immediate_duplicate(self.flow));
             attempts.extend(permit.map(start_attempt));
         }
-        // A stream moves about 50 MB/s at the least.
-        let transfer_time = Duration::from_secs_f64(self.size as f64 / 50e6);
-        let late_timer = sleep(self.client.budgets.lock().get_late_threshold() + transfer_time);
+        let transfer_time = Duration::from_secs_f64(self.size as f64 / MINIMUM_STREAM_BYTES_PER_S);
+        let late_threshold = self.client.budgets.lock().get_late_threshold();
+        let late_timer = sleep(late_threshold + transfer_time);
         tokio::pin!(late_timer);
-        let mut is_late = false;
+        let mut has_late_duplicate = false;
         loop {
             tokio::select! {
                 biased;
@@ -225,9 +292,10 @@ impl Request {
                         return result;
                     }
                 }
-                () = &mut late_timer, if !is_late => {
-                    is_late = true;
+                () = &mut late_timer, if !has_late_duplicate => {
                     let permit = self.acquire_duplicate(Budgets::take_late_duplicate);
+                    has_late_duplicate = permit.is_some();
+                    late_timer.as_mut().reset(Instant::now() + late_threshold / 2);
                     attempts.extend(permit.map(start_attempt));
                 }
             }
@@ -237,7 +305,7 @@ impl Request {
     fn acquire_duplicate(&self, take_token: impl FnOnce(&mut Budgets) -> bool) -> Option<Permit> {
         // The slower copy of an unconditional write could undo the caller's next write.
         if matches!(self.operation, Operation::Put | Operation::Delete)
-            || self.client.duplicates_disabled
+            || self.client.tuning.duplicates_disabled
             || !self.priority.is_foreground()
             || self.size > DUPLICATE_BYTES_LIMIT
         {
@@ -268,7 +336,24 @@ impl Request {
         result
     }
 
-    fn get_transfer_allowance(&self) -> Duration {
+    fn get_timeout(&self) -> Duration {
+        if self.priority.is_foreground() {
+            FOREGROUND_TIMEOUT
+        } else {
+            BACKGROUND_TIMEOUT
+        }
+    }
+
+    fn report_timeout(&self, started_at: Instant, cause: Option<String>) -> StoreError {
+        self.increment_counter("pagefill_store_timeouts_total", 1);
+        StoreError::Unavailable {
+            key: self.key.clone(),
+            elapsed: started_at.elapsed(),
+            cause: cause.unwrap_or_else(|| "timeout".to_owned()),
+        }
+    }
+
+    pub fn get_transfer_allowance(&self) -> Duration {
         Duration::from_secs_f64(self.size as f64 / MINIMUM_BYTES_PER_S)
     }
 
@@ -277,7 +362,7 @@ impl Request {
         StoreError::Rejected { key, cause }
     }
 
-    fn increment_counter(&self, name: &'static str, count: u64) {
+    pub fn increment_counter(&self, name: &'static str, count: u64) {
         counter!(name, "priority" => self.priority.as_str()).increment(count);
     }
 }
@@ -289,114 +374,4 @@ impl Client {
             cause: error.to_string(),
         })
     }
-}
-
-/// One copy of a request, admitted by the scheduler.
-pub(crate) struct Attempt {
-    request: Arc<Request>,
-    permit: Arc<Permit>,
-    stall_timeout: Duration,
-}
-
-impl Attempt {
-    pub fn get_path(&self) -> &Path {
-        &self.request.path
-    }
-
-    /// Returns whether another copy has already answered the caller.
-    pub fn is_superseded(&self) -> bool {
-        self.request.is_finished.load(Ordering::Relaxed)
-    }
-
-    /// Counts one HTTP request and returns the backend to send it with.
-    pub fn start_request(&self, method: &'static str) -> &dyn ObjectStore {
-        let priority = self.request.priority.as_str();
-        counter!("pagefill_store_requests_total", "priority" => priority, "method" => method)
-            .increment(1);
-        match self.request.lane {
-            Lane::Urgent => &*self.request.client.urgent_backend,
-            _ => &*self.request.client.background_backend,
-        }
-    }
-
-    /// Awaits one step of a reply under the stall timeout.
-    pub async fn await_progress<T>(&self, step: impl Future<Output = T>) -> Result<T, Failure> {
-        await_within(self.stall_timeout, step).await
-    }
-
-    /// Reads the object, or exactly `range` of it.
-    pub async fn read_object(
-        &self,
-        range: Option<Range<u64>>,
-    ) -> Result<(Bytes, Option<Version>), Failure> {
-        let sent_at = Instant::now();
-        let options = GetOptions::new().with_range(range.clone());
-        let reply = self.start_request("get").get_opts(self.get_path(), options);
-        let reply = self.await_progress(reply).await??;
-        if self.request.operation == Operation::Get {
-            self.permit.record_first_byte();
-            self.record_latency(sent_at);
-        }
-        let expected = range.unwrap_or(0..reply.meta.size);
-        if expected.end > reply.meta.size {
-            return Err(Failure::Permanent(format!(
-                "range {expected:?} exceeds the object size {}",
-                reply.meta.size
-            )));
-        }
-        let (actual, version) = (reply.range.clone(), reply.meta.e_tag.clone().map(Version));
-        let expected_length = expected.end - expected.start;
-        let (mut chunks, mut length) = (Vec::new(), 0);
-        let mut stream = reply.into_stream();
-        while length <= expected_length
-            && let Some(chunk) = self.await_progress(stream.next()).await?
-        {
-            let chunk = chunk?;
-            length += chunk.len() as u64;
-            chunks.push(chunk);
-        }
-        (self.request).increment_counter("pagefill_store_read_bytes_total", length);
-        if actual != expected || length != expected_length {
-            return Err(Failure::Transient(format!(
-                "expected range {expected:?}, received {length} bytes as range {actual:?}"
-            )));
-        }
-        // Always a copy: a chunk would pin the connection's much larger receive buffer.
-        Ok((chunks.concat().into(), version))
-    }
-
-    /// Writes the object. Returns `None` if the store reports a failed condition or a conflict.
-    pub async fn write_object(
-        &self,
-        bytes: Bytes,
-        mode: PutMode,
-    ) -> Result<Option<object_store::PutResult>, Failure> {
-        use object_store::Error::{AlreadyExists, Precondition};
-        let sent_at = Instant::now();
-        let size = bytes.len() as u64;
-        (self.request).increment_counter("pagefill_store_written_bytes_total", size);
-        let reply =
-            (self.start_request("put")).put_opts(self.get_path(), bytes.into(), mode.into());
-        // An upload reports no progress, so its timeout includes half of the transfer allowance.
-        let limit = self.stall_timeout + self.request.get_transfer_allowance() / 2;
-        match await_within(limit, reply).await? {
-            Ok(result) => {
-                if size <= SMALL_REQUEST_BYTES {
-                    self.record_latency(sent_at);
-                }
-                Ok(Some(result))
-            }
-            Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    fn record_latency(&self, sent_at: Instant) {
-        (self.request.client.budgets.lock()).record_latency(sent_at.elapsed());
-    }
-}
-
-async fn await_within<T>(limit: Duration, step: impl Future<Output = T>) -> Result<T, Failure> {
-    let describe_stall = |_| Failure::Transient(format!("no progress for {limit:.1?}"));
-    timeout(limit, step).await.map_err(describe_stall)
 }

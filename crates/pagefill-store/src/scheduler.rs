@@ -1,15 +1,25 @@
 //! Admission of requests: one queue for each lane, fair among tenants.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use crate::{Priority, Tuning, window::Window};
+use crate::{
+    Priority, Tuning,
+    congestion::{Admission, CongestionControl, Traffic},
+    window::advance_deadline,
+};
 
 /// Requests up to this size are too small to build a queue on a link.
 pub(crate) const SMALL_REQUEST_BYTES: u64 = 64 << 10;
-const PREFETCH_BYTES: u64 = 128 << 20;
 const UPLOAD_BYTES: u64 = 16 << 20;
 /// While both lanes wait, `Upkeep` is admitted this many bytes for each byte of `Fill`.
 const UPKEEP_WEIGHT: i64 = 4;
@@ -19,6 +29,8 @@ const UPKEEP_WEIGHT: i64 = 4;
 pub(crate) enum Lane {
     Urgent,
     Prefetch,
+    /// Small prefetch requests, which bypass the window.
+    SmallPrefetch,
     /// Small background requests, which bypass the window.
     Small,
     Upkeep,
@@ -34,6 +46,7 @@ impl Lane {
     pub fn select(priority: Priority, size: u64, is_write: bool) -> Self {
         match priority {
             Priority::Urgent | Priority::Commit => Self::Urgent,
+            Priority::Prefetch if is_write || size <= SMALL_REQUEST_BYTES => Self::SmallPrefetch,
             Priority::Prefetch => Self::Prefetch,
             Priority::Bulk => Self::Bulk,
             Priority::Fill if !is_write && size > 0 => Self::Fill,
@@ -46,14 +59,19 @@ impl Lane {
     fn get_connection_limit(self) -> usize {
         match self {
             Self::Urgent => 512,
-            Self::Prefetch | Self::Fill => 192,
+            Self::Prefetch | Self::SmallPrefetch | Self::Fill => 192,
             Self::Small | Self::Upkeep | Self::Bulk => 64,
             Self::Upload => 16,
         }
     }
 
-    fn is_windowed(self) -> bool {
-        matches!(self, Self::Upkeep | Self::Fill)
+    /// Returns the window that governs this lane, if any.
+    pub fn get_traffic(self) -> Option<Traffic> {
+        match self {
+            Self::Prefetch => Some(Traffic::Prefetch),
+            Self::Upkeep | Self::Fill => Some(Traffic::Background),
+            Self::Urgent | Self::SmallPrefetch | Self::Small | Self::Upload | Self::Bulk => None,
+        }
     }
 }
 
@@ -87,15 +105,9 @@ impl Queue {
     }
 }
 
-enum Admission {
-    Granted { size: u64 },
-    NotBefore(Instant),
-    Blocked,
-}
-
 struct State {
     queues: [Queue; Lane::COUNT],
-    window: Window,
+    congestion: CongestionControl,
     /// Positive when `Fill` is next in the weighted alternation with `Upkeep`.
     fill_credit: i64,
     next_fill_at: Instant,
@@ -107,13 +119,6 @@ impl State {
         &mut self.queues[lane as usize]
     }
 
-    fn get_window_usage(&self) -> u64 {
-        [Lane::Prefetch, Lane::Upkeep, Lane::Fill]
-            .map(|lane| self.queues[lane as usize].bytes_in_flight)
-            .iter()
-            .sum()
-    }
-
     /// Returns whether `lane` has a waiter that only the window holds back.
     fn is_contending(&self, lane: Lane, now: Instant) -> bool {
         let queue = &self.queues[lane as usize];
@@ -123,27 +128,28 @@ impl State {
     }
 
     /// Decides on the first waiter of `lane`, which asks for `size` bytes.
-    fn admit(&mut self, lane: Lane, size: u64) -> Admission {
+    fn admit_request(&mut self, lane: Lane, size: u64, is_divisible: bool) -> Admission {
         let now = Instant::now();
         if lane == Lane::Fill && self.next_fill_at > now {
             return Admission::NotBefore(self.next_fill_at);
         }
         let queue = &self.queues[lane as usize];
-        let is_within = |limit| queue.bytes_in_flight < limit;
         let is_blocked = queue.requests_in_flight >= lane.get_connection_limit()
             || match lane {
-                Lane::Prefetch => !is_within(PREFETCH_BYTES),
-                Lane::Upload => !is_within(UPLOAD_BYTES),
-                Lane::Upkeep if self.fill_credit > 0 && self.is_contending(Lane::Fill, now) => true,
-                Lane::Fill if self.fill_credit <= 0 && self.is_contending(Lane::Upkeep, now) => {
-                    true
-                }
-                Lane::Upkeep | Lane::Fill => self.get_window_usage() >= self.window.get_bytes(),
-                Lane::Urgent | Lane::Small | Lane::Bulk => false,
+                Lane::Upload => queue.bytes_in_flight >= UPLOAD_BYTES,
+                Lane::Upkeep => self.fill_credit > 0 && self.is_contending(Lane::Fill, now),
+                Lane::Fill => self.fill_credit <= 0 && self.is_contending(Lane::Upkeep, now),
+                _ => false,
             };
-        if is_blocked && !self.tuning.scheduler_disabled {
-            return Admission::Blocked;
-        }
+        let admission = match lane.get_traffic() {
+            _ if self.tuning.scheduler_disabled => Admission::Granted { size },
+            _ if is_blocked => Admission::Blocked,
+            Some(traffic) => self.congestion.admit_read(traffic, size, is_divisible),
+            None => Admission::Granted { size },
+        };
+        let Admission::Granted { size } = admission else {
+            return admission;
+        };
         if lane == Lane::Upkeep {
             self.fill_credit = self.fill_credit.min(0) + size as i64;
         } else if lane == Lane::Fill {
@@ -153,12 +159,13 @@ impl State {
                 self.next_fill_at = advance_deadline(self.next_fill_at, now, interval);
             }
         }
-        Admission::Granted { size }
+        self.notify_waiters(lane);
+        admission
     }
 
     /// Wakes the waiters whose admission can depend on a change in `lane`.
     fn notify_waiters(&self, lane: Lane) {
-        let shares_window = lane.is_windowed() || lane == Lane::Prefetch;
+        let shares_window = lane.get_traffic().is_some();
         let others = [Lane::Upkeep, Lane::Fill].into_iter();
         for lane in others.filter(|_| shares_window).chain([lane]) {
             if let Some((_, notify)) = self.queues[lane as usize].waiters.first_key_value() {
@@ -168,92 +175,98 @@ impl State {
     }
 }
 
-/// Adds `interval` seconds to a pacing deadline, forgiving the lateness of a timer.
-fn advance_deadline(deadline: Instant, now: Instant, interval: f64) -> Instant {
-    let lateness = (now - deadline).min(Duration::from_millis(4));
-    now - lateness + Duration::from_secs_f64(interval)
-}
-
 #[derive(Clone)]
 pub(crate) struct Scheduler(Arc<Mutex<State>>);
 
 impl Scheduler {
-    pub fn new(tuning: Tuning) -> Self {
+    /// `clock` is the current time on a clock that the servers share.
+    pub fn new(tuning: Tuning, clock: Duration) -> Self {
         Self(Arc::new(Mutex::new(State {
             queues: Default::default(),
-            window: Window::new(),
+            congestion: CongestionControl::new(clock),
             fill_credit: 0,
             next_fill_at: Instant::now(),
             tuning,
         })))
     }
 
-    /// Waits until a request of `size` bytes of tenant `flow` may be sent.
-    pub async fn acquire_permit(&self, lane: Lane, flow: u64, size: u64) -> Permit {
+    /// Queues a request for `size` bytes of tenant `flow`.
+    pub fn enqueue_request(&self, lane: Lane, flow: u64, size: u64) -> Waiter {
         let notify = Arc::new(Notify::new());
         let cost = size.max(SMALL_REQUEST_BYTES);
         let position = (self.0.lock().get_queue(lane)).insert_waiter(flow, cost, notify.clone());
-        let waiter = Waiter {
-            scheduler: self,
+        Waiter {
+            scheduler: self.clone(),
             lane,
             position,
-        };
-        loop {
-            match waiter.poll_admission(size) {
-                Admission::Granted { size } => return self.create_permit(lane, size),
-                Admission::NotBefore(deadline) => {
-                    _ = tokio::time::timeout_at(deadline, notify.notified()).await;
-                }
-                Admission::Blocked => notify.notified().await,
-            }
+            notify,
         }
     }
 
     /// Returns a permit for a duplicate, unless it would take a connection that others need.
     pub fn try_acquire_spare_permit(&self, lane: Lane) -> Option<Permit> {
         let mut state = self.0.lock();
-        let queue = state.get_queue(lane);
-        (queue.requests_in_flight < lane.get_connection_limit() * 3 / 4).then(|| {
-            queue.requests_in_flight += 1;
-            self.create_permit(lane, 0)
-        })
+        let is_spare =
+            state.get_queue(lane).requests_in_flight < lane.get_connection_limit() * 3 / 4;
+        is_spare.then(|| self.create_permit(&mut state, lane, 0))
     }
 
-    fn create_permit(&self, lane: Lane, size: u64) -> Permit {
+    fn create_permit(&self, state: &mut State, lane: Lane, size: u64) -> Permit {
+        let queue = state.get_queue(lane);
+        queue.requests_in_flight += 1;
+        queue.bytes_in_flight += size;
+        let unwindowed_bytes = state.get_queue(Lane::Urgent).bytes_in_flight
+            + state.get_queue(Lane::Bulk).bytes_in_flight;
         Permit {
             scheduler: self.clone(),
             lane,
             size,
+            traffic: lane
+                .get_traffic()
+                .filter(|_| size > 0 && !state.tuning.scheduler_disabled),
             sent_at: Instant::now(),
+            bytes_ahead: state.congestion.get_bytes_in_flight(),
+            is_baseline_sample: state.congestion.is_sampling_baseline(unwindowed_bytes),
+            has_reply: AtomicBool::new(false),
         }
     }
 }
 
 /// An entry in a queue. Dropping it removes the entry.
-struct Waiter<'a> {
-    scheduler: &'a Scheduler,
+pub(crate) struct Waiter {
+    scheduler: Scheduler,
     lane: Lane,
     position: QueuePosition,
+    notify: Arc<Notify>,
 }
 
-impl Waiter<'_> {
-    fn poll_admission(&self, size: u64) -> Admission {
-        let mut state = self.scheduler.0.lock();
-        if state.get_queue(self.lane).waiters.keys().next() != Some(&self.position) {
-            return Admission::Blocked;
+impl Waiter {
+    /// Waits until `size` bytes may be requested or, if `is_divisible`, a part of them.
+    pub async fn acquire_permit(&self, size: u64, is_divisible: bool) -> Permit {
+        loop {
+            let admission = {
+                let mut state = self.scheduler.0.lock();
+                let is_first =
+                    state.get_queue(self.lane).waiters.keys().next() == Some(&self.position);
+                match is_first.then(|| state.admit_request(self.lane, size, is_divisible)) {
+                    Some(Admission::Granted { size }) => {
+                        let queue = state.get_queue(self.lane);
+                        queue.virtual_time = queue.virtual_time.max(self.position.0);
+                        return self.scheduler.create_permit(&mut state, self.lane, size);
+                    }
+                    admission => admission,
+                }
+            };
+            if let Some(Admission::NotBefore(deadline)) = admission {
+                _ = tokio::time::timeout_at(deadline, self.notify.notified()).await;
+            } else {
+                self.notify.notified().await;
+            }
         }
-        let admission = state.admit(self.lane, size);
-        if let Admission::Granted { size } = admission {
-            let queue = state.get_queue(self.lane);
-            queue.virtual_time = queue.virtual_time.max(self.position.0);
-            queue.requests_in_flight += 1;
-            queue.bytes_in_flight += size;
-        }
-        admission
     }
 }
 
-impl Drop for Waiter<'_> {
+impl Drop for Waiter {
     fn drop(&mut self) {
         let mut state = self.scheduler.0.lock();
         state.get_queue(self.lane).waiters.remove(&self.position);
@@ -265,27 +278,35 @@ impl Drop for Waiter<'_> {
 pub(crate) struct Permit {
     scheduler: Scheduler,
     lane: Lane,
-    size: u64,
+    pub size: u64,
+    /// The window that `size` is charged to.
+    traffic: Option<Traffic>,
     sent_at: Instant,
+    /// The bytes in flight under the windows when this request was sent, its own included.
+    bytes_ahead: u64,
+    is_baseline_sample: bool,
+    has_reply: AtomicBool,
 }
 
 impl Permit {
     /// Reports that the headers of a successful read have arrived.
     pub fn record_first_byte(&self) {
+        self.has_reply.store(true, Ordering::Relaxed);
+        let latency = self.sent_at.elapsed();
         let mut state = self.scheduler.0.lock();
-        let size = if self.lane.is_windowed() {
-            self.size
-        } else {
-            0
-        };
-        let is_limited = 2 * state.get_window_usage() >= state.window.get_bytes();
-        (state.window).record_first_byte(self.sent_at.elapsed(), size, is_limited);
-        metrics::gauge!("pagefill_store_window_bytes").set(state.window.get_bytes() as f64);
-        state.notify_waiters(self.lane);
+        if self.is_baseline_sample {
+            state.congestion.record_baseline_sample(latency);
+        }
+        if let Some(traffic) = self.traffic {
+            state
+                .congestion
+                .record_first_byte(traffic, self.size, latency, self.bytes_ahead);
+            state.notify_waiters(self.lane);
+        }
     }
 
     pub fn record_throttle(&self) {
-        self.scheduler.0.lock().window.record_throttle(self.size);
+        self.scheduler.0.lock().congestion.record_throttle();
     }
 }
 
@@ -295,6 +316,10 @@ impl Drop for Permit {
         let queue = state.get_queue(self.lane);
         queue.requests_in_flight -= 1;
         queue.bytes_in_flight -= self.size;
+        if let Some(traffic) = self.traffic {
+            let duration = self.has_reply.get_mut().then(|| self.sent_at.elapsed());
+            state.congestion.release_read(traffic, self.size, duration);
+        }
         state.notify_waiters(self.lane);
     }
 }

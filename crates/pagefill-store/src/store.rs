@@ -1,22 +1,32 @@
 //! The public operations.
 
-use std::{ops::Range, sync::Arc, time::SystemTime};
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{
+    StreamExt,
+    stream::{self, FuturesOrdered},
+};
 use object_store::{ObjectStore, PutMode, UpdateVersion, memory::InMemory};
 use parking_lot::Mutex;
 
 use crate::{
     Priority, StoreError, StoreOptions, Tuning,
+    attempt::Attempt,
     budget::Budgets,
     error::Failure,
-    request::{Attempt, Client, Operation, Request},
+    request::{Client, Operation, Request},
     scheduler::Scheduler,
 };
 
 /// The most keys that S3 accepts in one `DeleteObjects` request.
 const DELETE_BATCH_SIZE: usize = 1000;
+/// A background read goes to the back of its tenant's queue after this many bytes.
+const TURN_BYTES: u64 = 4 << 20;
 
 /// An object's entity tag. On S3, equal contents have equal versions.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,26 +85,37 @@ impl Store {
             prefix => format!("{prefix}/"),
         };
         let backends = [options.build_client()?, options.build_client()?];
-        Ok(Self::new(backends, key_prefix, tuning))
+        let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Ok(Self::new(backends, key_prefix, tuning, clock))
     }
 
     pub fn from_object_store(backend: Arc<dyn ObjectStore>, tuning: Tuning) -> Self {
-        Self::new([backend.clone(), backend], String::new(), tuning)
+        Self::new(
+            [backend.clone(), backend],
+            String::new(),
+            tuning,
+            Duration::ZERO,
+        )
     }
 
     pub fn new_in_memory() -> Self {
         Self::from_object_store(Arc::new(InMemory::new()), Tuning::default())
     }
 
-    fn new(backends: [Arc<dyn ObjectStore>; 2], key_prefix: String, tuning: Tuning) -> Self {
+    fn new(
+        backends: [Arc<dyn ObjectStore>; 2],
+        key_prefix: String,
+        tuning: Tuning,
+        clock: Duration,
+    ) -> Self {
         let [urgent_backend, background_backend] = backends;
         let client = Arc::new(Client {
             urgent_backend,
             background_backend,
             key_prefix,
             budgets: Mutex::new(Budgets::new()),
-            duplicates_disabled: tuning.duplicates_disabled,
-            scheduler: Scheduler::new(tuning),
+            tuning: tuning.clone(),
+            scheduler: Scheduler::new(tuning, clock),
             is_keepalive_running: false.into(),
         });
         Self { client }
@@ -108,6 +129,8 @@ impl Store {
     }
 
     /// Reads exactly the bytes of `range`.
+    ///
+    /// `Prefetch`, `Upkeep` and `Fill` reads may take several requests, so their object must be immutable.
     pub async fn get_range(
         &self,
         key: &str,
@@ -123,12 +146,14 @@ impl Store {
         if size == 0 {
             return Ok(Bytes::new());
         }
-        Request::new(&self.client, Operation::Get, key, size, priority)?
-            .execute(move |attempt| {
-                let range = range.clone();
-                async move { Ok(attempt.read_object(Some(range)).await?.0) }
-            })
-            .await
+        let request = Request::new(&self.client, Operation::Get, key, size, priority)?;
+        if request.lane.get_traffic().is_some() && !self.client.tuning.scheduler_disabled {
+            request
+                .run_task(read_in_parts(request.clone(), range))
+                .await
+        } else {
+            read_range(request, range).await
+        }
     }
 
     /// Writes an object unconditionally. It is never duplicated.
@@ -255,6 +280,43 @@ impl Store {
         }
         Ok(())
     }
+}
+
+async fn read_range(request: Arc<Request>, range: Range<u64>) -> Result<Bytes, StoreError> {
+    let send = move |attempt: Attempt| {
+        let range = range.clone();
+        async move { Ok(attempt.read_object(Some(range)).await?.0) }
+    };
+    request.execute(send).await
+}
+
+/// Reads `range` in concurrent parts, each as large as the scheduler grants.
+async fn read_in_parts(request: Arc<Request>, range: Range<u64>) -> Result<Bytes, StoreError> {
+    let mut reads = FuturesOrdered::new();
+    let mut parts = Vec::new();
+    for mut start in range.clone().step_by(TURN_BYTES as usize) {
+        let end = range.end.min(start.saturating_add(TURN_BYTES));
+        let waiter = request.enqueue(end - start);
+        while start < end {
+            tokio::select! {
+                           biased;
+                           Some(part) = reads.next() => parts.push(part?),
+                           permit = request.acquire_permit(&waiter, end - start, true) => {
+            let permit = permit?;
+                               let part = start..start + permit.size;
+                               start = part.end;
+                               reads.push_back(read_range(request.create_part(permit), part));
+                           }
+                       }
+        }
+    }
+    while let Some(part) = reads.next().await {
+        parts.push(part?);
+    }
+    Ok(match parts.as_slice() {
+        [part] => part.clone(),
+        parts => parts.concat().into(),
+    })
 }
 
 async fn read_current_object(attempt: &Attempt) -> Result<Option<Object>, Failure> {

@@ -1,8 +1,11 @@
 //! A read-only object store in virtual time: first-byte latency, FIFO links and a rate limit.
 //!
-//! Every key exists and holds zeros. Headers and bodies pass a shared link and then the client's.
+//! Every key exists and holds [`CONTENTS`]. Headers and bodies pass a shared link and then the client's.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,10 +15,15 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const STREAM_BYTES_PER_S: f64 = 100e6;
-const CHUNK_BYTES: u64 = 128 << 10;
+const CHUNK_BYTES: usize = 128 << 10;
 /// The unacknowledged chunks that one stream may have: a 6 MiB TCP window.
 const STREAM_WINDOW_CHUNKS: usize = 48;
-static ZEROS: [u8; CHUNK_BYTES as usize] = [0; CHUNK_BYTES as usize];
+
+pub static CONTENTS: LazyLock<Bytes> = LazyLock::new(|| {
+    let mut contents = vec![0; 64 << 20];
+    fastrand::Rng::with_seed(0).fill(&mut contents);
+    contents.into()
+});
 
 /// A FIFO queue that is served at a constant rate.
 #[derive(Debug)]
@@ -107,25 +115,25 @@ impl SimulatedBackend {
         self.link.lock().transmit(arrival, size)
     }
 
-    fn stream_body(&self, size: u64) -> BoxStream<'static, Result<Bytes>> {
+    fn stream_body(&self, body: Bytes) -> BoxStream<'static, Result<Bytes>> {
         let (sender, mut receiver) = tokio::sync::mpsc::channel(STREAM_WINDOW_CHUNKS);
         let backend = self.clone();
         tokio::spawn(async move {
             let mut stream_limit = Link::new(STREAM_BYTES_PER_S);
-            for offset in (0..size).step_by(CHUNK_BYTES as usize) {
-                let length = CHUNK_BYTES.min(size - offset);
+            for chunk in body.chunks(CHUNK_BYTES) {
+                let length = chunk.len() as u64;
                 let Ok(slot) = sender.reserve().await else {
                     return;
                 };
-                slot.send((backend.transmit(length), length as usize));
+                slot.send((backend.transmit(length), body.slice_ref(chunk)));
                 let timer_resolution = Duration::from_millis(1);
                 sleep_until(stream_limit.transmit(Instant::now() - timer_resolution, length)).await;
             }
         });
         let chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
-        let deliver_chunk = |(arrival, length)| async move {
+        let deliver_chunk = |(arrival, chunk)| async move {
             sleep_until(arrival).await;
-            Ok(Bytes::from_static(&ZEROS[..length]))
+            Ok(chunk)
         };
         chunks.then(deliver_chunk).boxed()
     }
@@ -155,14 +163,14 @@ impl ObjectStore for SimulatedBackend {
             Some(GetRange::Bounded(range)) => range,
             _ => 0..0,
         };
-        let body = self.stream_body(range.end - range.start);
+        let body = self.stream_body(CONTENTS.slice(range.start as usize..range.end as usize));
         sleep_until(headers_arrival).await;
         Ok(GetResult {
             payload: GetResultPayload::Stream(body),
             meta: ObjectMeta {
                 location: location.clone(),
                 last_modified: Default::default(),
-                size: range.end,
+                size: CONTENTS.len() as u64,
                 e_tag: Some("0".to_owned()),
                 version: None,
             },

@@ -1,0 +1,130 @@
+//! One HTTP exchange with the store, with a stall timeout and a check of the reply.
+
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use metrics::counter;
+use object_store::{GetOptions, ObjectStore, PutMode, path::Path};
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    Version,
+    error::Failure,
+    request::{Operation, Request},
+    scheduler::{Lane, Permit, SMALL_REQUEST_BYTES},
+};
+
+/// One copy of a request, admitted by the scheduler.
+pub(crate) struct Attempt {
+    pub request: Arc<Request>,
+    pub permit: Arc<Permit>,
+    pub stall_timeout: Duration,
+}
+
+impl Attempt {
+    pub fn get_path(&self) -> &Path {
+        &self.request.path
+    }
+
+    /// Returns whether another copy has already answered the caller.
+    pub fn is_superseded(&self) -> bool {
+        self.request.is_finished.load(Ordering::Relaxed)
+    }
+
+    /// Counts one HTTP request and returns the backend to send it with.
+    pub fn start_request(&self, method: &'static str) -> &dyn ObjectStore {
+        let priority = self.request.priority.as_str();
+        counter!("pagefill_store_requests_total", "priority" => priority, "method" => method)
+            .increment(1);
+        match self.request.lane {
+            Lane::Urgent => &*self.request.client.urgent_backend,
+            _ => &*self.request.client.background_backend,
+        }
+    }
+
+    /// Awaits one step of a reply under the stall timeout.
+    pub async fn await_progress<T>(&self, step: impl Future<Output = T>) -> Result<T, Failure> {
+        await_within(self.stall_timeout, step).await
+    }
+
+    /// Reads the object, or exactly `range` of it.
+    pub async fn read_object(
+        &self,
+        range: Option<Range<u64>>,
+    ) -> Result<(Bytes, Option<Version>), Failure> {
+        let sent_at = Instant::now();
+        let options = GetOptions::new().with_range(range.clone());
+        let reply = self.start_request("get").get_opts(self.get_path(), options);
+        let reply = self.await_progress(reply).await??;
+        if self.request.operation == Operation::Get {
+            self.permit.record_first_byte();
+            self.record_latency(sent_at);
+        }
+        let expected = range.unwrap_or(0..reply.meta.size);
+        if expected.end > reply.meta.size {
+            return Err(Failure::Permanent(format!(
+                "range {expected:?} exceeds the object size {}",
+                reply.meta.size
+            )));
+        }
+        let (actual, version) = (reply.range.clone(), reply.meta.e_tag.clone().map(Version));
+        let expected_length = expected.end - expected.start;
+        let (mut chunks, mut length) = (Vec::new(), 0);
+        let mut stream = reply.into_stream();
+        while length <= expected_length
+            && let Some(chunk) = self.await_progress(stream.next()).await?
+        {
+            let chunk = chunk?;
+            length += chunk.len() as u64;
+            chunks.push(chunk);
+        }
+        (self.request).increment_counter("pagefill_store_read_bytes_total", length);
+        if actual != expected || length != expected_length {
+            return Err(Failure::Transient(format!(
+                "expected range {expected:?}, received {length} bytes as range {actual:?}"
+            )));
+        }
+        // Always a copy: a chunk would pin the connection's much larger receive buffer.
+        Ok((chunks.concat().into(), version))
+    }
+
+    /// Writes the object. Returns `None` if the store reports a failed condition or a conflict.
+    pub async fn write_object(
+        &self,
+        bytes: Bytes,
+        mode: PutMode,
+    ) -> Result<Option<object_store::PutResult>, Failure> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        let sent_at = Instant::now();
+        let size = bytes.len() as u64;
+        (self.request).increment_counter("pagefill_store_written_bytes_total", size);
+        let reply =
+            (self.start_request("put")).put_opts(self.get_path(), bytes.into(), mode.into());
+        // An upload reports no progress, so its timeout includes half of the transfer allowance.
+        let limit = self.stall_timeout + self.request.get_transfer_allowance() / 2;
+        match await_within(limit, reply).await? {
+            Ok(result) => {
+                if size <= SMALL_REQUEST_BYTES {
+                    self.record_latency(sent_at);
+                }
+                Ok(Some(result))
+            }
+            Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn record_latency(&self, sent_at: Instant) {
+        (self.request.client.budgets.lock()).record_latency(sent_at.elapsed());
+    }
+}
+
+async fn await_within<T>(limit: Duration, step: impl Future<Output = T>) -> Result<T, Failure> {
+    let describe_stall = |_| Failure::Transient(format!("no progress for {limit:.1?}"));
+    timeout(limit, step).await.map_err(describe_stall)
+}
