@@ -6,7 +6,7 @@ use axum::extract::{FromRequestParts, Path, Request, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use metrics_exporter_prometheus::PrometheusHandle;
@@ -82,8 +82,11 @@ impl<S: Send + Sync> FromRequestParts<S> for TenantPath {
     }
 }
 
-async fn list_tenants(State(node): NodeState) -> JsonResult<Vec<TenantStatus>> {
-    Ok(Json(node.list_tenants().await?))
+async fn list_tenants(State(node): NodeState) -> Result<Response, ApiError> {
+    let tenants = node.list_tenants().await?;
+    // A fleet's list is tens of megabytes of JSON, too much to encode on an async worker thread.
+    let encoding = tokio::task::spawn_blocking(|| Json(tenants).into_response());
+    Ok(encoding.await.expect("encoding JSON does not panic"))
 }
 
 async fn get_tenant(
