@@ -30,8 +30,13 @@ const DOWN_PING_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_SILENCE_TICK: Duration = Duration::from_millis(4);
 /// After this the peer's connections are closed, so that no call waits out TCP's retransmission backoff.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// Silence after which a peer is avoided, and an owner is replaced for the sake of a write.
+/// Silence after which a peer is avoided.
 pub(crate) const FAILURE_SILENCE: Duration = Duration::from_millis(400);
+
+/// On a quiet network, the silence after which an owner is replaced for the sake of a write.
+const MIN_TAKEOVER_SILENCE: Duration = Duration::from_millis(60);
+const MAX_JITTER: Duration = Duration::from_millis(250);
+const JITTER_HALF_LIFE: Duration = Duration::from_secs(20);
 
 /// Each lane has its own connection, so that pings and leases never queue behind large messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -71,6 +76,8 @@ pub(crate) struct Peers {
     node: Weak<Node>,
     transport: Arc<dyn Transport>,
     health: Mutex<HashMap<u64, watch::Sender<Health>>>,
+    /// The slowest recent ping that was answered, and when.
+    slowest_ping: Mutex<(Duration, Instant)>,
 }
 
 pub(crate) fn encode_message(message: &impl serde::Serialize) -> Bytes {
@@ -90,6 +97,7 @@ impl Peers {
             node,
             transport,
             health: Mutex::default(),
+            slowest_ping: (Duration::ZERO, Instant::now()).into(),
         })
     }
 
@@ -148,6 +156,16 @@ impl Peers {
             .lock()
             .get(&peer.incarnation)
             .map_or(Duration::ZERO, |health| health.borrow().silence)
+    }
+
+    fn get_jitter(&self) -> Duration {
+        let (round_trip, time) = *self.slowest_ping.lock();
+        round_trip.mul_f64(0.5f64.powf(time.elapsed().div_duration_f64(JITTER_HALF_LIFE)))
+    }
+
+    /// Returns the silence that justifies a takeover. It grows when live peers have been slow to answer.
+    pub fn get_takeover_silence(&self) -> Duration {
+        MIN_TAKEOVER_SILENCE + 3 * self.get_jitter()
     }
 
     /// Returns for how long every ping of `peer` has failed.
@@ -210,8 +228,13 @@ impl Peers {
             }
             self.transport.disconnect(&peer.address);
         };
+        let sent_at = Instant::now();
         let reply =
             tokio::select! { biased; reply = ping => reply.ok(), () = count_silence => None };
+        let round_trip = sent_at.elapsed().min(MAX_JITTER);
+        if reply.is_some() && round_trip > self.get_jitter() {
+            *self.slowest_ping.lock() = (round_trip, Instant::now());
+        }
         health.send_modify(|health| {
             (health.is_pinging, health.last_ping_end) = (false, Some(Instant::now()));
             health.finished_ping_count += 1;

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// After this much silence a request also goes to the next server. For a read that costs only
-/// duplicate work. A standby that is asked to take over waits out `FAILURE_SILENCE` itself.
+/// duplicate work. A standby that is asked to take over waits for more silence itself.
 const SUSPICION_SILENCE: Duration = Duration::from_millis(20);
 /// Passing over a standby makes a third server open the tenant, so it takes more evidence.
 const STANDBY_SUSPICION_SILENCE: Duration = Duration::from_millis(100);
@@ -226,9 +226,7 @@ impl Node {
         prefetch: Option<&Bytes>,
     ) {
         loop {
-            self.peers
-                .wait_for_silence(owner, 2 * SUSPICION_SILENCE)
-                .await;
+            self.peers.wait_for_silence(owner, SUSPICION_SILENCE).await;
             _ = self.request_owner(tenant, 0, prefetch, true).await;
             if self
                 .get_route(tenant)
@@ -268,7 +266,7 @@ impl Node {
                 Some((route.get_owner()?.clone(), route))
             };
             let is_suspected =
-                |owner: &NodeIdentity| self.peers.get_silence(owner) >= 2 * SUSPICION_SILENCE;
+                |owner: &NodeIdentity| self.peers.get_silence(owner) >= SUSPICION_SILENCE;
             if (has_failed || find_target().is_none_or(|(owner, _)| is_suspected(&owner)))
                 && let Err(error) = self.request_owner(tenant, min_epoch, prefetch, false).await
             {

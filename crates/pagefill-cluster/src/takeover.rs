@@ -17,7 +17,6 @@ use crate::{
     ErrorKind, Failover, Node, RequestError,
     message::{Reply, Route, TenantRequest},
     owner::{DURABILITY_TIMEOUT, Grantor, Owner, ShortLease},
-    peers::FAILURE_SILENCE,
     replica::Replica,
 };
 
@@ -38,7 +37,11 @@ impl Node {
     async fn should_succeed(&self, route: &Route) -> bool {
         let is_alive =
             async |peer: Option<&NodeIdentity>| match peer.filter(|peer| **peer != self.identity) {
-                Some(peer) => self.peers.probe(peer, FAILURE_SILENCE).await,
+                Some(peer) => {
+                    self.peers
+                        .probe(peer, self.peers.get_takeover_silence())
+                        .await
+                }
                 None => None,
             };
         let (owner, standby) =

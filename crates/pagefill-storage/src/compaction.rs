@@ -271,7 +271,12 @@ impl CompactionJob {
         } else {
             Priority::Upkeep
         };
-        let mut image = Image::create_scratch(&compactor.scratch_directory, self.input.page_size)?;
+        let mut image = Image::create_scratch(
+            &compactor.scratch_directory,
+            self.input.page_size,
+            self.get_scratch_bytes(),
+        )
+        .await?;
         image.layout_hint = Some(compactor.layout_hint.clone());
         image.apply(&self.input, priority, &|_, _| {}).await?;
         let merged = image

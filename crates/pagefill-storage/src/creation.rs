@@ -276,7 +276,7 @@ pub async fn fork_tenant(
             )
             .await?;
         }
-        let mut image = Image::create_scratch(&std::env::temp_dir(), page_size)?;
+        let mut image = Image::create_scratch(&std::env::temp_dir(), page_size, u64::MAX).await?;
         let (base_txid, txid) = (plan.base.get_txid(), plan.replay(&mut image).await?);
         if txid > base_txid {
             let id = LayerId::generate(LayerKind::Merge, fork_epoch, txid);

@@ -18,8 +18,11 @@ use pagefill_format::{
 };
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
+use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::{Layer, LayerStack, Progress, StorageError, TenantBucket, run_blocking};
+
+const MAX_MEMORY_IMAGE_BYTES: u64 = 16 << 20;
 
 /// Writes `pages`, which ascend, with one system call for each run of consecutive pages.
 pub fn write_pages(
@@ -41,6 +44,14 @@ pub fn write_pages(
         }
     }
     Ok(())
+}
+
+pub(crate) async fn create_unlinked_file(directory: &Path) -> Result<File, StorageError> {
+    let directory = directory.to_owned();
+    run_blocking(move || {
+        tempfile::tempfile_in(&directory).map_err(StorageError::for_path(&directory))
+    })
+    .await
 }
 
 /// Encodes and uploads a layer. Nothing refers to it until a manifest or log record does.
@@ -76,7 +87,10 @@ pub async fn upload_layer(
         .await
         .into_iter()
         .collect::<Result<(), _>>()?;
-    Ok(encoder.into_image().expect("the last segment was encoded"))
+    // Dropping the source closes a scratch file, which can take long.
+    Ok(run_blocking(move || encoder.into_image())
+        .await
+        .expect("the last segment was encoded"))
 }
 
 /// Reads the current version of each page of `pages` that `stack` holds, and passes it to `consume`.
@@ -181,8 +195,18 @@ impl Image {
         }
     }
 
-    pub fn create_scratch(directory: &Path, page_size: PageSize) -> Result<Self, StorageError> {
-        let file = tempfile::tempfile_in(directory).map_err(StorageError::for_path(directory))?;
+    /// Creates an image for up to `byte_count` bytes of pages: in memory if they are few, or else in `directory`.
+    pub async fn create_scratch(
+        directory: &Path,
+        page_size: PageSize,
+        byte_count: u64,
+    ) -> Result<Self, StorageError> {
+        let file = match byte_count {
+            0..=MAX_MEMORY_IMAGE_BYTES => memfd_create("pagefill-merge", MemfdFlags::CLOEXEC)
+                .map_err(|error| StorageError::for_path(directory)(error.into()))?
+                .into(),
+            _ => create_unlinked_file(directory).await?,
+        };
         Ok(Self::new(file, directory, page_size))
     }
 
@@ -195,8 +219,12 @@ impl Image {
     ) -> Result<(), StorageError> {
         self.page_count = stack.get_page_count();
         self.pages &= stack.list_pages();
-        self.file
-            .set_len(self.page_size.to_byte_count(self.page_count))
+        let (file, length) = (
+            self.file.clone(),
+            self.page_size.to_byte_count(self.page_count),
+        );
+        run_blocking(move || file.set_len(length))
+            .await
             .map_err(StorageError::for_path(&self.path))?;
         let (file, path, page_size) = (self.file.clone(), self.path.clone(), self.page_size);
         let write = move |pages: Vec<_>| {

@@ -25,6 +25,7 @@ use roaring::RoaringBitmap;
 use crate::{
     StorageError, TenantBucket,
     bucket::{blame_object, retry_corrupt_read},
+    image::create_unlinked_file,
     reads::coalesce_ranges,
     run_blocking,
 };
@@ -32,7 +33,8 @@ use crate::{
 const MAX_CACHED_BLOCK_COUNT: usize = 128;
 const INDEX_READ_BYTES: u64 = 256 * BLOCK_BYTES;
 const INDEX_READ_CONCURRENCY: usize = 16;
-const PAGES_PER_PLANNING_BATCH: usize = 1 << 17;
+/// A batch is located without yielding, so it is kept to a few milliseconds.
+const PAGES_PER_PLANNING_BATCH: usize = 1 << 14;
 /// The size of a bulk read: small enough that it never holds a link for long.
 const BULK_READ_BYTES: u64 = 1 << 20;
 
@@ -426,8 +428,7 @@ impl Layer {
         if self.is_index_local() {
             return Ok(());
         }
-        let file =
-            Arc::new(tempfile::tempfile_in(directory).map_err(StorageError::for_path(directory))?);
+        let file = Arc::new(create_unlinked_file(directory).await?);
         let copy_blocks = async |start: u64| {
             let range = start..(start + INDEX_READ_BYTES).min(self.index_range.end);
             let (blocks, file) = (self.read_blocks(range, priority).await?, file.clone());
@@ -530,7 +531,7 @@ impl Layer {
         let concurrency = if self.is_index_local() {
             1
         } else {
-            INDEX_READ_CONCURRENCY
+            4 * INDEX_READ_CONCURRENCY
         };
         let mut located = stream::iter(batches)
             .map(locate_batch)

@@ -13,7 +13,7 @@ use parking_lot::MutexGuard;
 use roaring::RoaringBitmap;
 use tokio::time::sleep;
 
-use crate::{Volume, VolumeError, local_file::Presence};
+use crate::{Volume, VolumeError};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
@@ -160,23 +160,23 @@ impl Volume {
     /// Makes the present pages durable, and clears the incomplete marker once they are all present.
     fn sync(&self) -> Result<(), VolumeError> {
         let _syncing = self.sync_lock.lock();
-        let (presence, page_count) = {
+        let (mark, pages, is_whole) = {
             let _file = self.lock_file()?;
             let mut state = self.state.write();
             let page_count = state.base.stack.get_page_count();
             if state.count_missing_pages() == 0 {
                 state.present = state.base.stack.list_pages();
             }
-            let presence = Presence {
-                tenant: self.log.bucket.tenant.clone(),
-                mark: state.base.mark,
-                pages: state.present.clone(),
-            };
+            let presence = (
+                state.base.mark,
+                state.present.clone(),
+                state.count_missing_pages() == 0,
+            );
             drop(state);
             self.record_disk_result(self.file.resize(page_count))?;
-            (presence, page_count)
+            presence
         };
-        if let Err(error) = self.file.sync(&presence) {
+        if let Err(error) = self.file.sync(self.log.bucket.tenant.clone(), mark, pages) {
             if error.kind() != io::ErrorKind::StorageFull {
                 // After a failed sync the kernel may have dropped the writes.
                 self.state.write().present.clear();
@@ -185,9 +185,7 @@ impl Volume {
             return self.record_disk_result(Err(error));
         }
         let _file = self.lock_file()?;
-        let is_whole =
-            presence.pages.len() == u64::from(page_count) && self.count_missing_pages() == 0;
-        if is_whole && !self.needs_scrub.load(Relaxed) {
+        if is_whole && self.count_missing_pages() == 0 && !self.needs_scrub.load(Relaxed) {
             self.record_disk_result(self.file.rename(true))?;
         }
         Ok(())

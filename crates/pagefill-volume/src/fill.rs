@@ -144,7 +144,7 @@ impl Volume {
                 None
             };
             if is_dense {
-                BackgroundLimits::check_disk_space(&self.file.directory, 0)?;
+                BackgroundLimits::check_disk_space(self.file.get_parent_directory(), 0)?;
             }
             let frames = layer.read_frames(range, 0, priority).await?;
             let (_install, volume) = (self.limits.installs.acquire().await, self.clone());
@@ -193,10 +193,9 @@ impl Volume {
     /// Copies what makes a miss one round trip, and then what makes misses rare.
     async fn copy_working_set(self: &Arc<Self>, stack: &LayerStack) -> Result<(), VolumeError> {
         try_join_all(
-            stack
-                .layers
-                .iter()
-                .map(|layer| layer.download_index(&self.file.directory, Priority::Upkeep)),
+            stack.layers.iter().map(|layer| {
+                layer.download_index(self.file.get_parent_directory(), Priority::Upkeep)
+            }),
         )
         .await?;
         self.copy_pages(stack, self.list_essential_pages(stack), false)
@@ -252,12 +251,9 @@ impl Volume {
                 continue;
             }
             let copy = async {
-                try_join_all(
-                    stack
-                        .layers
-                        .iter()
-                        .map(|layer| layer.download_index(&self.file.directory, Priority::Fill)),
-                )
+                try_join_all(stack.layers.iter().map(|layer| {
+                    layer.download_index(self.file.get_parent_directory(), Priority::Fill)
+                }))
                 .await?;
                 self.copy_pages(&stack, stack.list_pages(), true).await
             };

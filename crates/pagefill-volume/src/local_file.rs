@@ -12,7 +12,10 @@ use std::{
     ops::RangeInclusive,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -38,6 +41,8 @@ pub(crate) struct Presence {
     pub tenant: TenantName,
     pub mark: HistoryMark,
     pub pages: RoaringBitmap,
+    /// Entry 0 of the checksums is at least this, unless they are from before the sync.
+    pub sync_count: u32,
 }
 
 impl Envelope for Presence {
@@ -47,20 +52,31 @@ impl Envelope for Presence {
 }
 
 impl Presence {
-    /// Returns `None` for an absent or damaged file, after which no page counts as present.
+    /// Returns `None` if it is absent, damaged or newer than the other files. No page is then present.
     pub fn read(directory: &Path) -> Option<Self> {
-        Self::decode(&fs::read(directory.join(PRESENCE_NAME)).ok()?).ok()
+        let presence = Self::decode(&fs::read(directory.join(PRESENCE_NAME)).ok()?).ok()?;
+        let mut sync_count = [0; 4];
+        File::open(directory.join(CHECKSUMS_NAME))
+            .ok()?
+            .read_exact_at(&mut sync_count, 0)
+            .ok()?;
+        (u32::from_ne_bytes(sync_count) >= presence.sync_count).then_some(presence)
     }
 }
 
+pub(crate) struct Handles {
+    pages: File,
+    checksum_file: File,
+    checksums: RwLock<MmapRaw>,
+}
+
+/// A new volume's files are created by its first write, so that no first query waits for the disk.
 pub(crate) struct LocalFile {
     pub directory: PathBuf,
     page_size: PageSize,
-    file: File,
+    handles: OnceLock<Handles>,
     page_count: AtomicU32,
     is_named_complete: AtomicBool,
-    checksum_file: File,
-    checksums: RwLock<MmapRaw>,
     /// Derived from the tenant's name, so that another tenant's pages fail their checksums.
     checksum_seed: u32,
 }
@@ -84,35 +100,52 @@ fn map_checksums(file: &File, page_count: u32) -> io::Result<MmapRaw> {
 }
 
 impl LocalFile {
-    /// Opens the files in `directory`, or with `keeps_pages` false replaces them with empty ones.
-    pub fn open(
-        directory: PathBuf,
-        tenant: &TenantName,
-        page_size: PageSize,
-        page_count: u32,
-        keeps_pages: bool,
-    ) -> io::Result<Self> {
-        if !keeps_pages && directory.exists() {
-            fs::remove_dir_all(&directory)?;
-        }
-        fs::create_dir_all(&directory)?;
-        let is_named_complete = directory.join(COMPLETE_NAME).exists();
-        let file = open_file(directory.join(if is_named_complete {
-            COMPLETE_NAME
-        } else {
-            INCOMPLETE_NAME
-        }))?;
-        let checksum_file = open_file(directory.join(CHECKSUMS_NAME))?;
-        Ok(Self {
+    pub fn new(directory: PathBuf, tenant: &TenantName, page_size: PageSize) -> Self {
+        Self {
             directory,
             page_size,
-            file,
+            handles: OnceLock::new(),
             page_count: 0.into(),
-            is_named_complete: is_named_complete.into(),
-            checksums: map_checksums(&checksum_file, page_count)?.into(),
-            checksum_file,
+            is_named_complete: false.into(),
             checksum_seed: compute_checksum(&[tenant.as_str().as_bytes()]),
-        })
+        }
+    }
+
+    /// Opens the files that are in the directory, and creates the rest.
+    pub fn open(&self, page_count: u32) -> io::Result<&Handles> {
+        fs::create_dir_all(&self.directory)?;
+        self.is_named_complete
+            .store(self.directory.join(COMPLETE_NAME).exists(), Relaxed);
+        let (pages, checksum_file) = (
+            open_file(self.get_path())?,
+            open_file(self.directory.join(CHECKSUMS_NAME))?,
+        );
+        let checksums = map_checksums(&checksum_file, page_count)?.into();
+        Ok(self.handles.get_or_init(|| Handles {
+            pages,
+            checksum_file,
+            checksums,
+        }))
+    }
+
+    /// Returns the open files, or else replaces whatever the directory holds with empty ones.
+    fn get_or_create_handles(&self) -> io::Result<&Handles> {
+        self.handles
+            .get()
+            .map_or_else(|| self.delete().and_then(|()| self.open(0)), Ok)
+    }
+
+    pub fn delete(&self) -> io::Result<()> {
+        if self.directory.exists() {
+            fs::remove_dir_all(&self.directory)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns a directory on the same disk that exists before the volume's own does.
+    pub fn get_parent_directory(&self) -> &Path {
+        self.directory.parent().unwrap_or(&self.directory)
     }
 
     pub fn is_named_complete(&self) -> bool {
@@ -129,8 +162,10 @@ impl LocalFile {
 
     /// Returns the disk space that the pages and checksums occupy.
     pub fn measure_disk_usage(&self) -> u64 {
-        [&self.file, &self.checksum_file]
-            .iter()
+        self.handles
+            .get()
+            .into_iter()
+            .flat_map(|handles| [&handles.pages, &handles.checksum_file])
             .flat_map(|file| file.metadata())
             .map(|metadata| metadata.blocks() * 512)
             .sum()
@@ -141,7 +176,7 @@ impl LocalFile {
         page_number: PageNumber,
         access: impl FnOnce(&AtomicU32) -> T,
     ) -> Option<T> {
-        let checksums = self.checksums.read();
+        let checksums = self.handles.get()?.checksums.read();
         // SAFETY: the mapping is page-aligned, is `len()` bytes long, and lives while the guard is
         // held. This process accesses it through atomics only, and the server's lock on its data
         // directory keeps other servers from resizing the file.
@@ -157,16 +192,17 @@ impl LocalFile {
 
     /// Returns false if the page is unreadable or fails its checksum.
     pub fn read_page(&self, page_number: PageNumber, page: &mut [u8]) -> bool {
-        self.file
-            .read_exact_at(page, self.page_size.to_byte_offset(page_number))
-            .is_ok()
+        let offset = self.page_size.to_byte_offset(page_number);
+        self.handles
+            .get()
+            .is_some_and(|handles| handles.pages.read_exact_at(page, offset).is_ok())
             && self.with_checksum(page_number, |entry| entry.load(Relaxed))
                 == Some(self.compute_page_checksum(page_number, page))
     }
 
     /// `pages` ascend, and lie within the size last given to `resize`.
     pub fn write_pages(&self, pages: &[(PageNumber, Bytes)]) -> io::Result<()> {
-        pagefill_storage::write_pages(&self.file, self.page_size, pages)?;
+        pagefill_storage::write_pages(&self.get_or_create_handles()?.pages, self.page_size, pages)?;
         for (page_number, page) in pages {
             let checksum = self.compute_page_checksum(*page_number, page);
             self.with_checksum(*page_number, |entry| entry.store(checksum, Relaxed));
@@ -175,11 +211,14 @@ impl LocalFile {
     }
 
     pub fn resize(&self, page_count: u32) -> io::Result<()> {
+        let handles = self.get_or_create_handles()?;
         if self.page_count.load(Relaxed) != page_count {
             if self.with_checksum(page_count, |_| ()).is_none() {
-                *self.checksums.write() = map_checksums(&self.checksum_file, page_count)?;
+                let checksums = map_checksums(&handles.checksum_file, page_count)?;
+                *handles.checksums.write() = checksums;
             }
-            self.file
+            handles
+                .pages
                 .set_len(self.page_size.to_byte_count(page_count))?;
             self.page_count.store(page_count, Relaxed);
         }
@@ -193,7 +232,7 @@ impl LocalFile {
                 .to_byte_count(pages.end() - pages.start() + 1),
         );
         Ok(fallocate(
-            &self.file,
+            &self.get_or_create_handles()?.pages,
             FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
             offset,
             length,
@@ -217,14 +256,30 @@ impl LocalFile {
         Ok(())
     }
 
-    /// Makes every earlier page write durable, and only then `presence`.
-    pub fn sync(&self, presence: &Presence) -> io::Result<()> {
-        self.file.sync_data()?;
-        self.checksum_file.sync_data()?;
+    /// Makes every earlier page write durable, and only then records `pages` as present at `mark`.
+    pub fn sync(
+        &self,
+        tenant: TenantName,
+        mark: HistoryMark,
+        pages: RoaringBitmap,
+    ) -> io::Result<()> {
+        let handles = self.get_or_create_handles()?;
+        let sync_count = self
+            .with_checksum(0, |entry| entry.fetch_add(1, Relaxed).wrapping_add(1))
+            .unwrap_or(0);
+        let presence = Presence {
+            tenant,
+            mark,
+            pages,
+            sync_count,
+        };
+        handles.pages.sync_data()?;
+        handles.checksum_file.sync_data()?;
         // SAFETY: the mapping is shared and backed by a file, so dropping its pages from this
         // process changes no contents. It keeps resident memory from growing with the database.
         unsafe {
-            self.checksums
+            handles
+                .checksums
                 .read()
                 .unchecked_advise(UncheckedAdvice::DontNeed)?
         };

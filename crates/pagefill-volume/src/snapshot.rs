@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use pagefill_format::{PageNumber, Txid};
 
+use parking_lot::RwLockReadGuard;
+
 use crate::{Volume, VolumeError, state::State};
 
 /// Bytes of page 1 that change without changing any query's result: the change counter, the page
@@ -47,9 +49,10 @@ impl Volume {
     }
 
     /// Returns the txid that wrote the page, or 0 for a base version; `None` if it must be fetched.
+    /// The lock is released before the disk is read, so the caller checks its snapshot afterwards.
     pub(crate) fn read_local_page(
         &self,
-        state: &State,
+        state: RwLockReadGuard<State>,
         page_number: PageNumber,
         txid: Txid,
         page: &mut [u8],
@@ -59,6 +62,7 @@ impl Volume {
             return Ok(Some(*version_txid));
         }
         if state.present.contains(page_number) {
+            drop(state);
             return Ok(self.file.read_page(page_number, page).then_some(0));
         }
         let version = match state.staged.get(&page_number) {
@@ -114,11 +118,13 @@ impl Snapshot {
     ) -> Result<Option<Txid>, VolumeError> {
         loop {
             let state = self.volume.state.read();
-            self.check_validity(&state)?;
+            let was_present = state.present.contains(page_number);
             let version = self
                 .volume
-                .read_local_page(&state, page_number, self.txid, page)?;
-            if version.is_some() || !state.present.contains(page_number) {
+                .read_local_page(state, page_number, self.txid, page)?;
+            let state = self.volume.state.read();
+            self.check_validity(&state)?;
+            if version.is_some() || !was_present || !state.present.contains(page_number) {
                 return Ok(version.map(|txid| {
                     if page_number == 1 {
                         self.header_txid

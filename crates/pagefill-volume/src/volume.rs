@@ -103,20 +103,20 @@ impl Volume {
                 pages
             },
         );
-        let file = run_blocking(move || {
-            LocalFile::open(
-                directory.clone(),
-                &tenant,
-                page_size,
-                page_count,
-                keeps_pages,
-            )
-            .map_err(StorageError::for_path(&directory))
-        });
+        let mut file = LocalFile::new(directory, &tenant, page_size);
+        if keeps_pages {
+            let open = move || {
+                file.open(page_count)
+                    .map(drop)
+                    .map_err(StorageError::for_path(&file.directory))
+                    .map(|()| file)
+            };
+            file = run_blocking(open).await?;
+        }
         let volume = Arc::new(Self {
             page_size,
             log,
-            file: file.await?,
+            file,
             state: State::new(base, present).into(),
             file_lock: Mutex::default(),
             sync_lock: Mutex::default(),
@@ -161,7 +161,7 @@ impl Volume {
             let _locks = (volume.sync_lock.lock(), volume.file_lock.lock());
             let was_open = !volume.closing.is_cancelled();
             volume.closing.cancel();
-            if was_open && !keeps_files && let Err(error) = std::fs::remove_dir_all(&volume.file.directory) {
+            if was_open && !keeps_files && let Err(error) = volume.file.delete() {
                 tracing::warn!(directory = %volume.file.directory.display(), %error, "cannot delete a volume");
             }
         })
@@ -287,7 +287,7 @@ impl LogObserver for Volume {
 impl PageSource for Volume {
     fn read_page(&self, page_number: PageNumber) -> Result<Vec<u8>, String> {
         let mut page = vec![0; self.page_size.get()];
-        let version = self.read_local_page(&self.state.read(), page_number, Txid::MAX, &mut page);
+        let version = self.read_local_page(self.state.read(), page_number, Txid::MAX, &mut page);
         version
             .ok()
             .flatten()

@@ -47,6 +47,10 @@ impl StableImage {
                 copy.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
                 let result = Backup::new(&connection, &mut copy)?.step(-1)?;
                 ensure!(result == StepResult::Done, "the copy ended with {result:?}");
+                // A backup gives its destination a schema version of its own.
+                let version: i64 =
+                    connection.pragma_query_value(None, "schema_version", |row| row.get(0))?;
+                copy.pragma_update(None, "schema_version", version)?;
             }
             Ok(connection) => {
                 acquire_shared_lock(&source_file).context("cannot lock the file")?;
