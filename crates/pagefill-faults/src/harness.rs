@@ -91,10 +91,10 @@ impl Report {
             } else {
                 "write"
             };
-            let outcome = match operation.outcome {
-                Outcome::Acknowledged { .. } => "acknowledged",
-                Outcome::Refused { .. } => "refused",
-                Outcome::Unknown { .. } => "unknown",
+            let outcome = match &operation.outcome {
+                Outcome::Acknowledged { .. } => "acknowledged".to_owned(),
+                Outcome::Refused { error } => format!("refused/{}", summarize_error(error)),
+                Outcome::Unknown { error } => format!("unknown/{}", summarize_error(error)),
             };
             self.add_count(format!("{kind}/{outcome}"), 1);
         }
@@ -111,6 +111,21 @@ impl Report {
             violations.len()
         )
     }
+}
+
+/// Returns the error code in `error`, or else its first clause.
+fn summarize_error(error: &str) -> &str {
+    let is_code = |word: &&str| {
+        word.len() > 4
+            && word
+                .bytes()
+                .all(|byte| byte.is_ascii_uppercase() || byte == b'_')
+    };
+    error
+        .split('"')
+        .find(is_code)
+        .or(error.split(':').next())
+        .unwrap_or(error)
 }
 
 /// Runs one deployment under faults. On failure its directory, with logs and histories, is kept.
@@ -288,6 +303,11 @@ async fn run_maintenance(
         let admin = AdminClient::with_http_client(http.clone(), &urls[rng.usize(..urls.len())]);
         if admin.run_action(&tenant, action).await.is_ok() {
             report.lock().add_count(format!("action/{action}"), 1);
+        }
+        if let Ok(status) = admin.get_tenant(&tenant).await {
+            report
+                .lock()
+                .add_count(format!("sampled-state/{}", status.state), 1);
         }
         sleep(Duration::from_millis(rng.u64(..1000))).await;
     };

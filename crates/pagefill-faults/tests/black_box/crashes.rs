@@ -1,0 +1,158 @@
+//! Restarts from an old or damaged disk, and the randomized fault harness.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use pagefill_faults::{
+    disk,
+    harness::{Report, RunOptions, run_against_urls, run_with_faults},
+    injector::{DiskImages, Fault},
+};
+use strum::VariantArray;
+
+use crate::scenario::*;
+
+fn check_counts(report: &Report, names: &[&str]) -> Result<()> {
+    ensure!(
+        names.iter().all(|name| report.counts.contains_key(*name)),
+        "one of {names:?} is missing in {report:#?}"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_is_linearizable_under_every_kind_of_fault() -> Result<()> {
+    let options = RunOptions {
+        deployment: build_options(3, "1"),
+        seed: 1,
+        faults: Fault::VARIANTS.to_vec(),
+        fault_count: Fault::VARIANTS.len(),
+        row_count: 8000,
+        long_fault_duration: Duration::from_secs(5),
+        disk_images: DiskImages::default(),
+    };
+    check_counts(
+        &run_with_faults(options).await?,
+        &[
+            "write/acknowledged",
+            "read/acknowledged",
+            "action/gc",
+            "restore/checked",
+        ],
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recorder_checks_servers_given_only_by_url() -> Result<()> {
+    let scenario = Scenario::start(build_options(2, "4"), &build_item_table(10)).await?;
+    let report = run_against_urls(
+        &scenario.deployment.list_urls(),
+        &["recorded".into()],
+        1000,
+        Duration::from_secs(2),
+        1,
+    )
+    .await?;
+    check_counts(&report, &["write/acknowledged", "read/acknowledged"])?;
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn non_sparse_copy_of_an_incomplete_file_is_still_incomplete() -> Result<()> {
+    let mut scenario = Scenario::start_paused(1).await?;
+    scenario.advance_fill(500).await?;
+    scenario.run_actions(&["checkpoint"]).await?;
+    scenario.deployment.kill_server(0).await?;
+    let data_directory = &scenario.deployment.servers[0].data_directory;
+    disk::copy_files(data_directory, data_directory, || true)?;
+    scenario.deployment.start_stopped_servers().await?;
+    scenario.pause_fill().await?;
+    scenario.execute(SCAN_ITEMS).await?;
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn killed_fill_stays_incomplete_and_keeps_its_progress() -> Result<()> {
+    let mut scenario = Scenario::start(build_options(1, "8"), &build_item_table(40_000)).await?;
+    scenario.pause_fill().await?;
+    for round in 1..=3 {
+        scenario.advance_fill(500).await?;
+        scenario
+            .execute(&format!(
+                "UPDATE item SET tag = 0 WHERE id = {round} * 9000"
+            ))
+            .await?;
+        scenario.run_actions(&["checkpoint"]).await?;
+        let missing_page_count = scenario.count_missing_pages().await?;
+        scenario.run_actions(&["fill/resume"]).await?;
+        scenario.deployment.kill_server(0).await?;
+        for path in disk::list_files(&scenario.deployment.servers[0].data_directory) {
+            let is_database_name = path.extension().is_some_and(|extension| {
+                ["db", "sqlite", "sqlite3"]
+                    .iter()
+                    .any(|name| extension == *name)
+            });
+            ensure!(
+                !is_database_name,
+                "the incomplete file {} has the name of a database",
+                path.display()
+            );
+        }
+        scenario.deployment.start_stopped_servers().await?;
+        scenario.pause_fill().await?;
+        let count_after_restart = scenario.count_missing_pages().await?;
+        println!(
+            "round {round}: {missing_page_count} missing pages, {count_after_restart} after the restart"
+        );
+        ensure!(
+            count_after_restart <= missing_page_count + 250,
+            "{missing_page_count} missing pages became {count_after_restart}"
+        );
+    }
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_with_an_old_disk_catches_up_before_it_answers() -> Result<()> {
+    let mut scenario = Scenario::start(build_options(1, "100"), &build_item_table(3000)).await?;
+    let (data_directory, old_directory) = (
+        scenario.deployment.servers[0].data_directory.clone(),
+        scenario.deployment.build_path("old"),
+    );
+    scenario.open_tenant().await?;
+    scenario.deployment.complete_fill(TENANT, TIMEOUT).await?;
+    scenario.deployment.kill_server(0).await?;
+    disk::copy_files(&data_directory, &old_directory, || true)?;
+    for actions in [&[][..], &["compact"], &["snapshot", "gc"]] {
+        scenario.deployment.start_stopped_servers().await?;
+        scenario.execute(SCAN_ITEMS).await?;
+        scenario
+            .execute("UPDATE item SET tag = tag + 1 WHERE id % 50 = 0")
+            .await?;
+        scenario.run_actions(actions).await?;
+        scenario.wipe_fleet().await?;
+        disk::copy_files(&old_directory, &data_directory, || true)?;
+    }
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotted_local_page_is_never_returned() -> Result<()> {
+    let mut scenario = Scenario::start(build_options(1, "100"), &build_item_table(3000)).await?;
+    scenario.open_tenant().await?;
+    let path = scenario
+        .deployment
+        .complete_fill(TENANT, TIMEOUT)
+        .await?
+        .database_path
+        .unwrap();
+    scenario.deployment.kill_server(0).await?;
+    let mut bytes = std::fs::read(&path)?;
+    for page in bytes.chunks_mut(4096).skip(100).step_by(50) {
+        page[4000] ^= 1;
+    }
+    std::fs::write(&path, bytes)?;
+    scenario.deployment.start_stopped_servers().await?;
+    scenario.execute("SELECT * FROM item").await?;
+    scenario.finish().await
+}

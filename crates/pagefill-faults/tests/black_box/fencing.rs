@@ -1,0 +1,252 @@
+//! Deposed owners and ambiguous uploads.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use pagefill_faults::{
+    audit,
+    network::{Endpoint, Link},
+};
+use pagefill_s3sim::{Fault, FaultKind};
+use pagefill_testkit::{HranaError, wait_until};
+use tokio::time::sleep;
+
+use crate::scenario::*;
+
+fn list_peer_links(index: usize, server_count: usize) -> Vec<Link> {
+    let server = Endpoint::Server(index);
+    (0..server_count)
+        .map(Endpoint::Server)
+        .flat_map(|peer| [(server, peer), (peer, server)])
+        .collect()
+}
+
+fn is_outcome_unknown(error: &HranaError) -> bool {
+    matches!(error, HranaError::Transport(_))
+        || error.get_code().as_deref() == Some("OUTCOME_UNKNOWN")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> {
+    let mut scenario = Scenario::start_paused(3).await?;
+    let owner = scenario.find_owner().await?;
+    let (owner_client, owner_admin) = (
+        scenario.deployment.build_client(owner),
+        scenario.deployment.servers[owner].admin(),
+    );
+    scenario.entry_index = (owner + 1) % 3;
+    let successor_admin = scenario.deployment.servers[scenario.entry_index].admin();
+    scenario
+        .execute("INSERT INTO item VALUES (30000, 0, 'before')")
+        .await?;
+    let old_records = scenario.list_objects("/log/").await?;
+
+    // The owner's upload of this write is held in the network until after the collection.
+    let (links, late_write) = (
+        [(Endpoint::Server(owner), Endpoint::Store)],
+        "INSERT INTO item VALUES (30001, 0, 'late')",
+    );
+    scenario.deployment.network.block_links(&links);
+    let replace_owner = async {
+        sleep(Duration::from_millis(100)).await;
+        scenario.deployment.servers[owner].freeze()?;
+        for id in 30002..30010 {
+            scenario
+                .execute(&format!("INSERT INTO item VALUES ({id}, 0, 'successor')"))
+                .await?;
+        }
+        successor_admin.run_action(TENANT, "snapshot").await?;
+        wait_until(
+            "the old owner's last commit is collected",
+            TIMEOUT,
+            || async {
+                successor_admin.run_action(TENANT, "gc").await?;
+                Ok((!scenario
+                    .list_objects("/log/")
+                    .await?
+                    .contains(old_records.last().unwrap()))
+                .then_some(()))
+            },
+        )
+        .await?;
+        scenario.deployment.network.unblock_links(&links);
+        scenario.deployment.servers[owner].thaw()?;
+        let (sql, client) = (
+            "SELECT * FROM item WHERE id > 30001",
+            scenario.deployment.build_client(owner),
+        );
+        let (read_result, _, _) = tokio::join!(
+            client.execute(TENANT, sql),
+            owner_admin.run_action(TENANT, "gc"),
+            owner_admin.run_action(TENANT, "snapshot")
+        );
+        scenario.compare_result(sql, read_result)
+    };
+    let (write_result, replace_result) =
+        tokio::join!(owner_client.execute(TENANT, late_write), replace_owner);
+    replace_result?;
+
+    let is_applied = !scenario
+        .build_client()
+        .execute(TENANT, "SELECT 1 FROM item WHERE id = 30001")
+        .await?
+        .rows
+        .is_empty();
+    let is_unknown = write_result.as_ref().is_err_and(is_outcome_unknown);
+    ensure!(
+        is_unknown || is_applied == write_result.is_ok(),
+        "{write_result:?}, but is_applied is {is_applied}"
+    );
+    if is_applied {
+        scenario.reference.execute_batch(late_write)?;
+    }
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn takeover_succeeds_against_an_owner_that_writes_flat_out() -> Result<()> {
+    let mut options = build_options(3, "4");
+    options.store_arguments = ["--first-byte-ms", "5-30"].map(String::from).into();
+    let mut scenario = Scenario::start(
+        options,
+        "CREATE TABLE counter(value); INSERT INTO counter VALUES (0)",
+    )
+    .await?;
+    scenario.open_tenant().await?;
+    let owner = scenario.find_owner().await?;
+    let (increment, links) = (
+        "UPDATE counter SET value = value + 1 RETURNING value",
+        list_peer_links(owner, 3),
+    );
+    let (owner_client, stop) = (
+        scenario.deployment.build_client(owner),
+        tokio_util::sync::CancellationToken::new(),
+    );
+    let writers = try_join_all((0..64).map(|_| async {
+        let mut results = Vec::new();
+        while !stop.is_cancelled() {
+            results.push(owner_client.execute(TENANT, increment).await);
+        }
+        anyhow::Ok(results)
+    }));
+    let take_over = async {
+        sleep(Duration::from_millis(500)).await;
+        scenario.deployment.network.block_links(&links);
+        let result = scenario
+            .deployment
+            .build_client((owner + 1) % 3)
+            .execute(TENANT, increment)
+            .await;
+        stop.cancel();
+        scenario.deployment.network.unblock_links(&links);
+        Ok(result?)
+    };
+    let (results, successor_result) = tokio::try_join!(writers, take_over)?;
+    let results: Vec<_> = results
+        .into_iter()
+        .flatten()
+        .chain([Ok(successor_result)])
+        .collect();
+    let unknown_count = results
+        .iter()
+        .filter(|result| result.as_ref().is_err_and(is_outcome_unknown))
+        .count();
+    let values: Vec<_> = results
+        .iter()
+        .flatten()
+        .map(|result| result.rows[0][0].as_integer())
+        .collect();
+    ensure!(
+        values
+            .iter()
+            .collect::<std::collections::HashSet<_>>()
+            .len()
+            == values.len(),
+        "a value was acknowledged twice"
+    );
+    let restored =
+        audit::open_immutable(&audit::audit_tenant(&scenario.deployment, TENANT).await?)?;
+    let final_value: u32 = restored.query_row("SELECT value FROM counter", [], |row| row.get(0))?;
+    let expected_range = values.len()..=values.len() + unknown_count;
+    ensure!(
+        expected_range.contains(&(final_value as usize)),
+        "the counter is {final_value}, expected {expected_range:?}"
+    );
+    scenario.deployment.directory.disable_cleanup(false);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partitioned_owner_serves_no_stale_read() -> Result<()> {
+    let mut scenario = Scenario::start_paused(3).await?;
+    for cuts_store in [false, true] {
+        let owner = scenario.find_owner().await?;
+        let mut links = list_peer_links(owner, 3);
+        links.extend(cuts_store.then_some((Endpoint::Server(owner), Endpoint::Store)));
+        scenario.entry_index = owner;
+        scenario
+            .execute("SELECT tag FROM item WHERE id = 1")
+            .await?;
+        scenario.deployment.network.block_links(&links);
+        scenario.entry_index = (owner + 1) % 3;
+        scenario
+            .execute("UPDATE item SET tag = tag + 1 WHERE id = 1")
+            .await?;
+        scenario.entry_index = owner;
+        scenario
+            .attempt_read("SELECT tag FROM item WHERE id = 1")
+            .await?;
+        scenario.deployment.network.unblock_links(&links);
+        scenario
+            .execute("UPDATE item SET tag = tag + 1 WHERE id = 1 RETURNING tag")
+            .await?;
+    }
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ambiguous_upload_commits_once_and_keeps_the_owner() -> Result<()> {
+    let scenario = Scenario::start_paused(1).await?;
+    let epoch = scenario.get_status().await?.epoch;
+    for fault in [
+        FaultKind::LoseReply,
+        FaultKind::ApplyLate { delay_ms: 200 },
+        FaultKind::Conflict,
+    ] {
+        scenario
+            .set_store_faults(&[Fault::new(fault).with_method("PUT").with_probability(0.4)])
+            .await?;
+        for _ in 0..15 {
+            scenario
+                .execute("INSERT INTO item(tag) VALUES (1) RETURNING id")
+                .await?;
+        }
+        scenario.run_actions(&["compact"]).await?;
+    }
+    scenario.set_store_faults(&[]).await?;
+    let status = scenario.get_status().await?;
+    ensure!(
+        status.epoch == epoch,
+        "the owner fenced itself: epoch {epoch} became {status:?}"
+    );
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_that_ignores_conditional_writes_is_refused_at_start() -> Result<()> {
+    let mut deployment =
+        pagefill_faults::deployment::Deployment::create(&build_options(1, "4")).await?;
+    deployment
+        .set_store_faults(&[Fault::new(FaultKind::IgnoreConditions)])
+        .await?;
+    let error = deployment
+        .start_stopped_servers()
+        .await
+        .expect_err("the server started");
+    ensure!(
+        error.to_string().to_lowercase().contains("conditional"),
+        "the error does not name the cause: {error}"
+    );
+    Ok(())
+}

@@ -1,0 +1,12 @@
+//! Tests of the `pagefill` binary through its public interfaces, with stock SQLite as the reference.
+
+mod backup_chain;
+mod crashes;
+mod differential;
+mod fencing;
+mod file_format;
+mod fill;
+mod random_sql;
+mod resources;
+mod scenario;
+mod unspecified_bytes;
