@@ -215,6 +215,21 @@ impl Environment {
         })
     }
 
+    /// Returns the size of the tenant's current layers. If the server does not report it, returns
+    /// that of all its objects, which include restore points.
+    pub async fn get_stored_megabytes(&self, servers: &Servers, tenant: &Tenant) -> Result<f64> {
+        let status = servers.select_admin().get_tenant(&tenant.name).await?;
+        let bytes = match status
+            .other_fields
+            .get("stored_bytes")
+            .and_then(|value| value.as_u64())
+        {
+            Some(bytes) => bytes,
+            None => self.catalog.measure_stored_bytes(&tenant.template).await?,
+        };
+        Ok(bytes as f64 / 1e6)
+    }
+
     /// Runs `future` and returns its output with what the store served meanwhile.
     pub async fn measure_store_usage<T>(
         &self,

@@ -1,15 +1,16 @@
 //! Untimed steps that scenarios apply to many tenants.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_testkit::{AdminClient, HranaClient, TenantStatus, build_http_client, wait_until};
 use tokio::time::{Instant, sleep};
 
 use crate::tenant::{RequestKind, Tenant};
-use crate::traffic::{PlannedRequest, Sample};
+use crate::traffic::{Outcome, PlannedRequest, Sample};
 
 const STORE_CONCURRENCY: usize = 1024;
 /// Requests in flight for each server.
@@ -156,6 +157,34 @@ impl Servers {
         }
         tracing::warn!("standbys were not ready after {timeout:?}");
         Ok(())
+    }
+
+    /// Reads each distinct key of `requests` once.
+    pub async fn preload_keys(
+        &self,
+        requests: impl Iterator<Item = &PlannedRequest>,
+    ) -> Result<()> {
+        let mut keys = HashSet::new();
+        let distinct =
+            requests.filter(|request| keys.insert((request.tenant.rank, request.ordinal)));
+        let reads = self.run_for_each(distinct, async |request| {
+            let read = PlannedRequest {
+                kind: RequestKind::IndexedRead,
+                ..request.clone()
+            };
+            match read.send(&self.clients).await.outcome {
+                Outcome::Error(message) => bail!(message),
+                outcome => Ok(outcome),
+            }
+        });
+        match reads
+            .await?
+            .into_iter()
+            .find(|outcome| *outcome != Outcome::Correct)
+        {
+            Some(outcome) => bail!("{outcome:?}"),
+            None => Ok(()),
+        }
     }
 
     /// Reads back every row that was written, so that a lost write shows as a wrong answer.

@@ -122,6 +122,7 @@ async fn run_round(environment: &Environment, arguments: &Arguments) -> Result<R
         store: &environment.store.client,
         is_store_reporter: true,
         client_count: 1,
+        preloads_warm_up_keys: true,
         link_capacity: Some(environment.options.get_link_capacity(arguments.survivors)),
         fault_time: Instant::now() + arguments.load.warm_up,
     };
@@ -134,6 +135,7 @@ async fn run_round(environment: &Environment, arguments: &Arguments) -> Result<R
             })
     };
     let report = load.run(inject_fault).await?;
+    tracing::debug!("load finished");
     for server in &deployment.cluster.servers[arguments.lost_servers..] {
         ensure!(
             server.is_running(),

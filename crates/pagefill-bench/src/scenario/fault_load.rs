@@ -80,6 +80,9 @@ pub struct FaultLoad<'a> {
     /// What the survivors can read from the store, in MB/s, if known.
     pub link_capacity: Option<f64>,
     pub fault_time: Instant,
+    /// Reads the warm-up's keys beforehand and postpones the fault by the time that takes. An owner
+    /// whose fill is paused then serves the warm-up from its disk, as a complete owner would.
+    pub preloads_warm_up_keys: bool,
 }
 
 impl FaultLoad<'_> {
@@ -88,7 +91,7 @@ impl FaultLoad<'_> {
     }
 
     /// Runs the load. `on_fault` is awaited at `fault_time`, before the first requests are sent.
-    pub async fn run(&self, on_fault: impl Future<Output = Result<()>>) -> Result<Report> {
+    pub async fn run(mut self, on_fault: impl Future<Output = Result<()>>) -> Result<Report> {
         let (options, fault_time) = (self.options, self.fault_time);
         let start = fault_time - options.warm_up;
         let mut schedule =
@@ -123,6 +126,18 @@ impl FaultLoad<'_> {
             self.lost_node_ids
         );
 
+        if self.preloads_warm_up_keys {
+            let warm_up = schedule
+                .iter()
+                .filter(|request| request.send_time < fault_time);
+            self.survivors.preload_keys(warm_up).await?;
+            let delay = start.elapsed();
+            self.fault_time += delay;
+            let first_requests = first_requests.iter_mut().map(|(_, request)| request);
+            for request in schedule.iter_mut().chain(first_requests) {
+                request.send_time += delay;
+            }
+        }
         let background = run_schedule(schedule, self.survivors.clients.clone());
         let (background, mut report, store_report) = tokio::try_join!(
             async { Ok(tokio::spawn(background).await?) },
@@ -142,7 +157,7 @@ impl FaultLoad<'_> {
             } else {
                 "reads"
             };
-            let period = match request.send_time.checked_duration_since(fault_time) {
+            let period = match request.send_time.checked_duration_since(self.fault_time) {
                 None => "before the fault".to_owned(),
                 Some(elapsed) if group == "lost" => format!("second {:03}", elapsed.as_secs()),
                 Some(_) => "after the fault".to_owned(),
@@ -157,7 +172,10 @@ impl FaultLoad<'_> {
             for tenant in &lost_tenants {
                 self.survivors.wait_until_complete(tenant).await?;
             }
-            report.add_value("seconds to hydration", fault_time.elapsed().as_secs_f64());
+            report.add_value(
+                "seconds to hydration",
+                self.fault_time.elapsed().as_secs_f64(),
+            );
         }
         report.add_samples(
             "read-back of written rows",
@@ -259,8 +277,13 @@ impl FaultLoad<'_> {
         if !self.is_store_reporter {
             return Ok(report);
         }
+        sleep_until(self.fault_time - SECOND).await;
+        let before = self.store.get_stats().await?;
         sleep_until(self.fault_time).await;
         let mut previous = self.store.get_stats().await?;
+        let usage = StoreUsage::between(&before, &previous);
+        report.add_value("store MB/s before the fault", usage.megabytes);
+        report.add_value("store requests/s before the fault", usage.request_count);
         for second in 0..self.options.duration.as_secs() as u32 {
             sleep_until(self.fault_time + SECOND * (second + 1)).await;
             let current = self.store.get_stats().await?;

@@ -22,9 +22,7 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
     let environment = Environment::start(options, &["1GB"]).await?;
     let mut report = Report::default();
     for template in &environment.templates {
-        let stored_megabytes =
-            environment.catalog.measure_stored_bytes(template).await? as f64 / 1e6;
-        let mut record = |step: &str, sample: Sample, usage: StoreUsage| {
+        let mut record = |step: &str, sample: Sample, usage: StoreUsage, stored_megabytes: f64| {
             let name = format!("{step}, {}", template.spec);
             let seconds = sample.latency_ms / 1e3;
             let link_use = usage.megabytes / seconds / options.get_link_capacity(1);
@@ -44,13 +42,19 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
             let mut deployment = environment.create_deployment(&[*template], 1).await?;
             let server = deployment.add_servers(1, 0..1).await?;
             let tenant = deployment.tenants[0].clone();
+            let stored_megabytes = environment.get_stored_megabytes(&server, &tenant).await?;
             let start = Instant::now();
             let fill = async {
                 server.open_tenants(&deployment.tenants, false).await?;
                 server.wait_until_complete(&tenant).await
             };
             let (status, usage) = environment.measure_store_usage(fill).await?;
-            record("fill", Sample::finish(start, Outcome::Correct), usage);
+            record(
+                "fill",
+                Sample::finish(start, Outcome::Correct),
+                usage,
+                stored_megabytes,
+            );
             let filled_path = status?
                 .database_path
                 .context("the status has no database_path")?;
@@ -67,7 +71,12 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                 .restore_tenant(&tenant.name, &restored_path);
             let (output, usage) = environment.measure_store_usage(restore).await?;
             output?;
-            record("restore", Sample::finish(start, Outcome::Correct), usage);
+            record(
+                "restore",
+                Sample::finish(start, Outcome::Correct),
+                usage,
+                stored_megabytes,
+            );
             let is_identical = hash_file(&restored_path)? == filled_hash;
             ensure!(
                 is_identical,

@@ -244,6 +244,7 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                 store: &StoreClient::new(endpoint),
                 is_store_reporter: arguments.client_index == 0,
                 client_count: arguments.client_count,
+                preloads_warm_up_keys: false,
                 link_capacity: options.total_mb_per_s.map(|rate| rate as f64),
                 fault_time,
             };

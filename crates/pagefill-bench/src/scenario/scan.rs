@@ -26,8 +26,8 @@ pub struct Arguments {
     #[arg(long, default_value_t = 50_000)]
     pages: u64,
     /// Scans for each template and kind
-    #[arg(long, default_value_t = 3)]
-    samples: usize,
+    #[arg(long, default_value = "3")]
+    samples: std::num::NonZeroUsize,
 }
 
 pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
@@ -39,16 +39,17 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
     let mut report = Report::default();
     let mut random = fastrand::Rng::new();
     for template in &environment.templates {
-        let stored_megabytes =
-            environment.catalog.measure_stored_bytes(template).await? as f64 / 1e6;
         let file_page_count = template.file_bytes / template.spec.schema.page_size();
         for &kind in &arguments.kinds {
             let kind_name = kind.to_possible_value().expect("no variant is skipped");
             let name = format!("{}, {}", kind_name.get_name(), template.spec);
             let mut deployment = environment
-                .create_deployment(&[*template], arguments.samples)
+                .create_deployment(&[*template], arguments.samples.get())
                 .await?;
             let server = deployment.add_servers(1, 0..1).await?;
+            let stored_megabytes = environment
+                .get_stored_megabytes(&server, &deployment.tenants[0])
+                .await?;
             for tenant in deployment.tenants.chunks(1) {
                 let scan = build_scan(template, kind, arguments.pages, &mut random);
                 server.open_tenants(tenant, true).await?;
