@@ -25,4 +25,6 @@ pub use layer::{FrameRun, Layer, SubtreeExtent};
 pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, ReceiptLookup};
 pub use restore::{BackupReport, RestoreTarget, restore_database, verify_tenant};
 pub use stack::LayerStack;
-pub use task::{Progress, block_on, get_unix_time_ms, run_blocking};
+pub use task::{
+    BlockingExecutor, Progress, block_on, get_unix_time_ms, install_blocking_executor, run_blocking,
+};

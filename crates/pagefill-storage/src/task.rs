@@ -1,16 +1,34 @@
-use std::time::SystemTime;
+use std::{
+    pin::{Pin, pin},
+    sync::OnceLock,
+    time::SystemTime,
+};
 
-use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::{runtime::Handle, sync::oneshot};
 
 /// Receives the bytes done so far and the bytes in all.
 pub type Progress<'a> = &'a (dyn Fn(u64, u64) + Send + Sync);
 
+/// Replaces the runtime's blocking threads, whose scheduling a seeded simulation cannot replay.
+pub trait BlockingExecutor: Sync {
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>);
+    /// Suspends the calling work until `future` is ready.
+    fn block_on(&self, future: Pin<&mut dyn Future<Output = ()>>);
+}
+
+static EXECUTOR: OnceLock<&dyn BlockingExecutor> = OnceLock::new();
+
+/// Sends all later blocking work of this process to `executor`. Only the first call has an effect.
+pub fn install_blocking_executor(executor: &'static dyn BlockingExecutor) {
+    EXECUTOR.get_or_init(|| executor);
+}
+
 /// Runs CPU or disk work off the asynchronous worker threads.
-///
-/// A current-thread runtime runs `work` inline, which keeps a seeded simulation deterministic.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
-        return work();
+    if let Some(executor) = EXECUTOR.get() {
+        let (sender, receiver) = oneshot::channel();
+        executor.spawn(Box::new(move || drop(sender.send(work()))));
+        return receiver.await.expect("the executor finishes all work");
     }
     match tokio::task::spawn_blocking(work)
         .await
@@ -25,7 +43,12 @@ pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + '
 
 /// Waits for `future` from within the work of `run_blocking`.
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
-    Handle::current().block_on(future)
+    let Some(executor) = EXECUTOR.get() else {
+        return Handle::current().block_on(future);
+    };
+    let mut output = None;
+    executor.block_on(pin!(async { output = Some(future.await) }));
+    output.expect("the executor polls the future until it is ready")
 }
 
 /// Returns the wall clock. It labels restore points and ages them; no safety decision reads it.
