@@ -1,0 +1,310 @@
+//! An object store with S3's semantics, latency, and faults on the way to and from it.
+
+use std::{collections::BTreeMap, fmt, ops::Bound, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result, path::Path,
+};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    process::{Process, get_time},
+    random::{draw_chance, draw_duration},
+    trace::record_event,
+};
+
+/// Longer than the collection grace period and every request timeout.
+const MAX_LATE_WRITE_DELAY: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreFault {
+    Down,
+    /// Requests wait until the fault ends.
+    Unreachable,
+    SlowRequest,
+    SlowReply,
+    Throttled,
+    LostReply,
+    /// The request fails, and takes effect later.
+    LateWrite,
+    CorruptBody,
+    CutBody,
+}
+
+pub struct StoreFaultPeriod {
+    pub fault: StoreFault,
+    /// `None` affects every host.
+    pub host_index: Option<usize>,
+    pub probability: f64,
+    pub end: Duration,
+}
+
+type Objects = BTreeMap<String, (Bytes, ObjectMeta)>;
+
+#[derive(Default)]
+pub struct Bucket {
+    objects: Mutex<Objects>,
+    pub fault_periods: Mutex<Vec<StoreFaultPeriod>>,
+    max_latency: Duration,
+}
+
+fn create_error(message: &str) -> Error {
+    Error::Generic {
+        store: "simulation",
+        source: message.into(),
+    }
+}
+
+impl Bucket {
+    pub fn new(max_latency: Duration) -> Self {
+        Self {
+            max_latency,
+            ..Self::default()
+        }
+    }
+
+    fn draw_fault(&self, host_index: Option<usize>) -> Option<(StoreFault, Duration)> {
+        let host_index = host_index?;
+        let periods = self.fault_periods.lock();
+        let period = periods.iter().find(|period| {
+            period.end > get_time()
+                && period.host_index.is_none_or(|index| index == host_index)
+                && draw_chance(period.probability)
+        })?;
+        Some((period.fault, period.end - get_time()))
+    }
+}
+
+/// The bucket as one host reaches it. Without `host_index` no fault applies.
+#[derive(Clone)]
+pub struct BucketClient {
+    pub bucket: Arc<Bucket>,
+    pub host_index: Option<usize>,
+}
+
+impl BucketClient {
+    /// Applies `operation` atomically, at most once, and returns its result with the fault that it met.
+    async fn send_request<T: Send + 'static>(
+        &self,
+        method: &'static str,
+        key: String,
+        operation: impl FnOnce(&mut Objects) -> Result<T> + Send + 'static,
+    ) -> Result<(T, Option<StoreFault>)> {
+        let Self { bucket, host_index } = self.clone();
+        let request = async move {
+            let (fault, remaining_time) = bucket.draw_fault(host_index).unzip();
+            let max_latency = bucket.max_latency;
+            let draw_latency = |slow_fault| match fault == Some(slow_fault) {
+                true => Duration::from_secs(8).mul_f64(fastrand::f64().powi(3)),
+                false => draw_duration(max_latency),
+            };
+            let apply = move || {
+                let result = operation(&mut bucket.objects.lock());
+                let is_ok = result.is_ok();
+                record_event(
+                    method,
+                    format_args!("{key} host={host_index:?} ok={is_ok} fault={fault:?}"),
+                );
+                result
+            };
+            sleep(draw_latency(StoreFault::SlowRequest)).await;
+            match fault {
+                Some(StoreFault::Down) => return Err(create_error("connection refused")),
+                Some(StoreFault::Throttled) => {
+                    return Err(create_error("status code: 503 SlowDown"));
+                }
+                Some(StoreFault::Unreachable) => sleep(remaining_time.unwrap_or_default()).await,
+                Some(StoreFault::LateWrite) if matches!(method, "store PUT" | "store DELETE") => {
+                    tokio::spawn(async move {
+                        sleep(MAX_LATE_WRITE_DELAY.mul_f64(fastrand::f64().powi(2))).await;
+                        drop(apply());
+                    });
+                    return Err(create_error("connection reset"));
+                }
+                _ => {}
+            }
+            let result = apply();
+            sleep(draw_latency(StoreFault::SlowReply)).await;
+            match fault {
+                Some(StoreFault::LostReply) => Err(create_error("connection reset")),
+                _ => result.map(|output| (output, fault)),
+            }
+        };
+        Process::get_harness()
+            .run(request)
+            .await
+            .expect("the harness is never killed")
+    }
+}
+
+fn put_object(
+    objects: &mut Objects,
+    location: Path,
+    bytes: Bytes,
+    mode: PutMode,
+) -> Result<PutResult> {
+    let path = location.to_string();
+    let current_tag = objects
+        .get(&path)
+        .and_then(|(_, metadata)| metadata.e_tag.clone());
+    let source = "the condition is false".into();
+    match mode {
+        PutMode::Create if current_tag.is_some() => {
+            return Err(Error::AlreadyExists { path, source });
+        }
+        PutMode::Update(version) if version.e_tag != current_tag => {
+            return Err(Error::Precondition { path, source });
+        }
+        _ => {}
+    }
+    // As on S3, equal contents have equal tags.
+    let e_tag = Some(format!("\"{:x}\"", xxh3_64(&bytes)));
+    let metadata = ObjectMeta {
+        location,
+        last_modified: std::time::SystemTime::now().into(),
+        size: bytes.len() as u64,
+        e_tag: e_tag.clone(),
+        version: None,
+    };
+    objects.insert(path, (bytes, metadata));
+    Ok(PutResult {
+        e_tag,
+        version: None,
+        extensions: Default::default(),
+    })
+}
+
+#[async_trait]
+impl ObjectStore for BucketClient {
+    async fn put_opts(
+        &self,
+        location: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        let (location, bytes) = (location.clone(), Bytes::from(payload));
+        let key = format!("{location} hash={:x}", xxh3_64(&bytes));
+        let put = |objects: &mut Objects| put_object(objects, location, bytes, options.mode);
+        Ok(self.send_request("store PUT", key, put).await?.0)
+    }
+
+    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        let path = location.to_string();
+        let get = |objects: &mut Objects| {
+            let object = objects.get(&path).cloned();
+            object.ok_or_else(|| Error::NotFound {
+                path,
+                source: "no such key".into(),
+            })
+        };
+        let ((bytes, meta), fault) = self
+            .send_request("store GET", location.to_string(), get)
+            .await?;
+        let range = options
+            .range
+            .map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
+        let range = range.map_err(|_| create_error("status code: 416 InvalidRange"))?;
+        let mut body = bytes.slice(range.start as usize..range.end as usize);
+        match fault.filter(|_| !body.is_empty()) {
+            Some(StoreFault::CorruptBody) => {
+                let mut corrupt = body.to_vec();
+                corrupt[fastrand::usize(..body.len())] ^= fastrand::u8(1..);
+                body = corrupt.into();
+            }
+            Some(StoreFault::CutBody) => body.truncate(fastrand::usize(..body.len())),
+            _ => {}
+        }
+        Ok(GetResult {
+            payload: GetResultPayload::Stream(stream::iter([Ok(body)]).boxed()),
+            meta,
+            range,
+            attributes: Default::default(),
+            extensions: Default::default(),
+        })
+    }
+
+    fn delete_stream(
+        &self,
+        locations: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let client = self.clone();
+        let delete_batch = async move {
+            let locations: Vec<_> = locations.try_collect().await?;
+            let keys = locations
+                .iter()
+                .map(Path::as_ref)
+                .collect::<Vec<_>>()
+                .join(" ");
+            let delete = |objects: &mut Objects| {
+                locations
+                    .iter()
+                    .for_each(|location| drop(objects.remove(location.as_ref())));
+                Ok(stream::iter(locations).map(Ok))
+            };
+            Ok::<_, Error>(client.send_request("store DELETE", keys, delete).await?.0)
+        };
+        stream::once(delete_batch).try_flatten().boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (client, prefix) = (
+            self.clone(),
+            prefix
+                .map(|prefix| format!("{prefix}/"))
+                .unwrap_or_default(),
+        );
+        let list_prefix = async move {
+            let key = prefix.clone();
+            let list = move |objects: &mut Objects| {
+                let entries =
+                    objects.range::<String, _>((Bound::Included(&prefix), Bound::Unbounded));
+                let entries = entries.take_while(|(key, _)| key.starts_with(&prefix));
+                Ok(entries
+                    .map(|(_, (_, metadata))| Ok(metadata.clone()))
+                    .collect::<Vec<_>>())
+            };
+            Ok::<_, Error>(stream::iter(
+                client.send_request("store LIST", key, list).await?.0,
+            ))
+        };
+        stream::once(list_prefix).try_flatten().boxed()
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unimplemented!("pagefill sends no multipart upload")
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unimplemented!("pagefill lists without a delimiter")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unimplemented!("pagefill copies no object")
+    }
+}
+
+impl fmt::Debug for BucketClient {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "BucketClient({:?})", self.host_index)
+    }
+}
+
+impl fmt::Display for BucketClient {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}

@@ -1,0 +1,159 @@
+//! The simulated hosts, and the servers that run on them.
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use clap::Parser;
+use pagefill_cluster::{Mechanism, Node, NodeOptions};
+use pagefill_store::{Store, Tuning};
+use parking_lot::Mutex;
+
+use crate::{
+    bucket::{Bucket, BucketClient},
+    disk::{Disk, Image},
+    network::{HostTransport, Network},
+    process::Process,
+    random::{choose, draw_chance},
+    trace::record_event,
+};
+
+/// The extremes differ by just under the 10% that leases tolerate.
+const CLOCK_RATES: [f64; 4] = [0.955, 1.0, 1.0, 1.05];
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: NodeOptions,
+}
+
+#[derive(Clone)]
+pub struct Server {
+    pub process: &'static Process,
+    node: Arc<Node>,
+}
+
+impl Server {
+    /// Runs a task in the server's process. Returns `None` if that is killed first.
+    pub async fn run<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        create_task: impl FnOnce(Arc<Node>) -> F,
+    ) -> Option<T> {
+        self.process.run(create_task(self.node.clone())).await
+    }
+
+    pub fn get_disk(&self) -> &'static Mutex<Disk> {
+        self.process.disk.as_ref().expect("a server has a disk")
+    }
+}
+
+#[derive(Default)]
+pub struct Host {
+    server: Mutex<Option<Server>>,
+    /// Earlier states of the disk, oldest first.
+    pub images: Mutex<Vec<Image>>,
+    /// Held from the decision to stop the server until its successor has joined.
+    pub restart_lock: tokio::sync::Mutex<()>,
+}
+
+pub struct Cluster {
+    pub hosts: Vec<Host>,
+    pub bucket: Arc<Bucket>,
+    pub network: Network,
+    pub directory: PathBuf,
+    options: NodeOptions,
+    rack_count: usize,
+    start_count: AtomicUsize,
+}
+
+impl Cluster {
+    /// Draws a cluster's size and options. No server is running yet.
+    pub fn generate(directory: PathBuf) -> Arc<Self> {
+        let mut options =
+            Arguments::parse_from(["", "--data-dir=unset", "--node-id=unset"]).options;
+        options.retention = Duration::from_secs(choose(&[0, 0, 0, 10]));
+        options.snapshot_interval = Duration::from_secs(choose(&[2, 10, 3600]));
+        options.rebalance_interval = Duration::from_secs(choose(&[0, 2]));
+        options.fill_mb_per_s = choose(&[None, Some(0.05)]);
+        options.disable = vec![
+            Mechanism::Duplicates,
+            Mechanism::RunAhead,
+            Mechanism::Standby,
+        ];
+        options.disable.retain(|_| draw_chance(0.15));
+        let (host_count, rack_count) = (choose(&[2, 3, 3, 3, 4]), fastrand::usize(1..=3));
+        let max_latency = Duration::from_millis(choose(&[3, 15, 50]));
+        record_event(
+            "schedule",
+            format_args!(
+                "{host_count} hosts, {rack_count} racks, store latency {max_latency:?}, retention {:?}, disabled {:?}",
+                options.retention, options.disable
+            ),
+        );
+        Arc::new(Self {
+            hosts: (0..host_count).map(|_| Host::default()).collect(),
+            bucket: Bucket::new(max_latency).into(),
+            network: Network::default(),
+            directory,
+            options,
+            rack_count,
+            start_count: 0.into(),
+        })
+    }
+
+    /// Returns a client of the bucket that meets the faults of `host_index`, or none.
+    pub fn connect_store(&self, host_index: Option<usize>, tuning: Tuning) -> Store {
+        let bucket = self.bucket.clone();
+        Store::from_object_store(Arc::new(BucketClient { bucket, host_index }), tuning)
+    }
+
+    pub fn draw_host_index(&self) -> usize {
+        fastrand::usize(..self.hosts.len())
+    }
+
+    pub fn find_server(&self, host_index: usize) -> Option<Server> {
+        let server = self.hosts[host_index].server.lock().clone();
+        server.filter(|server| !server.process.is_killed())
+    }
+
+    /// Starts a server on a disk that holds `image`, and restarts it until it joins the cluster.
+    pub async fn start_server(self: &Arc<Self>, host_index: usize, image: &Image) {
+        loop {
+            let start_index = self.start_count.fetch_add(1, Relaxed);
+            let options = NodeOptions {
+                data_dir: self.directory.join(format!("disk-{start_index}")),
+                node_id: format!("host-{host_index}"),
+                rack: format!("rack-{}", host_index % self.rack_count),
+                ..self.options.clone()
+            };
+            let disk = Disk::create(options.data_dir.clone(), image).expect("cannot create a disk");
+            let process = Process::start(options.node_id.clone(), choose(&CLOCK_RATES), Some(disk));
+            let cluster = self.clone();
+            let join = async move {
+                let store = cluster.connect_store(Some(host_index), options.get_store_tuning());
+                let transport = Arc::new(HostTransport::new(cluster.clone(), host_index));
+                let node = Node::new(store, options, host_index.to_string(), transport)?;
+                *cluster.hosts[host_index].server.lock() = Some(Server {
+                    process,
+                    node: node.clone(),
+                });
+                node.join().await
+            };
+            let result = process.run(join).await;
+            record_event(
+                "server start",
+                format_args!("host {host_index}: {result:?}"),
+            );
+            if let Some(Ok(())) = result {
+                return;
+            }
+            process.kill();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+}

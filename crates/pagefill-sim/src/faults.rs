@@ -1,0 +1,282 @@
+//! The faults that a schedule draws from.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefill_cluster::Operation;
+use pagefill_format::TenantName;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    bucket::{StoreFault, StoreFaultPeriod},
+    cluster::{Cluster, Server},
+    disk::Image,
+    network::{LinkFault, LinkFaultPeriod},
+    process::get_time,
+    random::{choose, draw_chance, draw_duration},
+    trace::record_event,
+};
+
+/// Longer than a server's interval between syncs.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(7);
+const MAX_CLOCK_JUMP_MS: i64 = 48 * 3600 * 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    Kill,
+    PowerLoss,
+    PowerLossDuringSync,
+    Shutdown,
+    Drain,
+}
+
+/// What a server finds on its disk when it restarts.
+#[derive(Clone, Copy, Debug)]
+enum DiskState {
+    Unchanged,
+    Wiped,
+    Old,
+    Foreign,
+    /// Each file is from this or an earlier state of the disk.
+    Torn,
+    BitFlips,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Restart(Stop),
+    Pause,
+    /// Cuts a host off from its peers in both directions.
+    Isolation,
+    /// Affects a random set of link directions.
+    Links(LinkFault),
+    Store(StoreFault),
+    ClockJump,
+    Maintenance,
+}
+
+const FAULTS: [Fault; 21] = [
+    Fault::Restart(Stop::Kill),
+    Fault::Restart(Stop::PowerLoss),
+    Fault::Restart(Stop::PowerLossDuringSync),
+    Fault::Restart(Stop::Shutdown),
+    Fault::Restart(Stop::Drain),
+    Fault::Pause,
+    Fault::Isolation,
+    Fault::Links(LinkFault::Blocked),
+    Fault::Links(LinkFault::Slow),
+    Fault::Links(LinkFault::Reset),
+    Fault::Store(StoreFault::Down),
+    Fault::Store(StoreFault::Unreachable),
+    Fault::Store(StoreFault::SlowRequest),
+    Fault::Store(StoreFault::SlowReply),
+    Fault::Store(StoreFault::Throttled),
+    Fault::Store(StoreFault::LostReply),
+    Fault::Store(StoreFault::LateWrite),
+    Fault::Store(StoreFault::CorruptBody),
+    Fault::Store(StoreFault::CutBody),
+    Fault::ClockJump,
+    Fault::Maintenance,
+];
+
+/// Draws the faults of one schedule. A few kinds, repeated, reach deeper states than all kinds at once.
+pub fn draw_fault_kinds() -> Vec<Fault> {
+    let mut faults = vec![Fault::Maintenance];
+    if draw_chance(0.97) {
+        faults.extend((0..fastrand::usize(1..=3)).map(|_| choose(&FAULTS[..10])));
+        faults.extend((0..fastrand::usize(0..=4)).map(|_| choose(&FAULTS)));
+    }
+    faults
+}
+
+fn draw_fault_duration() -> Duration {
+    match fastrand::bool() {
+        true => draw_duration(Duration::from_secs(3)),
+        false => Duration::from_secs(20).mul_f64(fastrand::f64().powi(2)),
+    }
+}
+
+impl Cluster {
+    fn impair_links(
+        &self,
+        fault: LinkFault,
+        duration: Duration,
+        is_affected: impl Fn(usize, usize) -> bool,
+    ) {
+        let (host_count, end) = (self.hosts.len(), get_time() + duration);
+        let links =
+            (0..host_count * host_count).map(|index| (index / host_count, index % host_count));
+        for (source, destination) in
+            links.filter(|link| link.0 != link.1 && is_affected(link.0, link.1))
+        {
+            record_event(
+                "link impairment",
+                format_args!("{source} to {destination} {fault:?}"),
+            );
+            self.network.fault_periods.lock().push(LinkFaultPeriod {
+                fault,
+                source,
+                destination,
+                end,
+            });
+        }
+    }
+
+    fn isolate_host(&self, host_index: usize, duration: Duration) {
+        let is_affected = |source, destination| source == host_index || destination == host_index;
+        self.impair_links(LinkFault::Blocked, duration, is_affected);
+    }
+
+    /// Keeps the current state of each disk, for a later restart with an old or foreign one.
+    pub fn save_disk_images(&self) {
+        for (host_index, host) in self.hosts.iter().enumerate() {
+            let image = self
+                .find_server(host_index)
+                .map(|server| server.get_disk().lock().capture_image());
+            host.images
+                .lock()
+                .extend(image.filter(|image| !image.is_empty()));
+        }
+    }
+
+    fn draw_disk_image(&self, host_index: usize, mut image: Image) -> Image {
+        use DiskState::*;
+        let draw_saved_image = |host_index: usize| {
+            fastrand::choice(self.hosts[host_index].images.lock().iter())
+                .cloned()
+                .unwrap_or_default()
+        };
+        let state = choose(&[
+            Unchanged, Unchanged, Unchanged, Unchanged, Wiped, Old, Foreign, Torn, BitFlips,
+        ]);
+        record_event(
+            &format!("disk {state:?}"),
+            format_args!("host {host_index}"),
+        );
+        match state {
+            Unchanged => {}
+            Wiped => image.clear(),
+            Old => image = draw_saved_image(host_index),
+            Foreign => image = draw_saved_image(self.draw_host_index()),
+            Torn => image.extend(
+                draw_saved_image(host_index)
+                    .into_iter()
+                    .filter(|_| fastrand::bool()),
+            ),
+            BitFlips => {
+                for contents in image.values_mut().filter(|contents| !contents.is_empty()) {
+                    for _ in 0..choose(&[0, 1, 20]) {
+                        let index = fastrand::usize(..contents.len());
+                        contents[index] ^= 1 << fastrand::u8(..8);
+                    }
+                }
+            }
+        }
+        image
+    }
+
+    async fn stop_server(&self, host_index: usize, server: &Server, stop: Stop) {
+        match stop {
+            Stop::Kill => {}
+            Stop::PowerLoss => server.get_disk().lock().cut_power(),
+            Stop::PowerLossDuringSync => {
+                server.get_disk().lock().syncs_until_power_loss = Some(fastrand::u32(1..=5));
+                _ = timeout(SYNC_TIMEOUT, server.process.wait_until_killed()).await;
+                server.get_disk().lock().cut_power();
+            }
+            Stop::Shutdown => {
+                _ = server
+                    .run(|node| async move { node.shut_down().await })
+                    .await
+            }
+            Stop::Drain => {
+                let caller = self
+                    .find_server(self.draw_host_index())
+                    .unwrap_or(server.clone());
+                let node_id = format!("host-{host_index}");
+                caller
+                    .run(|node| async move { node.drain_node(&node_id).await })
+                    .await;
+                sleep(draw_fault_duration()).await;
+            }
+        }
+        server.process.kill();
+        record_event("server stop", format_args!("host {host_index}"));
+    }
+
+    async fn restart_server(self: &Arc<Self>, host_index: usize, stop: Stop, downtime: Duration) {
+        let Ok(_restart) = self.hosts[host_index].restart_lock.try_lock() else {
+            return;
+        };
+        let server = self
+            .find_server(host_index)
+            .expect("only a restart stops a server");
+        self.stop_server(host_index, &server, stop).await;
+        if matches!(stop, Stop::PowerLoss | Stop::PowerLossDuringSync) {
+            self.isolate_host(host_index, downtime);
+        }
+        let image = server.get_disk().lock().capture_image();
+        sleep(downtime).await;
+        self.start_server(host_index, &self.draw_disk_image(host_index, image))
+            .await;
+    }
+
+    async fn force_maintenance(&self, server: Server, tenant: TenantName) {
+        use Operation::*;
+        let operations = choose(&[
+            &[Compact, Gc][..],
+            &[Snapshot, Gc],
+            &[PauseFill],
+            &[ResumeFill],
+            &[Checkpoint],
+        ]);
+        for &operation in operations {
+            let tenant = tenant.clone();
+            let result =
+                server.run(|node| async move { node.run_operation(&tenant, operation).await });
+            let result = result
+                .await
+                .map(|result| result.map_err(|error| error.kind));
+            record_event(
+                &format!("operation {operation:?}"),
+                format_args!("{result:?}"),
+            );
+        }
+    }
+
+    /// Injects `fault`, and returns once it has ended.
+    pub async fn inject_fault(self: Arc<Self>, fault: Fault, tenant: TenantName) {
+        let (host_index, duration) = (self.draw_host_index(), draw_fault_duration());
+        record_event(
+            &format!("fault {fault:?}"),
+            format_args!("host {host_index} for {duration:?}"),
+        );
+        match (fault, self.find_server(host_index)) {
+            (Fault::Restart(stop), _) => {
+                return self.restart_server(host_index, stop, duration).await;
+            }
+            (Fault::Isolation, _) => self.isolate_host(host_index, duration),
+            (Fault::Links(fault), _) => self.impair_links(fault, duration, |_, _| fastrand::bool()),
+            (Fault::Store(fault), _) => {
+                let period = StoreFaultPeriod {
+                    fault,
+                    host_index: draw_chance(0.6).then_some(host_index),
+                    probability: choose(&[0.1, 0.5, 1.0]),
+                    end: get_time() + duration,
+                };
+                self.bucket.fault_periods.lock().push(period);
+            }
+            (Fault::Pause, Some(server)) => server.process.pause(duration),
+            (Fault::ClockJump, Some(server)) => {
+                let offset_ms = fastrand::i64(-MAX_CLOCK_JUMP_MS..MAX_CLOCK_JUMP_MS);
+                return server
+                    .process
+                    .set_wall_clock_offset(offset_ms >> fastrand::u32(..20));
+            }
+            (Fault::Maintenance, Some(server)) => {
+                return self.force_maintenance(server, tenant).await;
+            }
+            (_, None) => return,
+        }
+        sleep(duration).await;
+    }
+}

@@ -1,0 +1,319 @@
+//! A tenant's data, and the transactions that clients run on it.
+
+use std::{
+    ops::RangeInclusive,
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use anyhow::Result;
+use pagefill_cluster::ErrorKind;
+use pagefill_format::TenantName;
+use pagefill_hrana::{
+    Access, Batch, BatchCond, BatchResult, BatchStep, PipelineRequest, PipelineResponse, Stmt,
+    StmtResult, StreamRequest, StreamResponse, StreamResult, Value,
+};
+use parking_lot::Mutex;
+
+use crate::{
+    checker::{Observation, Operation, Outcome, Rows, Write, WriteId},
+    cluster::Server,
+    random::{choose, draw_chance, draw_duration},
+    trace::record_event,
+};
+
+const SCHEMA: &str = "
+    CREATE TABLE writes(sequence INTEGER PRIMARY KEY, id INTEGER NOT NULL);
+    CREATE TABLE items(key INTEGER PRIMARY KEY, writer INTEGER NOT NULL, payload BLOB NOT NULL);
+    CREATE INDEX items_by_writer ON items(writer);";
+const PUT_ITEM: &str = "INSERT OR REPLACE INTO items VALUES (?, ?, ?)";
+/// Half of the transactions start in this many keys, so that they conflict.
+const HOT_KEY_COUNT: i64 = 4;
+
+/// Returns the incompressible payload that `writer` gives row `key`. Some need overflow pages.
+fn generate_payload(key: i64, writer: WriteId) -> Vec<u8> {
+    let mut generator = fastrand::Rng::with_seed((writer << 32 | key) as u64);
+    let max_length = if generator.u8(..16) == 0 { 2000 } else { 150 };
+    let mut payload = vec![0; generator.usize(..max_length)];
+    generator.fill(&mut payload);
+    payload
+}
+
+/// Panics unless `payload` is the one that `writer` wrote.
+pub fn check_payload(key: i64, writer: WriteId, payload: &[u8]) {
+    assert!(
+        payload == generate_payload(key, writer),
+        "wrong payload: row {key} of writer {writer}"
+    );
+}
+
+/// Why a request did not succeed.
+#[derive(Debug)]
+enum Failure {
+    Request(ErrorKind),
+    Statement,
+    /// The server that the client had sent the request to was killed.
+    ConnectionLost,
+}
+
+pub struct Tenant {
+    pub name: TenantName,
+    pub preloaded: Rows,
+    pub history: Mutex<Vec<Operation>>,
+    clock: AtomicU64,
+}
+
+/// Chains `statements` as libSQL clients do: each runs if the one before it succeeded.
+fn create_batch(statements: Vec<Stmt>, commits: bool) -> StreamRequest {
+    let commit = commits.then(|| Stmt::new("COMMIT", vec![]));
+    let create_step = |(index, stmt): (usize, _)| BatchStep {
+        condition: index.checked_sub(1).map(|step| BatchCond::Ok { step }),
+        stmt,
+    };
+    let mut steps: Vec<_> = statements
+        .into_iter()
+        .chain(commit)
+        .enumerate()
+        .map(create_step)
+        .collect();
+    let cond = Box::new(BatchCond::Ok {
+        step: steps.len() - 1,
+    });
+    steps.extend(commits.then(|| BatchStep {
+        condition: Some(BatchCond::Not { cond }),
+        stmt: Stmt::new("ROLLBACK", vec![]),
+    }));
+    StreamRequest::Batch {
+        batch: Batch { steps },
+    }
+}
+
+fn list_write_statements(write: &Write) -> Vec<Stmt> {
+    let [id, first_key, last_key] =
+        [write.id, *write.keys.start(), *write.keys.end()].map(|value| Value::Integer { value });
+    let mut statements = vec![Stmt::new(
+        "INSERT INTO writes(id) VALUES (?)",
+        vec![id.clone()],
+    )];
+    if write.is_deletion {
+        statements.push(Stmt::new(
+            "DELETE FROM items WHERE key BETWEEN ? AND ?",
+            vec![first_key, last_key],
+        ));
+    } else {
+        statements.extend(write.keys.clone().map(|key| {
+            let payload = Value::Blob {
+                value: generate_payload(key, write.id),
+            };
+            Stmt::new(
+                PUT_ITEM,
+                vec![Value::Integer { value: key }, id.clone(), payload],
+            )
+        }));
+    }
+    statements
+}
+
+/// `results` are those of BEGIN, the query of `keys`, and the query of the latest write if `has_latest`.
+fn parse_observation(
+    keys: RangeInclusive<i64>,
+    has_latest: bool,
+    results: &[StmtResult],
+) -> Observation {
+    let parse_row = |row: &Vec<Value>| match &row[..] {
+        [
+            Value::Integer { value: key },
+            Value::Integer { value: writer },
+            Value::Blob { value: payload },
+        ] => {
+            check_payload(*key, *writer, payload);
+            (*key, *writer)
+        }
+        _ => panic!("wrong row: {row:?}"),
+    };
+    let latest_write_id = has_latest.then(|| match results[2].rows.concat()[..] {
+        [] => 0,
+        [Value::Integer { value }] => value,
+        _ => panic!("wrong row: {:?}", results[2].rows),
+    });
+    Observation {
+        keys,
+        rows: results[1].rows.iter().map(parse_row).collect(),
+        latest_write_id,
+    }
+}
+
+impl Tenant {
+    /// Draws a tenant, and writes its preloaded database to `path` with stock SQLite.
+    pub fn generate(name: TenantName, path: &Path) -> Result<Self> {
+        let preloaded: Rows = (0..choose(&[20, 300, 1500])).map(|key| (key, 0)).collect();
+        let (page_size, auto_vacuum) = (choose(&[512, 512, 512, 4096]), choose(&["NONE", "FULL"]));
+        let connection = rusqlite::Connection::open(path)?;
+        connection.execute_batch(&format!(
+            "PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = {auto_vacuum};
+             PRAGMA journal_mode = OFF; BEGIN; {SCHEMA}"
+        ))?;
+        let mut statement = connection.prepare(PUT_ITEM)?;
+        for &key in preloaded.keys() {
+            statement.execute((key, 0, generate_payload(key, 0)))?;
+        }
+        connection.execute_batch("COMMIT")?;
+        Ok(Self {
+            name,
+            preloaded,
+            history: Mutex::default(),
+            clock: 1.into(),
+        })
+    }
+
+    fn draw_keys(&self, max_count: i64) -> RangeInclusive<i64> {
+        let first_key =
+            fastrand::i64(0..choose(&[HOT_KEY_COUNT, self.preloaded.len() as i64 + 10]));
+        first_key..=first_key + fastrand::i64(0..max_count)
+    }
+
+    /// Sends `statements` on the stream of `baton`, and with `commits` ends the transaction and the stream.
+    async fn send_statements(
+        &self,
+        server: &Server,
+        baton: Option<String>,
+        statements: Vec<Stmt>,
+        commits: bool,
+    ) -> Result<(Vec<StmtResult>, Option<String>), Failure> {
+        let step_count = statements.len() + usize::from(commits);
+        let mut requests = vec![create_batch(statements, commits)];
+        requests.extend(commits.then_some(StreamRequest::Close));
+        let (name, request) = (self.name.clone(), PipelineRequest { baton, requests });
+        let reply =
+            server.run(|node| async move { node.execute(&name, request, Access::ReadWrite).await });
+        let body = reply
+            .await
+            .ok_or(Failure::ConnectionLost)?
+            .map_err(|error| {
+                tracing::info!(%error, "request failed");
+                use ErrorKind::*;
+                let is_transient = matches!(
+                    error.kind,
+                    StreamExpired | Overloaded | Unavailable | OutcomeUnknown
+                );
+                assert!(is_transient, "unexpected error: {error:?}");
+                Failure::Request(error.kind)
+            })?;
+        let mut response: PipelineResponse =
+            serde_json::from_slice(&body).expect("a response is JSON");
+        let errors = match response.results.swap_remove(0) {
+            StreamResult::Ok {
+                response:
+                    StreamResponse::Batch {
+                        result:
+                            BatchResult {
+                                step_results,
+                                step_errors,
+                            },
+                    },
+            } => match step_results.into_iter().take(step_count).collect() {
+                Some(results) => return Ok((results, response.baton)),
+                None => step_errors.into_iter().flatten().collect(),
+            },
+            StreamResult::Error { error } => vec![error],
+            result => panic!("unexpected result: {result:?}"),
+        };
+        tracing::info!(?errors, "statement failed");
+        let is_transient = ["SQLITE_IOERR", "SQLITE_BUSY"]
+            .iter()
+            .any(|code| format!("{:?}", errors[0]).contains(code));
+        assert!(is_transient, "unexpected error: {errors:?}");
+        Err(Failure::Statement)
+    }
+
+    /// Reads `keys`, and then applies `write`. An interactive transaction takes two requests.
+    async fn execute_transaction(
+        &self,
+        server: &Server,
+        keys: RangeInclusive<i64>,
+        write: Option<&Write>,
+    ) -> Result<Observation, Failure> {
+        let (has_latest, is_interactive) = (draw_chance(0.6), draw_chance(0.1));
+        let begin = if write.is_some() {
+            "BEGIN IMMEDIATE"
+        } else {
+            "BEGIN"
+        };
+        let bounds = [*keys.start(), *keys.end()].map(|value| Value::Integer { value });
+        let mut statements = vec![
+            Stmt::new(begin, vec![]),
+            Stmt::new(
+                "SELECT key, writer, payload FROM items WHERE key BETWEEN ? AND ?",
+                bounds.into(),
+            ),
+        ];
+        statements.extend(has_latest.then(|| {
+            Stmt::new(
+                "SELECT id FROM writes ORDER BY sequence DESC LIMIT 1",
+                vec![],
+            )
+        }));
+        statements.extend(write.into_iter().flat_map(list_write_statements));
+        let (mut results, mut baton) = (Vec::new(), None);
+        if is_interactive {
+            let first_statements = statements
+                .drain(..fastrand::usize(1..=statements.len()))
+                .collect();
+            (results, baton) = self
+                .send_statements(server, None, first_statements, false)
+                .await?;
+            tokio::time::sleep(draw_duration(Duration::from_millis(500))).await;
+        }
+        results.extend(
+            self.send_statements(server, baton, statements, true)
+                .await?
+                .0,
+        );
+        Ok(parse_observation(keys, has_latest, &results))
+    }
+
+    /// Runs a random transaction through `server`, records it, and returns whether it succeeded.
+    pub async fn run_transaction(&self, server: &Server, is_write: bool) -> bool {
+        let start = self.clock.fetch_add(1, Relaxed);
+        let write = is_write.then(|| {
+            let is_deletion = draw_chance(0.15);
+            let keys = self.draw_keys(if is_deletion { 40 } else { choose(&[1, 3, 12]) });
+            Write {
+                id: start as WriteId,
+                keys,
+                is_deletion,
+            }
+        });
+        let keys = self.draw_keys(choose(&[1, 4, 4, 4, 8, 8, 8, 100]));
+        let role = if is_write { "write" } else { "read" };
+        let (name, host) = (&self.name, &server.process.name);
+        record_event(
+            &format!("{role} sent"),
+            format_args!("{name} #{start} via {host} {keys:?} {write:?}"),
+        );
+        let result = self.execute_transaction(server, keys, write.as_ref()).await;
+        let kind = match &result {
+            Ok(_) => format!("{role} succeeded"),
+            Err(Failure::Request(kind)) => format!("{role} failed {kind:?}"),
+            Err(failure) => format!("{role} failed {failure:?}"),
+        };
+        record_event(&kind, format_args!("{name} #{start} {result:?}"));
+        let is_successful = result.is_ok();
+        let outcome = match result {
+            Ok(observation) => Outcome::Succeeded(observation),
+            Err(Failure::ConnectionLost | Failure::Request(ErrorKind::OutcomeUnknown)) => {
+                Outcome::Unknown
+            }
+            Err(_) => Outcome::Failed,
+        };
+        let end = self.clock.fetch_add(1, Relaxed);
+        self.history.lock().push(Operation {
+            start,
+            end,
+            write,
+            outcome,
+        });
+        is_successful
+    }
+}

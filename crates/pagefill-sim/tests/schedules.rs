@@ -1,0 +1,48 @@
+use std::process::{Command, Output};
+
+fn run_simulator(arguments: &[&str]) -> Output {
+    let output = Command::new(env!("CARGO_BIN_EXE_pagefill-sim"))
+        .args(arguments)
+        .output()
+        .unwrap();
+    assert!(
+        output.status.success(),
+        "{}{}",
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr[output.stderr.len().saturating_sub(2000)..])
+    );
+    output
+}
+
+#[test]
+fn schedules_keep_every_promise() {
+    let output = run_simulator(&["run", "--count=200"]);
+    let report = String::from_utf8(output.stdout).unwrap();
+    for kind in [
+        "write succeeded",
+        "read succeeded",
+        "server stop",
+        "operation Gc",
+    ] {
+        assert!(
+            report.contains(kind),
+            "no event of kind {kind:?} in:\n{report}"
+        );
+    }
+}
+
+#[test]
+fn seed_determines_the_trace() {
+    let replay =
+        |seed: u64, log| run_simulator(&["replay", &seed.to_string(), "--log", log]).stdout;
+    let mut digests = std::collections::BTreeSet::new();
+    for seed in 0..8 {
+        let (first, second) = (replay(seed, "off"), replay(seed, "debug"));
+        assert_eq!(
+            String::from_utf8_lossy(&first),
+            String::from_utf8_lossy(&second)
+        );
+        digests.insert(first.rsplit(|byte| *byte == b' ').next().unwrap().to_vec());
+    }
+    assert_eq!(digests.len(), 8, "different seeds gave the same trace");
+}
