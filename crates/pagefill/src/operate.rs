@@ -40,7 +40,7 @@ impl StatusArgs {
             );
         }
         print_line(format!(
-            "Servers: {}. Tenants: {tenant_count}, of which {} have {} left to fill.\n\n{}",
+            "Servers: {}. Tenants: {tenant_count}. Filling: {}, with {} left.\n\n{}",
             nodes.len(),
             incomplete.len(),
             format_bytes(incomplete.iter().map(compute_missing_bytes).sum()),
