@@ -1,11 +1,11 @@
 //! Decides whether a [`History`] is strictly serializable, which for one tenant is linearizability
 //! of whole transactions.
 //!
-//! No search is needed: the final `event` table fixes the order of the writes, and each read names
-//! the prefix that it saw. The history is correct exactly if every read equals the state after its
-//! prefix and that order agrees with real time.
+//! No search is needed: the final `event` table fixes the order of the writes, and each read
+//! identifies the prefix that it saw, directly or through its values. The history is correct if every
+//! read equals the state after its prefix and that order agrees with real time.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, ops::RangeInclusive, time::Duration};
 
 use crate::{
     history::{History, Operation, Outcome, Read, Register},
@@ -53,7 +53,9 @@ pub struct Violation {
 struct Step<'a> {
     operation: &'a Operation,
     completed_at: Duration,
+    /// The most events that can precede the step.
     event_count_before: usize,
+    /// The fewest events that exist after it.
     event_count_after: usize,
 }
 
@@ -85,6 +87,12 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     }
     checker.check_real_time_order();
     checker.violations
+}
+
+fn intersect_ranges(ranges: impl Iterator<Item = RangeInclusive<usize>>) -> RangeInclusive<usize> {
+    ranges.fold(0..=usize::MAX, |common, range| {
+        *common.start().max(range.start())..=*common.end().min(range.end())
+    })
 }
 
 fn describe_operation(operation: &Operation) -> String {
@@ -148,18 +156,13 @@ impl<'a> Checker<'a> {
                 "SQLite saw a bad page".into(),
             );
         }
-        let mut start_states: Vec<_> = operation
-            .reads
-            .iter()
-            .map(|read| read.event_count)
+        let mut start_states: Vec<_> = (operation.reads.iter())
+            .filter_map(|read| self.check_read(operation, read))
             .collect();
-        start_states.extend(self.check_writes(operation));
-        if start_states.windows(2).any(|pair| pair[0] != pair[1]) {
+        start_states.extend(self.check_writes(operation).map(|count| count..=count));
+        if intersect_ranges(start_states.iter().cloned()).is_empty() {
             let detail = format!("statements started from event counts {start_states:?}");
             self.report_violation(ViolationKind::BrokenIsolation, operation, detail);
-        }
-        for read in &operation.reads {
-            self.check_read(operation, read);
         }
     }
 
@@ -201,23 +204,35 @@ impl<'a> Checker<'a> {
         Some(event_count_before)
     }
 
-    fn check_read(&mut self, operation: &'a Operation, read: &Read) {
-        let Read {
-            event_count,
-            newest_write_id,
-            completed_at,
-            ..
-        } = *read;
-        let expected_write_id = match event_count.checked_sub(1) {
-            Some(index) => self.history.final_events.get(index).map(|write| write.id),
-            None => Some(0),
+    /// Returns the event counts at which `read` can have happened, or `None` after a violation.
+    fn check_read(
+        &mut self,
+        operation: &'a Operation,
+        read: &Read,
+    ) -> Option<RangeInclusive<usize>> {
+        let event_counts = match read.newest_event {
+            None => intersect_ranges(
+                read.registers
+                    .iter()
+                    .map(|register| self.find_lifetime(register)),
+            ),
+            Some((event_count, newest_write_id)) => {
+                let expected_write_id = match event_count.checked_sub(1) {
+                    Some(index) => self.history.final_events.get(index).map(|write| write.id),
+                    None => Some(0),
+                };
+                if expected_write_id != Some(newest_write_id) {
+                    let detail = format!(
+                        "event {event_count} was read as write {newest_write_id}, final {expected_write_id:?}"
+                    );
+                    self.report_violation(ViolationKind::UncommittedRead, operation, detail);
+                    return None;
+                }
+                event_count..=event_count
+            }
         };
-        if expected_write_id != Some(newest_write_id) {
-            let detail = format!(
-                "event {event_count} was read as write {newest_write_id}, final {expected_write_id:?}"
-            );
-            return self.report_violation(ViolationKind::UncommittedRead, operation, detail);
-        }
+        // If the rows share no state, one of them differs from this state.
+        let event_count = *event_counts.start();
         let expected_registers: Vec<_> = (read.range.clone())
             .map(|index| match read.access_path {
                 AccessPath::Key => self.compute_register(index, event_count),
@@ -239,13 +254,36 @@ impl<'a> Checker<'a> {
                 read.registers.len(),
             );
             self.report_violation(ViolationKind::WrongRows, operation, detail);
+            return None;
         }
         self.steps.push(Step {
             operation,
-            completed_at,
-            event_count_before: event_count,
+            completed_at: read.completed_at,
+            event_count_before: *event_counts.end(),
             event_count_after: event_count,
         });
+        Some(event_counts)
+    }
+
+    /// Returns the event counts from the first to the last at which the register had its value.
+    /// A value that it never had gives every count.
+    fn find_lifetime(&self, register: &Register) -> RangeInclusive<usize> {
+        let versions = self
+            .versions_by_key
+            .get(&register.key)
+            .map_or(&[][..], Vec::as_slice);
+        let starts = [(0, register.key)]
+            .into_iter()
+            .chain(versions.iter().copied());
+        let ends = versions
+            .iter()
+            .map(|&(sequence, _)| sequence - 1)
+            .chain([usize::MAX]);
+        (starts.zip(ends))
+            .filter(|((_, value), _)| *value == register.value)
+            .map(|((start, _), end)| start..=end)
+            .reduce(|first, last| *first.start()..=*last.end())
+            .unwrap_or(0..=usize::MAX)
     }
 
     fn compute_register(&self, key: i64, event_count: usize) -> Register {

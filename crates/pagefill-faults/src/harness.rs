@@ -340,7 +340,7 @@ async fn record_restores(
             audit::check_integrity(&path)?;
             anyhow::Ok(audit::query_rows(
                 &audit::open_immutable(&path)?,
-                &AccessPath::Key.build_select(),
+                &AccessPath::Key.build_select(true),
                 [0, recorder.row_count],
             )?)
         });

@@ -29,10 +29,8 @@ pub struct Read {
     pub access_path: AccessPath,
     pub range: Range<i64>,
     pub completed_at: Duration,
-    /// The number of events that the statement saw.
-    pub event_count: usize,
-    /// The id of the newest of these events, or 0.
-    pub newest_write_id: i64,
+    /// The number of events that the statement saw and the id of the newest (or 0), if it read them.
+    pub newest_event: Option<(usize, i64)>,
     pub registers: Vec<Register>,
 }
 

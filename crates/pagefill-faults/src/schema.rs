@@ -33,16 +33,21 @@ pub enum AccessPath {
 }
 
 impl AccessPath {
-    /// Returns one statement that reads a range of registers together with the newest event.
-    pub fn build_select(self) -> String {
+    /// Returns one statement that reads a range of registers, and optionally the newest event.
+    /// Without the event it does not depend on the newest commit, which a server may exploit.
+    pub fn build_select(self, reads_newest_event: bool) -> String {
         let column = match self {
             Self::Key => "key",
             Self::Lookup => "lookup",
         };
+        let event_columns = if reads_newest_event {
+            "coalesce((SELECT max(sequence) FROM event), 0),
+             coalesce((SELECT write_id FROM event ORDER BY sequence DESC LIMIT 1), 0)"
+        } else {
+            "NULL, NULL"
+        };
         format!(
-            "SELECT coalesce((SELECT max(sequence) FROM event), 0),
-                    coalesce((SELECT write_id FROM event ORDER BY sequence DESC LIMIT 1), 0),
-                    key, value, payload
+            "SELECT {event_columns}, key, value, payload
              FROM register WHERE {column} >= ? AND {column} < ? ORDER BY {column}"
         )
     }

@@ -15,7 +15,6 @@ use pagefill_testkit::{
     HranaClient, HranaError, HranaStream, Statement, StatementResult, Value, wait_until,
 };
 use parking_lot::Mutex;
-use strum::VariantArray;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -29,9 +28,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const CLIENTS_PER_SERVER: usize = 2;
 const MAX_THINK_TIME_MS: u64 = 40;
+const PHASE_SECONDS: u64 = 3;
 const HOT_KEY_COUNT: i64 = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum RequestKind {
     AutocommitRead,
     AutocommitWrite,
@@ -94,18 +94,20 @@ impl Recorder {
         rng: &mut Rng,
         stop: &CancellationToken,
     ) {
+        let schedule_seed = rng.u64(..);
         for client_index in 0..self.clients.len() * CLIENTS_PER_SERVER {
             let (recorder, mut rng, stop) = (self.clone(), rng.fork(), stop.clone());
+            let server_index = client_index / CLIENTS_PER_SERVER;
             tasks.spawn(async move {
                 while !stop.is_cancelled() {
-                    // Interactive writes hold the write lock across round trips, so they are rarer.
-                    let index = rng.usize(..RequestKind::VARIANTS.len() + 6);
-                    let kind = *RequestKind::VARIANTS
-                        .get(index)
-                        .unwrap_or(&RequestKind::VARIANTS[index % 2]);
-                    recorder
-                        .run_transaction(client_index / CLIENTS_PER_SERVER, kind, &mut rng)
-                        .await;
+                    // A write tells a deposed owner that it is deposed, or blocks its reads. So each
+                    // server gets only reads in half of the phases, in which it could serve stale ones.
+                    let phase = recorder.read_clock().as_secs() / PHASE_SECONDS;
+                    let has_writes =
+                        Rng::with_seed(schedule_seed ^ phase ^ ((server_index as u64) << 32))
+                            .bool();
+                    let kind = choose_request_kind(has_writes, &mut rng);
+                    recorder.run_transaction(server_index, kind, &mut rng).await;
                     tokio::time::sleep(Duration::from_millis(rng.u64(..MAX_THINK_TIME_MS))).await;
                 }
             });
@@ -216,6 +218,18 @@ impl Recorder {
     }
 }
 
+fn choose_request_kind(has_writes: bool, rng: &mut Rng) -> RequestKind {
+    match rng.usize(..if has_writes { 16 } else { 5 }) {
+        0..4 => RequestKind::AutocommitRead,
+        4 => RequestKind::InteractiveRead,
+        5..11 => RequestKind::AutocommitWrite,
+        11..13 => RequestKind::Batch,
+        13 => RequestKind::FailingBatch,
+        14 => RequestKind::InteractiveWrite,
+        _ => RequestKind::InteractiveRollback,
+    }
+}
+
 fn is_indeterminate(error: &anyhow::Error) -> bool {
     error.downcast_ref::<HranaError>().is_some_and(|error| {
         matches!(error, HranaError::Transport(_))
@@ -230,11 +244,7 @@ pub fn decode_read(
     completed_at: Duration,
     rows: &[Vec<Value>],
 ) -> Read {
-    let get_state_column = |index: usize| {
-        rows.first()
-            .and_then(|row| row.get(index)?.as_integer())
-            .unwrap_or(0)
-    };
+    let get_state_column = |index: usize| rows.first()?.get(index)?.as_integer();
     let registers = rows.iter().filter_map(|row| match &row[..] {
         [
             _,
@@ -253,8 +263,9 @@ pub fn decode_read(
         access_path,
         range,
         completed_at,
-        event_count: get_state_column(0) as usize,
-        newest_write_id: get_state_column(1),
+        newest_event: get_state_column(0)
+            .map(|count| count as usize)
+            .zip(get_state_column(1)),
         registers: registers.collect(),
     }
 }
@@ -362,7 +373,7 @@ impl Transaction<'_> {
         let start = self.choose_key();
         let range = start..(start + length).min(self.recorder.row_count);
         let result = execute(Statement::new(
-            access_path.build_select(),
+            access_path.build_select(self.rng.bool()),
             [range.start.into(), range.end.into()],
         ))
         .await?;

@@ -65,8 +65,7 @@ fn build_read(interval_ms: (u64, u64), visible_ids: &[i64]) -> Operation {
         access_path: AccessPath::Key,
         range: KEY..KEY + 1,
         completed_at: operation.completed_at,
-        event_count: visible_ids.len(),
-        newest_write_id: visible_ids.last().copied().unwrap_or(0),
+        newest_event: Some((visible_ids.len(), visible_ids.last().copied().unwrap_or(0))),
         registers: vec![Register {
             key: KEY,
             value,
@@ -249,4 +248,25 @@ fn corruption_error_is_rejected_and_io_error_is_not() {
         &[],
         &[CorruptionError],
     );
+}
+
+#[test]
+fn read_without_the_newest_event_is_judged_by_its_values() {
+    let cases = [
+        (&[1][..], &[][..]),
+        (&[1, 2], &[]),
+        (&[], &[RealTimeOrder]),
+        (&[1, 3], &[WrongRows]),
+    ];
+    for (visible_ids, expected_kinds) in cases {
+        let mut read = build_read((2, 3), visible_ids);
+        read.reads[0].newest_event = None;
+        let operations = [
+            build_acknowledged((0, 1), &[1], &[1]),
+            build_unknown((0, 9), &[2]),
+            build_unknown((0, 9), &[3]),
+            read,
+        ];
+        assert_violations(&operations, &[1, 2], expected_kinds);
+    }
 }
