@@ -202,3 +202,17 @@ fn invalid_options_name_the_flag() {
         assert!(error.to_string().contains(expected), "{error}");
     }
 }
+
+#[test]
+fn connect_requires_an_access_key() {
+    let mut options = StoreOptions::for_stand_in("s3://bucket", "http://127.0.0.1:1");
+    options.credentials = None;
+    // `connect` sends no request, whatever its result.
+    let error = Store::connect(&options, Tuning::default()).err();
+    let names_the_flag =
+        error.is_some_and(|error| error.to_string().contains("--store-instance-credentials"));
+    assert_eq!(
+        names_the_flag,
+        std::env::var_os("AWS_ACCESS_KEY_ID").is_none()
+    );
+}

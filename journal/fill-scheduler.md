@@ -1,0 +1,91 @@
+# Scheduling the fill against misses
+
+## Problem
+
+Bytes in flight queue in the network, where a local priority queue cannot reorder them. With the scheduler off and eight 64 MB reads outstanding on a 1 Gbit/s link of the stand-in store, miss p99 went from 78 ms to **7,320 ms**. With 64 such reads (model), 152 misses hit their 10 s timeout.
+
+The goal is miss p99 within 1.25x idle with links at least 80% used, with no configured bandwidth, on a server's own link and on one that hundreds share. That allows about 15 ms of queue. The only signal is first-byte latency, whose noise (uniform over 30-80 ms, deviation 14 ms) is as large as the delay to be measured.
+
+## Method
+
+`cargo run --release -p pagefill-store --example fill_contention -- --help`. Misses are 4 KiB, open loop, and every byte read is checked. All servers start to fill at the same instant, and p99 and link use include that start. Runs last 30 s unless stated. "Stand-in" is HTTP on loopback. "Model" (`--virtual-time`) is a separate implementation of FIFO links with a 6 MiB window for each stream. Model figures are one seed unless stated. The machine was shared (load average 30-135 on 32 cores) during the stand-in runs. Nothing here was measured on Amazon S3 or on a real congested network.
+
+## Controllers
+
+Model; each cell is loaded p99 over idle p99, and link use. Links are in MB/s.
+
+| Servers, link | LEDBAT rule (`9351245`) | AIMD (`b8a74b2`) | Proportional (`98a1d57`, kept) |
+|---|---|---|---|
+| 1, 125 | 1.37x, 95% | 1.16x, 75% | 1.35x, 90% (mean of 6 seeds: 1.20x, 91%) |
+| 1, 1,250 | 1.10x, 91% | 1.02x, 10% | 1.07x, 92% |
+| 1, 125, long tail | 1.12x, 81% | 1.05x, 29% | 1.17x, 92% |
+| 20 share 500 | 1.25x, 99% | 1.08x, 91% | 1.15x, 94% |
+| 200 share 1,250 | 6.1x, 100% | 1.19x, 93% | 1.20x, 94% |
+| 600 share 2,500 | 10.7x, 100% | 1.24x, 92% | 1.26x, 94% |
+| 200 share 250 | 31x, 99% | 1.51x, 91% | 1.25x, 93% |
+| 100 share 1,250, long tail | 2.2x, 100% | 1.02x, 93% | 1.19x, 95% |
+| Slowest of the 600, over the mean | 0.95 | 0.41 | 0.12 |
+
+1. **LEDBAT rule:** minimum of 8 samples less the minimum of all, no pacing, whole reads. It cannot go below one read in flight, which 200 servers already find too much. Its column therefore measures the absence of pacing and division as well as the filter. `b8a74b2` removed it.
+2. **AIMD** on each round's mean, with the same pacing, division and baseline as the winner. Noise triggers decreases, so a lone server stays far below its link. It is the fairer of the two among servers. `98a1d57` removed it.
+3. **Proportional:** every sample moves the window's logarithm by a small gain times (target - inflation), where inflation is ln(latency / baseline), clipped at 0.8. Being linear, the rule averages noise over one server's samples and over all servers on a link. A ramp term (0.4 a round trip) ends when a round shows significant delay and returns after rounds without.
+
+The third was chosen because it alone is near both goals in every row. Unfairness among servers is the price; the link stays full, and slow servers take over as fast ones finish.
+
+## Results against the stand-in
+
+| Case | Idle, loaded p99 (ms) | Ratio | Link use (first 5 s) |
+|---|---|---|---|
+| No scheduler, 64 MB reads, 20 s | 78, 7,320 | 94 | 84% |
+| 1 Gbit/s, three runs | 78; 90, 90, 96 | 1.15, 1.15, 1.22 | 87-91% (74-79%) |
+| The same, duplicates off | 83, 99 | 1.20 | 90% (81%) |
+| The same, long tail | 82, 96 | 1.17 | 87% (68%) |
+| 10 Gbit/s, one tenant, 20 s | 79, 85 | 1.07 | 94% (78%) |
+| 20 servers share 250 MB/s | 78, 93 | 1.19 | 93% (78%) |
+| 100 share 500 MB/s, three runs | 78; 93, 99, 122 | 1.20, 1.27, 1.57 | 89-94% (70-81%) |
+| 100 share 1,000 MB/s, one prefix | 79, 99 | 1.26 | 86% (49%) |
+
+The three runs with 100 servers ended at load averages of 39, 83 and 65; they need repeating on a quiet machine. In one prefix the fleet settled at 3,013 requests/s of 3,500, with 20 a second throttled and no failed miss. In the model with a 2,500 MB/s link, about 1% of requests are throttled in the first 30 s, so p99 falls on either side of a retry (1.24-1.73x); over 90 s it is 1.23x.
+
+## What each part gains
+
+Model, with one part removed from an earlier tuning of the proportional rule.
+
+| Removed | Case | With | Without |
+|---|---|---|---|
+| Division of reads | 1 server, 125 | 1.18x, 91% | 1.19x, 68% |
+| Division of reads | 200 share 1,250 | 1.19x, 94% | 1.91x, 81% |
+| Calibration | 50 share 300, 300 s | 90 ms | 619 ms |
+| Higher target for small windows | the same; slowest server over the mean | 0.58 | 0.05 |
+
+**Division.** A read is sent in parts of a sixteenth of the window, 32-256 KB at the least. Parts arrive evenly and give more samples. They cost requests: about 230 a second at 1 Gbit/s instead of 80, and 24,000 a second for 600 servers on 2,500 MB/s. A 503 doubles the part size, and only lowers the window once parts reach 1 MB, because the limit is on requests.
+
+**Calibration.** A baseline learned under load contains the other servers' queue, so each server adds its target on top, without bound. All servers therefore halve their windows for 300 ms of every 5 s of the wall clock, and learn only then. It costs 3% of the link. It needs clocks that agree roughly when the servers start: over 300 s, p99 was 92 ms with no skew, 92 ms with 100 ms of skew, and 834 ms with random phases. Correctness does not depend on it.
+
+## Prefetch
+
+A scan needs 100 MB in flight to fill 10 Gbit/s at once, and that is 800 ms of queue at 1 Gbit/s. With nothing known about the link, both cannot be had. Model, scans of 144 MB, no fill:
+
+| Initial window | First scan at 10 Gbit/s | Miss p99 at 1 Gbit/s |
+|---|---|---|
+| Fixed 128 MB | 218 ms | 1,395 ms |
+| 96 MB | 217 ms | 934 ms |
+| 32 MB (kept) | 242 ms | 344 ms |
+| 16 MB | 284 ms | 207 ms |
+
+Once either window has saturated the link, a scan starts from that size. On the stand-in at 1 Gbit/s with a fill running, scans took 1.35-1.43 s (floor 1.15 s) and miss p99 was 1.26x; the model gave 1.65x. At 10 Gbit/s four successive scans took 253, 315, 357 and 376 ms. On a link that 50 filling servers saturate, they took 540-640 ms (model), with single scans up to 1.1 s in other seeds and tunings.
+
+## Wrong guesses
+
+- A low target (0.06) looked best on the first seed. Over 12 seeds a lone server used as little as 49% of its link: the baseline's standard error is 0.05 at 32 samples, and an error above the target holds the window down. The target is now 0.09-0.18 and the baseline has 64 samples before use.
+- Testing a moving mean for a shift in the store's latency fired falsely, once leaving 1% link use. Replies arrive sorted by latency, so the end of any batch looks like a shift. Whole batches are tested now.
+- Learning the first baseline at the initial window polluted it when 200 initial windows exceeded the link (2.35x). It is learned at a quarter of that window.
+- A faster ramp (0.6, 0.8) gained 4-8 points of link use over the first 5 s at 10 Gbit/s and 1-2 at 1 Gbit/s, and raised p99 in the first 3 s on a shared link from 114 to 136-142 ms.
+- With no timeout in the queue, 64 reads against a stalled store took 9,690 s to fail, one window at a time. A queued call now fails when no request has succeeded for 15 s.
+
+## Limits
+
+- The ramp costs about 1 s of link time, so a fill shorter than 5 s stays under 80%. It overshoots once: p99 over the first 3 s is 90-170 ms. With a long tail and no earlier samples, 24 seeds of an 8 s fill gave a median of 79% and a worst case of 33%.
+- The slowest server gets 0.06-0.33 of the mean rate in the first 30 s, and 0.48 over 300 s.
+- Background uploads have a fixed limit of 16 MiB in flight and no delay control.
+- Background reads that stall for one tenant alone hold their part of the window until they time out.
