@@ -219,6 +219,7 @@ impl Owner {
         let layer = self.encode_layer(&replica, &changes).await;
         let record = LogRecord::Commit(Commit {
             timestamp_ms: get_unix_time_ms(),
+            durable_slot_count: log.count_durable_slots(self.epoch),
             layer,
             receipts,
             standby: standby.clone(),

@@ -244,11 +244,11 @@ impl LayerEncoder {
         let subtrees: Vec<_> = roots.par_iter().map(plan_subtree).collect();
         for (root, mut leaves, mut overflow_pages) in subtrees {
             leaves.retain(|page| self.unclaimed_pages.remove(*page));
-            overflow_pages.retain(|page| self.unclaimed_pages.remove(*page));
             if self.summary.pages.contains(root) {
                 leaves.insert(0, root);
             }
             if !leaves.is_empty() {
+                overflow_pages.retain(|page| self.unclaimed_pages.remove(*page));
                 let index = self.summary.subtrees.len();
                 self.summary.subtrees.push(Subtree {
                     root,
@@ -326,6 +326,18 @@ impl LayerEncoder {
     }
 
     fn encode_trailer(&mut self) -> Result<(), FormatError> {
+        // Invariant: whatever the layout walk read, every page is in a frame.
+        let boot_pages: RoaringBitmap = self.boot_pages.iter().collect();
+        let mut entries = self.summary.pages.iter().zip(&self.index_entries);
+        if let Some((page_number, _)) =
+            entries.find(|(page, entry)| **entry == 0 && !boot_pages.contains(*page))
+        {
+            let reason = "the layout omitted it".into();
+            return Err(FormatError::UnreadablePage {
+                page_number,
+                reason,
+            });
+        }
         self.summary.index_offset = self.get_offset();
         encode_index(
             self.descriptor.id,

@@ -14,6 +14,11 @@ pub trait Envelope: Serialize + DeserializeOwned {
     const MAGIC: [u8; MAGIC_BYTES];
     const VERSION: u8;
 
+    /// Checks the rules that the types do not express. `decode` calls it.
+    fn validate(&self) -> Result<(), FormatError> {
+        Ok(())
+    }
+
     fn encode(&self) -> Bytes {
         let header = [&Self::MAGIC[..], &[Self::VERSION]].concat();
         let mut bytes =
@@ -50,6 +55,8 @@ pub trait Envelope: Serialize + DeserializeOwned {
                 actual: version,
             });
         }
-        postcard::from_bytes(body).map_err(|error| FormatError::malformed(Self::NAME, error))
+        let value: Self = postcard::from_bytes(body)
+            .map_err(|error| FormatError::malformed(Self::NAME, error))?;
+        value.validate().map(|()| value)
     }
 }

@@ -10,10 +10,17 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, PageNumber, TenantName, Txid, envelope::Envelope};
+use crate::{Epoch, FormatError, PageNumber, TenantName, Txid, envelope::Envelope};
 
 /// A layer is stored as objects of this size, the last one shorter.
 pub const SEGMENT_BYTES: u64 = 16 << 20;
+/// SQLite's limit on the size of a database.
+const MAX_PAGE_COUNT: u32 = u32::MAX - 1;
+/// An index entry has 44 bits for an offset.
+const MAX_LAYER_BYTES: u64 = 1 << 44;
+const MAX_TRAILER_BYTES: u64 = 1 << 30;
+/// Counters stay far enough below `u64::MAX` that arithmetic on them cannot overflow.
+pub(crate) const MAX_COUNTER: u64 = 1 << 53;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LayerKind {
@@ -89,6 +96,28 @@ pub struct LayerDescriptor {
     pub trailer_offset: u64,
     pub summary_offset: u64,
     pub length: u64,
+}
+
+impl LayerDescriptor {
+    pub fn validate(&self) -> Result<(), FormatError> {
+        let is_valid = [1, self.first_txid, self.id.last_txid, MAX_COUNTER].is_sorted()
+            && [
+                self.trailer_offset,
+                self.summary_offset,
+                self.length,
+                MAX_LAYER_BYTES,
+            ]
+            .is_sorted()
+            && self.length - self.trailer_offset <= MAX_TRAILER_BYTES
+            && self.database_page_count <= MAX_PAGE_COUNT;
+        let reject = || {
+            FormatError::malformed(
+                "layer descriptor",
+                format!("a field of {self:?} is out of range"),
+            )
+        };
+        is_valid.then_some(()).ok_or_else(reject)
+    }
 }
 
 /// A layer's descriptor and trailer: all that a reader needs before its first ranged read.

@@ -25,6 +25,14 @@ impl Position {
         }
     }
 
+    /// Returns the first position of the next epoch.
+    pub fn get_next_epoch(self) -> Self {
+        Self {
+            epoch: self.epoch.saturating_add(1),
+            slot: 0,
+        }
+    }
+
     /// The inverse of `to_string`.
     pub fn parse(text: &str) -> Option<Self> {
         let (epoch, slot) = text.split_once('-')?;
@@ -80,6 +88,9 @@ pub struct Receipt {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     pub timestamp_ms: u64,
+    /// How many slots of this epoch held durable commits when this record was sent. It tells a
+    /// lost record from the gap that an owner leaves when it fails with several in flight.
+    pub durable_slot_count: u64,
     pub layer: Option<LayerImage>,
     pub receipts: Vec<Receipt>,
     /// `Some` replaces the standby.
@@ -207,10 +218,7 @@ impl LogState {
             Successor::Released => {}
             Successor::Deleted => self.is_deleted = true,
         }
-        self.position = Position {
-            epoch: self.position.epoch.saturating_add(1),
-            slot: 0,
-        };
+        self.position = self.position.get_next_epoch();
         self.epoch_nonce = seal.nonce;
     }
 

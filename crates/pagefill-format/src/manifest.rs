@@ -2,8 +2,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, LayerDescriptor, LayerId, LogState, PageSize, Position, TenantName, Txid,
-    envelope::Envelope,
+    Epoch, FormatError, LayerDescriptor, LayerId, LogState, PageSize, Position, TenantName, Txid,
+    envelope::Envelope, layer::MAX_COUNTER,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,10 +73,51 @@ impl Manifest {
     }
 }
 
+/// Fails unless `layers` cover txids 1 to `last_txid` without gaps.
+fn validate_chain(layers: &[LayerDescriptor], last_txid: Txid) -> Result<(), FormatError> {
+    let reject = |reason: String| Err(FormatError::malformed("layer chain", reason));
+    let mut txid = 0;
+    for layer @ LayerDescriptor { id, first_txid, .. } in layers {
+        layer.validate()?;
+        if *first_txid != txid + 1 {
+            return reject(format!(
+                "layer {id} starts at txid {first_txid}, expected {}",
+                txid + 1
+            ));
+        }
+        txid = id.last_txid;
+    }
+    match txid > 0 && txid == last_txid {
+        true => Ok(()),
+        false => reject(format!("layers end at txid {txid}, expected {last_txid}")),
+    }
+}
+
 impl Envelope for Manifest {
     const NAME: &'static str = "manifest";
     const MAGIC: [u8; 4] = *b"PFMF";
     const VERSION: u8 = 1;
+
+    fn validate(&self) -> Result<(), FormatError> {
+        let Position { epoch, slot } = self.state.position;
+        let txids = self
+            .restore_points
+            .iter()
+            .map(|point| point.txid)
+            .chain([self.state.txid]);
+        if self.revision.max(epoch).max(slot) > MAX_COUNTER || !txids.is_sorted() {
+            return Err(FormatError::malformed(
+                Self::NAME,
+                "a revision, position or txid is out of range",
+            ));
+        }
+        if self.lifecycle == TenantLifecycle::Active {
+            validate_chain(&self.layers, self.state.txid)?;
+        }
+        self.restore_points
+            .iter()
+            .try_for_each(|point| validate_chain(&point.layers, point.txid))
+    }
 }
 
 /// Copies of layer trailers under a fixed key, so that an open fetches them beside the manifest.

@@ -58,16 +58,17 @@ impl<'a> IndexBlock<'a> {
     }
 
     /// Returns the byte range of the frame that holds the page of zero-based `rank`.
-    pub fn get_frame_range(&self, rank: u64) -> Result<Range<u64>, FormatError> {
+    /// Frames end at or before `index_offset`.
+    pub fn get_frame_range(&self, rank: u64, index_offset: u64) -> Result<Range<u64>, FormatError> {
         let entry = self
             .0
             .get((rank % ENTRIES_PER_BLOCK) as usize)
             .map_or(0, |bytes| u64::from_le_bytes(*bytes));
         let (offset, length) = (entry >> LENGTH_BITS, entry & ((1 << LENGTH_BITS) - 1));
-        if length == 0 {
+        if length == 0 || offset + length > index_offset {
             return Err(FormatError::malformed(
                 NAME,
-                format!("no entry for rank {rank}"),
+                format!("no valid entry for rank {rank}"),
             ));
         }
         Ok(offset..offset + length)

@@ -158,6 +158,8 @@ impl TenantBucket {
                 revision,
                 ..change(current)?
             };
+            // No reader could open the tenant again if an invalid manifest were stored.
+            manifest.validate()?;
             if self
                 .store
                 .replace(&key, manifest.encode(), version.as_ref(), Priority::Commit)

@@ -12,7 +12,7 @@ use pagefill_format::{
 use pagefill_store::Priority;
 
 use crate::{
-    COLLECTION_GRACE, Compactor, Log, StorageError, TenantBucket, get_unix_time_ms,
+    COLLECTION_GRACE, Compactor, StorageError, TenantBucket, get_unix_time_ms,
     retention::count_expired_points,
 };
 
@@ -24,7 +24,7 @@ pub struct Garbage {
 }
 
 /// The layer segments of a tenant, and the pins that no fork needs any more.
-struct Inventory {
+pub(crate) struct Inventory {
     segments: Vec<(String, LayerId)>,
     released_pins: Vec<ForkPin>,
 }
@@ -43,7 +43,7 @@ async fn is_pin_needed(origin: &TenantBucket, pin: &ForkPin) -> Result<bool, Sto
 }
 
 impl Inventory {
-    async fn take(bucket: &TenantBucket, pins: &[ForkPin]) -> Result<Self, StorageError> {
+    pub async fn take(bucket: &TenantBucket, pins: &[ForkPin]) -> Result<Self, StorageError> {
         let prefix = bucket.format_key("layers/");
         let parse_key = |key: &str| LayerId::parse(key.strip_prefix(&prefix)?.split_once('.')?.0);
         let entries = bucket.store.list(&prefix, Priority::Upkeep).await?;
@@ -63,14 +63,14 @@ impl Inventory {
         })
     }
 
-    fn release_pins(&self, manifest: &mut Manifest) {
+    pub fn release_pins(&self, manifest: &mut Manifest) {
         manifest
             .pins
             .retain(|pin| !self.released_pins.contains(pin));
     }
 
     /// `manifest` was committed, by the owner of `epoch`, after the inventory was taken.
-    async fn find_garbage(
+    pub async fn find_garbage(
         self,
         bucket: &TenantBucket,
         manifest: &Manifest,
@@ -174,79 +174,4 @@ impl Compactor {
             .find_garbage(bucket, &manifest, self.epoch, unpublished)
             .await
     }
-}
-
-/// Turns the manifest into a tombstone that holds `state` and keeps only the pins of forks.
-pub(crate) async fn write_tombstone(
-    bucket: &TenantBucket,
-    state: &LogState,
-) -> Result<(), StorageError> {
-    let clear_manifest = |manifest: &mut Manifest| {
-        if manifest.state.first_epoch != state.first_epoch {
-            return Err(bucket.report_superseded());
-        }
-        (manifest.layers, manifest.trailers, manifest.restore_points) = Default::default();
-        manifest.lifecycle = TenantLifecycle::Deleted;
-        if state.position > manifest.state.position {
-            manifest.state = state.clone();
-        }
-        Ok(())
-    };
-    bucket.update_manifest(clear_manifest).await?;
-    Ok(bucket
-        .store
-        .delete(
-            &[bucket.format_registry_key(), bucket.format_key("boot")],
-            Priority::Commit,
-        )
-        .await?)
-}
-
-/// Writes the tombstone of a tenant whose log ends in a deletion. Returns whether the tenant is gone.
-pub async fn finish_deletion(bucket: &TenantBucket) -> Result<bool, StorageError> {
-    let state = match Log::open_current(bucket.clone(), Priority::Commit).await {
-        Ok(log) => log.lock_head().state.clone(),
-        Err(StorageError::TenantNotFound(_)) => return Ok(true),
-        Err(error) => return Err(error),
-    };
-    if state.is_deleted {
-        write_tombstone(bucket, &state).await?;
-    }
-    Ok(state.is_deleted)
-}
-
-/// Deletes what a deleted tenant left, and withdraws the request to sweep once no fork pins a layer.
-pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<(), StorageError> {
-    finish_deletion(bucket).await?;
-    match bucket.read_manifest(Priority::Upkeep).await? {
-        Some(manifest) if manifest.lifecycle == TenantLifecycle::Deleted => {
-            let inventory = Inventory::take(bucket, &manifest.pins).await?;
-            let release_pins = |manifest: &mut Manifest| {
-                inventory.release_pins(manifest);
-                (manifest.lifecycle == TenantLifecycle::Deleted)
-                    .then_some(())
-                    .ok_or_else(|| bucket.report_superseded())
-            };
-            let manifest = bucket.update_manifest(release_pins).await?;
-            inventory
-                .find_garbage(
-                    bucket,
-                    &manifest,
-                    manifest.state.position.epoch,
-                    BTreeSet::new(),
-                )
-                .await?
-                .delete()
-                .await?;
-            if !manifest.pins.is_empty() {
-                return Ok(());
-            }
-        }
-        // The name is in use again, and its owner collects the earlier tenant's objects.
-        _ => {}
-    }
-    Ok(bucket
-        .store
-        .delete(&[bucket.format_deletion_key()], Priority::Upkeep)
-        .await?)
 }

@@ -15,8 +15,8 @@ use pagefill_store::{Priority, Store, StoreError};
 
 use crate::{
     BackupReport, Layer, LayerStack, Progress, RestoreTarget, StorageError, TenantBucket,
-    collection::write_tombstone,
     compaction::MIN_TAIL_LENGTH_HINT,
+    deletion::{withdraw_sweep_request, write_tombstone},
     finish_deletion, get_unix_time_ms,
     image::Image,
     restore::{RestorePlan, retry_collected},
@@ -49,6 +49,7 @@ async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
                 position: Position { epoch, slot: 0 },
                 epoch_nonce: fastrand::u64(..),
                 first_epoch: epoch,
+                timestamp_ms: get_unix_time_ms(),
                 history,
                 ..LogState::default()
             },
@@ -74,11 +75,13 @@ async fn create_tenant<F: Future<Output = Result<LayerStack, StorageError>>>(
     build_layers: impl FnOnce(Epoch) -> F,
 ) -> Result<BackupReport, StorageError> {
     let reserved = reserve_name(bucket).await?;
-    let stack = match build_layers(reserved.first_epoch).await {
-        Ok(stack) => stack,
+    // If this process dies, a sweep deletes its uploads and releases its pins.
+    let stack = match tokio::try_join!(biased; bucket.request_sweep(), build_layers(reserved.first_epoch))
+    {
+        Ok(((), stack)) => stack,
         Err(error) => {
             // If this fails as well, the name stays pending, which a later creation supersedes.
-            let _ = tokio::try_join!(biased; bucket.request_sweep(), write_tombstone(bucket, &reserved));
+            let _ = write_tombstone(bucket, &reserved).await;
             return Err(error);
         }
     };
@@ -96,7 +99,9 @@ async fn create_tenant<F: Future<Output = Result<LayerStack, StorageError>>>(
         bucket.store.put(&registry_key, Default::default(), Priority::Commit),
     )?;
     let activate = |manifest: &mut Manifest| {
-        if manifest.state.first_epoch != reserved.first_epoch {
+        if manifest.state.first_epoch != reserved.first_epoch
+            || manifest.lifecycle == TenantLifecycle::Deleted
+        {
             return Err(bucket.report_superseded());
         }
         if manifest.lifecycle == TenantLifecycle::Pending {
@@ -112,7 +117,9 @@ async fn create_tenant<F: Future<Output = Result<LayerStack, StorageError>>>(
         }
         Ok(())
     };
-    bucket.update_manifest(activate).await?;
+    let manifest = bucket.update_manifest(activate).await?;
+    // If this fails, the next sweep withdraws the request.
+    _ = withdraw_sweep_request(bucket, manifest.revision).await;
     Ok(BackupReport::new(&stack))
 }
 

@@ -1,6 +1,6 @@
 use std::{io, path::Path};
 
-use pagefill_format::{FormatError, TenantName};
+use pagefill_format::{FormatError, TenantName, Txid};
 use pagefill_store::StoreError;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -19,6 +19,10 @@ pub enum StorageError {
     TenantExists(TenantName),
     #[error("another writer has changed the manifest of tenant {0}")]
     Superseded(TenantName),
+    #[error(
+        "log record {key} is missing although later records follow it; the log is readable up to txid {txid}"
+    )]
+    LogGap { key: String, txid: Txid },
     #[error("no restore point at {target}; {nearest}")]
     NoRestorePoint { target: String, nearest: String },
 }

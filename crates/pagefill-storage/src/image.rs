@@ -95,7 +95,7 @@ pub async fn upload_layer(
 
 /// Reads the current version of each page of `pages` that `stack` holds, and passes it to `consume`.
 /// Returns the pages that were read.
-pub(crate) async fn stream_pages(
+async fn stream_pages(
     stack: &LayerStack,
     pages: RoaringBitmap,
     priority: Priority,

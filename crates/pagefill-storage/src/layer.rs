@@ -12,8 +12,8 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use pagefill_format::{
-    FormatError, LayerDescriptor, LayerId, LayerImage, LayerSummary, PageNumber, PageSize,
-    SEGMENT_BYTES,
+    FormatError, LayerDescriptor, LayerId, LayerImage, LayerKind, LayerSummary, PageNumber,
+    PageSize, SEGMENT_BYTES,
     envelope::Envelope,
     frame::{Frame, measure_whole_frames},
     page_index::{BLOCK_BYTES, ENTRIES_PER_BLOCK, IndexBlock, get_index_length},
@@ -182,6 +182,7 @@ impl Layer {
             descriptor,
             trailer,
         } = image;
+        descriptor.validate()?;
         let reject =
             || FormatError::malformed("layer trailer", "its offsets disagree with its descriptor");
         let get_section = |range: Range<u64>| {
@@ -222,9 +223,13 @@ impl Layer {
         }
         subtrees.sort_unstable_by_key(|subtree| subtree.root);
 
-        let is_consistent = summary.nonce == descriptor.id.nonce
+        let is_consistent = trailer.len() as u64 == descriptor.length - descriptor.trailer_offset
+            && summary.nonce == descriptor.id.nonce
             && end <= summary.index_offset
             && !summary.pages.contains(0)
+            && boot_frames
+                .keys()
+                .all(|page_number| summary.pages.contains(*page_number))
             && summary.pages.max() <= Some(descriptor.database_page_count)
             && match summary.boot_offset.checked_sub(summary.index_offset) {
                 Some(0) => summary
@@ -247,6 +252,34 @@ impl Layer {
             index_file: OnceLock::new(),
             cached_blocks: Mutex::default(),
         })
+    }
+
+    /// Fails unless the layer's segments end in its trailer, of which a reader may have had a copy.
+    pub(crate) async fn verify_stored_trailer(
+        &self,
+        priority: Priority,
+    ) -> Result<(), StorageError> {
+        let (id, range) = (
+            self.get_id(),
+            self.descriptor.trailer_offset..self.descriptor.length,
+        );
+        if id.kind == LayerKind::Commit && self.get_resident_frames().is_some() {
+            return Ok(());
+        }
+        let key = self
+            .bucket
+            .format_segment_key(id, range.start / SEGMENT_BYTES);
+        let mismatch = || {
+            blame_object(&key)(FormatError::malformed(
+                "layer trailer",
+                "it differs from its copy",
+            ))
+        };
+        retry_corrupt_read(|| async {
+            let stored = read_segments(&self.bucket, id, range.clone(), priority).await?;
+            (stored == self.trailer).then_some(()).ok_or_else(mismatch)
+        })
+        .await
     }
 
     pub fn get_id(&self) -> LayerId {
@@ -504,7 +537,7 @@ impl Layer {
             let block_number = ranks[0] / ENTRIES_PER_BLOCK;
             let block = IndexBlock::parse(self.get_id(), block_number, &blocks[&block_number])?;
             for rank in ranks {
-                frames.push(block.get_frame_range(*rank)?);
+                frames.push(block.get_frame_range(*rank, self.index_range.start)?);
             }
         }
         Ok(frames)

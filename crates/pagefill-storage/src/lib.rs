@@ -5,6 +5,7 @@ mod bucket;
 mod collection;
 mod compaction;
 mod creation;
+mod deletion;
 mod error;
 mod image;
 mod layer;
@@ -14,17 +15,20 @@ mod restore;
 mod retention;
 mod stack;
 mod task;
+mod verification;
 
 pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants};
-pub use collection::{Garbage, finish_deletion, sweep_deleted_tenant};
+pub use collection::Garbage;
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use creation::{create_empty_tenant, fork_tenant, import_database};
+pub use deletion::{finish_deletion, sweep_deleted_tenant};
 pub use error::StorageError;
 pub use image::{upload_layer, write_pages};
 pub use layer::{FrameRun, Layer, SubtreeExtent};
 pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, ReceiptLookup};
-pub use restore::{BackupReport, RestoreTarget, restore_database, verify_tenant};
+pub use restore::{BackupReport, RestoreTarget, restore_database};
 pub use stack::LayerStack;
 pub use task::{
     BlockingExecutor, Progress, block_on, get_unix_time_ms, install_blocking_executor, run_blocking,
 };
+pub use verification::verify_tenant;

@@ -5,6 +5,7 @@
 //! - A collected slot looks free. So a free slot or a seal counts only if a manifest read, sent
 //!   less than `COLLECTION_GRACE` earlier, had its floor at or below that slot. A commit always
 //!   counts, because only the owner of an epoch writes commits in it.
+//! - A slot that a later record proves to have held a commit never counts as the end of the log.
 //! - No lock is held across a request, so probes, seals and appends may run concurrently.
 
 use std::{
@@ -14,7 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesOrdered};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream::FuturesOrdered};
 use pagefill_format::{
     BootPack, Epoch, LogRecord, LogState, Manifest, Position, Receipt, RequestId, Seal,
     TenantLifecycle, Txid, envelope::Envelope,
@@ -28,7 +29,12 @@ use crate::{Layer, LayerStack, StorageError, TenantBucket};
 /// The least time between the commit of a manifest and the deletion of anything that it released.
 pub const COLLECTION_GRACE: Duration = Duration::from_secs(5);
 const MAX_WINDOW: u64 = 256;
+/// The least window of `open_current`, and so about the longest run of lost records that it detects.
+const MIN_AUDIT_WINDOW: u64 = 64;
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
+
+/// A position, and its record unless the slot is free.
+type Slot = (Position, Option<LogRecord>);
 
 pub trait LogObserver: Send + Sync {
     /// Called after every change of the head, in order, with the head locked.
@@ -43,6 +49,10 @@ pub struct LogHead {
     pub manifest: Arc<Manifest>,
     /// When the latest request that returned the manifest was sent.
     manifest_read_at: Instant,
+    /// Records past the head have shown that the log reaches at least this position.
+    proven_position: Position,
+    /// Whether the slots past the end of the log have been searched for such records.
+    is_end_checked: bool,
     responses: VecDeque<(RequestId, Bytes)>,
     response_bytes: usize,
 }
@@ -77,13 +87,19 @@ impl LogHead {
             .iter()
             .rev()
             .take_while(|end| end.seal_position >= floor);
-        sealed.map(|end| end.seal_position.slot + 1).sum::<u64>() + self.state.position.slot
-            - floor.slot
+        sealed
+            .map(|end| end.seal_position.add_slots(1).slot)
+            .fold(self.state.position.slot, u64::saturating_add)
+            .saturating_sub(floor.slot)
     }
 
     fn can_trust_slot(&self, position: Position) -> bool {
         self.manifest.state.position <= position
             && self.manifest_read_at.elapsed() < COLLECTION_GRACE
+    }
+
+    fn is_commit_proven(&self, position: Position) -> bool {
+        self.proven_position.epoch == position.epoch && self.proven_position.slot > position.slot
     }
 
     fn keep_responses(&mut self, receipts: Vec<Receipt>) {
@@ -141,6 +157,8 @@ impl Log {
             stack: stack.into(),
             manifest: manifest.into(),
             manifest_read_at,
+            proven_position: Position::default(),
+            is_end_checked: false,
             responses: VecDeque::new(),
             response_bytes: 0,
         };
@@ -158,9 +176,13 @@ impl Log {
         priority: Priority,
     ) -> Result<Self, StorageError> {
         let log = Self::open(bucket, priority).await?;
-        let window = log.lock_head().manifest.tail_length_hint;
-        log.catch_up(window.into(), priority).await?;
+        log.read_to_end(priority).await?;
         Ok(log)
+    }
+
+    pub(crate) async fn read_to_end(&self, priority: Priority) -> Result<(), StorageError> {
+        let window = u64::from(self.lock_head().manifest.tail_length_hint);
+        self.catch_up(window.max(MIN_AUDIT_WINDOW), priority).await
     }
 
     pub fn set_observer(&self, observer: Weak<dyn LogObserver>) {
@@ -173,6 +195,23 @@ impl Log {
 
     pub fn get_position(&self) -> Position {
         *self.position.borrow()
+    }
+
+    /// Returns the `durable_slot_count` of a commit that the owner of `epoch` sends now.
+    pub fn count_durable_slots(&self, epoch: Epoch) -> u64 {
+        let position = self.get_position();
+        if position.epoch == epoch {
+            position.slot
+        } else {
+            0
+        }
+    }
+
+    fn report_gap(&self, head: &LogHead) -> StorageError {
+        StorageError::LogGap {
+            key: self.bucket.format_record_key(head.state.position),
+            txid: head.state.txid,
+        }
     }
 
     /// Returns once the record at `position` is applied, by whichever task.
@@ -201,6 +240,9 @@ impl Log {
         }
         let layer = match &record {
             LogRecord::Seal(_) if !head.can_trust_slot(position) => return Ok(false),
+            LogRecord::Seal(_) if head.is_commit_proven(position) => {
+                return Err(self.report_gap(&head));
+            }
             LogRecord::Seal(_) => None,
             LogRecord::Commit(commit) => commit.layer.clone(),
         };
@@ -290,37 +332,99 @@ impl Log {
             .map(|(record, _)| record))
     }
 
-    /// Reads the log, `window` slots at a time at first, until it finds a free slot. On return the
-    /// head holds every commit that was durable when the call began.
-    pub async fn catch_up(&self, mut window: u64, priority: Priority) -> Result<(), StorageError> {
-        while !self.lock_head().state.is_deleted {
-            let start = self.get_position();
-            let read_window = async {
-                let read_slot = |position| async move {
-                    (
-                        position,
-                        Self::read_record(&self.bucket, position, priority).await,
-                    )
-                };
-                let mut reads: FuturesOrdered<_> = (0..window.clamp(1, MAX_WINDOW))
-                    .map(|index| read_slot(start.add_slots(index)))
-                    .collect();
-                while let Some((position, record)) = reads.next().await {
-                    match record? {
-                        Some(commit @ LogRecord::Commit(_)) => self.apply(position, commit)?,
-                        end => return Ok(Some((position, end))),
-                    };
+    fn record_proof(&self, position: Position) {
+        let mut head = self.lock_head();
+        head.proven_position = head.proven_position.max(position);
+    }
+
+    /// Applies the commits at the front of `slots`, and returns the first slot without one.
+    ///
+    /// Later slots are searched for proof that the log goes on: all of them if `is_exhaustive`,
+    /// and otherwise those whose responses have arrived.
+    async fn apply_window(
+        &self,
+        mut slots: impl Stream<Item = Result<Slot, StorageError>> + Unpin,
+        is_exhaustive: bool,
+    ) -> Result<Option<Slot>, StorageError> {
+        let end = loop {
+            match slots.try_next().await? {
+                Some((position, Some(commit @ LogRecord::Commit(_)))) => {
+                    self.apply(position, commit)?
                 }
-                Ok(None)
+                Some(end) => break end,
+                None => return Ok(None),
             };
-            match tokio::try_join!(biased; read_window, self.renew_manifest(priority))?.0 {
-                Some((position, None)) if self.lock_head().can_trust_slot(position) => break,
-                Some((position, Some(seal))) => _ = self.apply(position, seal)?,
-                Some(_) => {}
-                None => window = (window * 4).min(MAX_WINDOW),
+        };
+        while let Some(slot) = match is_exhaustive {
+            true => slots.next().await,
+            false => slots.next().now_or_never().flatten(),
+        } {
+            if let Ok((position, Some(LogRecord::Commit(commit)))) = slot {
+                let slot = commit.durable_slot_count;
+                self.record_proof(Position { slot, ..position });
             }
         }
-        Ok(())
+        Ok(Some(end))
+    }
+
+    /// Reads the log, `window` slots at a time at first, until it finds a free slot. On return the
+    /// head holds every commit that was durable when the call began.
+    ///
+    /// The first call waits for whole windows and probes the next epoch, to detect a lost record.
+    pub async fn catch_up(&self, mut window: u64, priority: Priority) -> Result<(), StorageError> {
+        let read_slot = |position| async move {
+            Ok((
+                position,
+                Self::read_record(&self.bucket, position, priority).await?,
+            ))
+        };
+        loop {
+            let (start, proven_position, is_exhaustive) = match self.lock_head() {
+                head if head.state.is_deleted => return Ok(()),
+                head => (
+                    head.state.position,
+                    head.proven_position,
+                    !head.is_end_checked,
+                ),
+            };
+            window = window.clamp(1 + u64::from(is_exhaustive), MAX_WINDOW);
+            let reads: FuturesOrdered<_> = (0..window)
+                .map(|index| read_slot(start.add_slots(index)))
+                .collect();
+            let probe_next_epoch = async {
+                let position = start.get_next_epoch();
+                Ok(is_exhaustive && read_slot(position).await?.1.is_some())
+            };
+            let (end, has_next_epoch, ()) = tokio::try_join!(
+                biased;
+                self.apply_window(reads, is_exhaustive),
+                probe_next_epoch,
+                self.renew_manifest(priority),
+            )?;
+            // The last slot of a window has none after it that could prove a gap.
+            let last_position = start.add_slots(window - 1);
+            match end.filter(|(position, _)| !is_exhaustive || *position < last_position) {
+                None => window *= 4,
+                Some((position, Some(seal))) => _ = self.apply(position, seal)?,
+                Some((position, None)) => {
+                    if has_next_epoch {
+                        self.record_proof(start.get_next_epoch());
+                    }
+                    let mut head = self.lock_head();
+                    if !head.can_trust_slot(position) {
+                        continue;
+                    }
+                    if head.proven_position <= position {
+                        head.is_end_checked = true;
+                        return Ok(());
+                    }
+                    // Only a proof from before the request counts: the slot may have been filled since.
+                    if proven_position > position && head.state.position == position {
+                        return Err(self.report_gap(&head));
+                    }
+                }
+            }
+        }
     }
 
     /// Creates the record at `position`. Returns the record that was there instead, if any.
@@ -369,36 +473,30 @@ impl Log {
                 }
                 head.state.position
             };
+            if self.lock_head().proven_position > start {
+                // A seal must not take the slot of a lost record.
+                self.catch_up(window, Priority::Urgent).await?;
+                continue;
+            }
             let claim_slot = async |position| {
                 tokio::select! {
                     biased;
                     () = self.wait_past(position) => Ok(None),
                     other = self.create_record(position, &bytes, Priority::Urgent) => {
-                        other.map(|other| Some((position, other.unwrap_or_else(|| record.clone()))))
+                        other.map(|other| Some((position, other.or_else(|| Some(record.clone())))))
                     }
                 }
             };
-            let claim_window = async {
-                let mut claims: FuturesOrdered<_> = (0..window.clamp(1, MAX_WINDOW))
-                    .map(|index| claim_slot(start.add_slots(index)))
-                    .collect();
-                while let Some(claim) = claims.next().await {
-                    match claim? {
-                        Some((position, commit @ LogRecord::Commit(_))) => {
-                            _ = self.apply(position, commit)?
-                        }
-                        Some(first_seal) => return Ok(Some(first_seal)),
-                        None => {}
-                    }
-                }
-                Ok(None)
-            };
-            if let (Some((position, first_seal)), ()) =
+            let claims: FuturesOrdered<_> = (0..window.clamp(1, MAX_WINDOW))
+                .map(|index| claim_slot(start.add_slots(index)))
+                .collect();
+            let claim_window = self.apply_window(claims.try_filter_map(future::ok), false);
+            if let (Some((position, Some(first_seal))), ()) =
                 tokio::try_join!(biased; claim_window, self.renew_manifest(Priority::Urgent))?
             {
                 self.apply(position, first_seal)?;
             }
-            window = (window * 4).min(MAX_WINDOW);
+            window = window.saturating_mul(4).min(MAX_WINDOW);
         }
     }
 }

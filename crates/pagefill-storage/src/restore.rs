@@ -1,20 +1,17 @@
-//! Eager restore and verification, with no server.
+//! Eager restore, with no server.
 
 use std::{
     fmt,
     path::Path,
-    time::{Duration, SystemTime},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use futures::{StreamExt, stream};
-use pagefill_format::{
-    FormatError, LogRecord, LogState, Manifest, PageSize, RestorePoint, TenantName, Txid,
-};
+use pagefill_format::{LogRecord, LogState, Manifest, PageSize, RestorePoint, TenantName, Txid};
 use pagefill_store::{Priority, Store, StoreError};
 
 use crate::{
-    Layer, LayerStack, Log, Progress, StorageError, TenantBucket,
-    image::{Image, check_coverage, stream_pages},
+    Layer, LayerStack, Log, Progress, StorageError, TenantBucket, image::Image,
     task::to_unix_time_ms,
 };
 
@@ -22,6 +19,8 @@ const REPLAY_CONCURRENCY: usize = 64;
 const MAX_REPLAY_BATCH_BYTES: u64 = 64 << 20;
 /// An attempt fails when the owner compacts and collects a layer before it is read.
 const MAX_ATTEMPT_COUNT: usize = 5;
+/// The last second of the year 9999.
+const MAX_RFC3339_TIME: Duration = Duration::from_secs(253_402_300_799);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RestoreTarget {
@@ -54,7 +53,8 @@ impl fmt::Display for RestoreTarget {
             Self::Latest => formatter.write_str("the latest txid"),
             Self::Txid(txid) => write!(formatter, "txid {txid}"),
             Self::Timestamp(time) => {
-                humantime::format_rfc3339_millis((*time).max(SystemTime::UNIX_EPOCH)).fmt(formatter)
+                let time = (*time).clamp(UNIX_EPOCH, UNIX_EPOCH + MAX_RFC3339_TIME);
+                humantime::format_rfc3339_millis(time).fmt(formatter)
             }
         }
     }
@@ -63,7 +63,7 @@ impl fmt::Display for RestoreTarget {
 fn describe_point(txid: Txid, timestamp_ms: u64) -> String {
     format!(
         "txid {txid} at {}",
-        RestoreTarget::Timestamp(SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp_ms))
+        RestoreTarget::Timestamp(UNIX_EPOCH + Duration::from_millis(timestamp_ms))
     )
 }
 
@@ -115,7 +115,13 @@ pub(crate) struct RestorePlan {
 
 impl RestorePlan {
     pub async fn new(bucket: &TenantBucket, target: RestoreTarget) -> Result<Self, StorageError> {
-        let log = Log::open_current(bucket.clone(), Priority::Commit).await?;
+        let log = Log::open(bucket.clone(), Priority::Commit).await?;
+        match (log.read_to_end(Priority::Commit).await, target) {
+            // A state before a lost record is still exact.
+            (Err(StorageError::LogGap { txid, .. }), RestoreTarget::Txid(target))
+                if target <= txid => {}
+            (result, _) => result?,
+        }
         let (manifest, end, stack): (std::sync::Arc<Manifest>, _, _) = {
             let head = log.lock_head();
             (
@@ -272,6 +278,9 @@ pub async fn restore_database(
     progress: Progress<'_>,
 ) -> Result<BackupReport, StorageError> {
     let to_error = StorageError::for_path(path);
+    if path.exists() {
+        return Err(to_error(std::io::ErrorKind::AlreadyExists.into()));
+    }
     let absolute_path = std::path::absolute(path).map_err(&to_error)?;
     let directory = absolute_path.parent().unwrap_or(&absolute_path);
     retry_collected(|| async {
@@ -301,64 +310,6 @@ pub async fn restore_database(
             page_count: image.page_count,
             ..BackupReport::new(&plan.base)
         })
-    })
-    .await
-}
-
-async fn read_every_layer(stack: &LayerStack, progress: Progress<'_>) -> Result<(), StorageError> {
-    let total_bytes = stack.page_size.to_byte_count(
-        stack
-            .layers
-            .iter()
-            .map(|layer| layer.pages.len())
-            .sum::<u64>(),
-    );
-    let mut done_bytes = 0;
-    for layer in stack.layers.iter().rev() {
-        let single = LayerStack {
-            page_size: stack.page_size,
-            layers: vec![layer.clone()],
-        };
-        let report = |layer_bytes: u64, _| progress(done_bytes + layer_bytes, total_bytes);
-        stream_pages(
-            &single,
-            layer.pages.clone(),
-            Priority::Bulk,
-            |_| Ok(()),
-            &report,
-        )
-        .await?;
-        done_bytes += stack.page_size.to_byte_count(layer.pages.len());
-    }
-    Ok(())
-}
-
-/// Checks the txid chain, every index block and frame of every current layer, and that each page is stored.
-pub async fn verify_tenant(
-    store: &Store,
-    tenant: &TenantName,
-    progress: Progress<'_>,
-) -> Result<BackupReport, StorageError> {
-    retry_collected(|| async {
-        let RestorePlan {
-            mut base,
-            tail,
-            end,
-            ..
-        } = RestorePlan::new(&TenantBucket::new(store, tenant), RestoreTarget::Latest).await?;
-        base.layers
-            .extend(tail.into_iter().flat_map(|tail| tail.layers));
-        if base.get_txid() != end.txid {
-            let reason = format!(
-                "layers end at txid {}, expected {}",
-                base.get_txid(),
-                end.txid
-            );
-            return Err(FormatError::malformed("layer chain", reason).into());
-        }
-        check_coverage(&base.assign_pages(base.list_pages()).1, &Default::default())?;
-        read_every_layer(&base, progress).await?;
-        Ok(BackupReport::new(&base))
     })
     .await
 }

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pagefill_format::{FormatError, LayerDescriptor, LayerId, PageNumber, PageSize, Txid};
+use pagefill_format::{LayerDescriptor, LayerId, PageNumber, PageSize, Txid};
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
 
@@ -20,7 +20,7 @@ pub struct LayerStack {
 }
 
 impl LayerStack {
-    /// Opens `descriptors`, which must start at txid 1, reusing `known_layers` and `trailers`.
+    /// Opens `descriptors`, a chain from a manifest, reusing `known_layers` and `trailers`.
     pub(crate) async fn load(
         bucket: &TenantBucket,
         page_size: PageSize,
@@ -29,15 +29,6 @@ impl LayerStack {
         trailers: &[(LayerId, Bytes)],
         priority: Priority,
     ) -> Result<Self, StorageError> {
-        let mut expected_txid = 1;
-        for LayerDescriptor { id, first_txid, .. } in descriptors {
-            if *first_txid != expected_txid {
-                let reason =
-                    format!("layer {id} starts at txid {first_txid}, expected {expected_txid}");
-                return Err(FormatError::malformed("layer chain", reason).into());
-            }
-            expected_txid = id.last_txid.saturating_add(1);
-        }
         let layers = descriptors.iter().map(|descriptor| async move {
             if let Some(layer) = known_layers
                 .iter()

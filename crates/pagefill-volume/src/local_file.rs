@@ -33,6 +33,8 @@ const COMPLETE_NAME: &str = "database.sqlite";
 const CHECKSUMS_NAME: &str = "checksums";
 const PRESENCE_NAME: &str = "presence";
 const CHECKSUM_ALLOCATION_BYTES: u64 = 64 << 10;
+/// How many syncs the checksums may be ahead of the presence file.
+const MAX_SYNC_COUNT_LEAD: u32 = 1 << 10;
 
 /// Invariant: each page of `pages` that no commit after `mark` changes has the right contents on
 /// disk, or fails its checksum.
@@ -60,7 +62,8 @@ impl Presence {
             .ok()?
             .read_exact_at(&mut sync_count, 0)
             .ok()?;
-        (u32::from_ne_bytes(sync_count) >= presence.sync_count).then_some(presence)
+        (u32::from_ne_bytes(sync_count).wrapping_sub(presence.sync_count) <= MAX_SYNC_COUNT_LEAD)
+            .then_some(presence)
     }
 }
 
@@ -264,9 +267,12 @@ impl LocalFile {
         pages: RoaringBitmap,
     ) -> io::Result<()> {
         let handles = self.get_or_create_handles()?;
-        let sync_count = self
-            .with_checksum(0, |entry| entry.fetch_add(1, Relaxed).wrapping_add(1))
-            .unwrap_or(0);
+        // The count starts at a random value, so that the files of two volumes do not match.
+        let increment = |entry: &AtomicU32| {
+            _ = entry.compare_exchange(0, fastrand::u32(..), Relaxed, Relaxed);
+            entry.fetch_add(1, Relaxed).wrapping_add(1)
+        };
+        let sync_count = self.with_checksum(0, increment).unwrap_or(0);
         let presence = Presence {
             tenant,
             mark,
