@@ -75,16 +75,25 @@ async fn create_tenant<F: Future<Output = Result<LayerStack, StorageError>>>(
     build_layers: impl FnOnce(Epoch) -> F,
 ) -> Result<BackupReport, StorageError> {
     let reserved = reserve_name(bucket).await?;
-    // If this process dies, a sweep deletes its uploads and releases its pins.
-    let stack = match tokio::try_join!(biased; bucket.request_sweep(), build_layers(reserved.first_epoch))
-    {
-        Ok(((), stack)) => stack,
-        Err(error) => {
-            // If this fails as well, the name stays pending, which a later creation supersedes.
-            let _ = write_tombstone(bucket, &reserved).await;
-            return Err(error);
-        }
+    let create = async {
+        // If this process dies, a sweep deletes its uploads and releases its pins.
+        let ((), stack) =
+            tokio::try_join!(biased; bucket.request_sweep(), build_layers(reserved.first_epoch))?;
+        activate_tenant(bucket, reserved.first_epoch, stack).await
     };
+    let result = create.await;
+    if result.is_err() {
+        // If this fails as well, the name stays pending, which a later creation supersedes.
+        _ = write_tombstone(bucket, &reserved).await;
+    }
+    result
+}
+
+async fn activate_tenant(
+    bucket: &TenantBucket,
+    first_epoch: Epoch,
+    stack: LayerStack,
+) -> Result<BackupReport, StorageError> {
     let boot_pack = BootPack {
         trailers: stack
             .layers
@@ -99,7 +108,7 @@ async fn create_tenant<F: Future<Output = Result<LayerStack, StorageError>>>(
         bucket.store.put(&registry_key, Default::default(), Priority::Commit),
     )?;
     let activate = |manifest: &mut Manifest| {
-        if manifest.state.first_epoch != reserved.first_epoch
+        if manifest.state.first_epoch != first_epoch
             || manifest.lifecycle == TenantLifecycle::Deleted
         {
             return Err(bucket.report_superseded());

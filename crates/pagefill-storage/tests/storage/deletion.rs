@@ -1,0 +1,251 @@
+//! Collection, forks and deletion.
+
+use std::time::Duration;
+
+use pagefill_format::{Manifest, envelope::Envelope};
+use pagefill_storage::{
+    CompactionGoal, RestoreTarget::Latest, StorageError, TenantBucket, create_empty_tenant,
+    fork_tenant, list_deleted_tenants, list_registered_tenants, sweep_deleted_tenant,
+};
+use pagefill_store::Store;
+use tokio::time::{sleep, timeout};
+
+use crate::support::*;
+
+async fn sweep_all(store: &Store) {
+    for tenant in list_deleted_tenants(store).await.unwrap() {
+        sweep_deleted_tenant(&TenantBucket::new(store, &tenant))
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_leaves_one_snapshot_and_the_first_seals() {
+    let mut owner = Owner::create(Duration::ZERO).await;
+    for _ in 0..3 {
+        owner = owner.start_successor().await;
+        let write = owner
+            .get_pages()
+            .generate_write(1, owner.get_pages().count_pages() + 300);
+        owner.commit(&write, 1).await;
+        owner.commit_small_writes(4).await;
+    }
+    owner.rewrite_backup().await;
+    assert_eq!(owner.list_keys("layers/").await.len(), 1);
+    assert_eq!(owner.list_keys("log/").await.len(), 4);
+    assert_eq!(owner.collect_garbage().await, 0);
+    owner.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_of_a_commit_is_kept_until_its_txid_has_passed() {
+    let mut crashed = Owner::create(Duration::ZERO).await;
+    let write = crashed.get_pages().generate_write(1, 500);
+    crashed.prepare_record(&write, 1).await;
+    crashed.collect_garbage().await;
+    assert_eq!(crashed.list_keys("layers/commit").await.len(), 1);
+
+    let mut owner = crashed.start_successor().await;
+    owner.commit_small_writes(1).await;
+    owner.rewrite_backup().await;
+    assert_eq!(owner.list_keys("layers/commit").await.len(), 0);
+    owner.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_spares_a_job_between_its_upload_and_its_publication() {
+    let store = create_slow_store(Duration::from_millis(10));
+    let mut owner = Owner::import(&store, "app", Pages::generate(512, 300), Duration::ZERO).await;
+    owner.commit_small_writes(3).await;
+    let mut job = std::pin::pin!(owner.compactor.plan(CompactionGoal::Tail).unwrap().run());
+    assert!(timeout(Duration::from_millis(5), &mut job).await.is_err());
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(owner.list_keys("layers/").await.len(), 2);
+    owner.collect_garbage().await;
+    job.await.unwrap();
+    owner.collect_garbage().await;
+    owner.verify().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_of_a_fork_outlives_both_sources() {
+    let mut source = Owner::create(Duration::ZERO).await;
+    let store = source.store.clone();
+    source.commit_small_writes(3).await;
+    source.compact(CompactionGoal::Tail).await;
+    source.commit_small_writes(3).await;
+    let mut child = source.fork("child", Latest).await.unwrap();
+    child.commit_small_writes(3).await;
+    source.rewrite_backup().await;
+    source.delete().await;
+    sweep_all(&store).await;
+    child.check_backup().await;
+
+    let mut grandchild = child.fork("grandchild", Latest).await.unwrap();
+    child.rewrite_backup().await;
+    child.delete().await;
+    sweep_all(&store).await;
+    grandchild.check_backup().await;
+    grandchild.verify().await.unwrap();
+    assert_eq!(list_deleted_tenants(&store).await.unwrap().len(), 2);
+
+    grandchild.commit_small_writes(1).await;
+    grandchild.rewrite_backup().await;
+    sweep_all(&store).await;
+    assert_eq!(
+        list_keys(&store, "/layers/").await,
+        grandchild.list_keys("layers/").await
+    );
+    assert_eq!(list_deleted_tenants(&store).await.unwrap(), []);
+    grandchild.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_can_be_replaced_by_a_fork_of_its_own_fork() {
+    let mut original = Owner::create(Duration::ZERO).await;
+    original.commit_small_writes(3).await;
+    let copy = original.fork("copy", Latest).await.unwrap();
+    original.delete().await;
+    let replacement = copy.fork("app", Latest).await.unwrap();
+    copy.delete().await;
+    sweep_all(&copy.store).await;
+    replacement.collect_garbage().await;
+    replacement.check_backup().await;
+    replacement.verify().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn recreated_tenant_shares_nothing_with_the_deleted_one() {
+    for is_swept in [false, true] {
+        let mut deleted = Owner::create(DAY).await;
+        let store = deleted.store.clone();
+        deleted.commit_small_writes(5).await;
+        let reader = open_log(&store, "app").await.unwrap();
+        // The server fails before it writes the tombstone.
+        deleted.log.bucket.request_sweep().await.unwrap();
+        deleted.seal_deleted().await;
+        assert!(matches!(
+            deleted.restore(Latest).await,
+            Err(StorageError::TenantNotFound(_))
+        ));
+        if is_swept {
+            sweep_all(&store).await;
+            assert_eq!(
+                list_keys(&store, "").await.len(),
+                3,
+                "the tombstone and two seals remain"
+            );
+        }
+
+        let mut owner =
+            Owner::import(&store, "app", Pages::generate(1024, 100), Duration::ZERO).await;
+        owner.commit_small_writes(2).await;
+        sweep_all(&store).await;
+        reader.catch_up(1, PRIORITY).await.unwrap();
+        assert!(reader.lock_head().state.is_deleted);
+        assert!(
+            !owner
+                .log
+                .lock_head()
+                .state
+                .descends_from(reader.lock_head().state.get_mark())
+        );
+        owner.rewrite_backup().await;
+        owner.check_backup().await;
+        assert_eq!(owner.list_keys("layers/").await.len(), 1);
+        assert_eq!(
+            list_registered_tenants(&store).await.unwrap(),
+            [parse_name("app")]
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_that_fails_at_any_instant_is_finished_by_a_sweep() {
+    for delay_ms in (5..120).step_by(10) {
+        let store = create_slow_store(Duration::from_millis(10));
+        let owner = Owner::import(&store, "app", Pages::generate(512, 100), DAY).await;
+        owner.log.bucket.request_sweep().await.unwrap();
+        owner.seal_deleted().await;
+        _ = timeout(
+            Duration::from_millis(delay_ms),
+            pagefill_storage::finish_deletion(&owner.log.bucket),
+        )
+        .await;
+        sleep(Duration::from_secs(1)).await;
+        sweep_all(&store).await;
+        assert_eq!(list_keys(&store, "").await.len(), 3, "delay {delay_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_before_the_seal_does_not_lose_the_deletion() {
+    let owner = Owner::create(DAY).await;
+    owner.log.bucket.request_sweep().await.unwrap();
+    sweep_all(&owner.store).await;
+    owner.check_backup().await;
+    owner.delete().await;
+    sweep_all(&owner.store).await;
+    assert_eq!(owner.list_keys("layers/").await.len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_that_races_a_recreation_leaves_the_tenant_registered() {
+    for delay_ms in (0..200).step_by(5) {
+        let store = create_slow_store(Duration::from_millis(10));
+        let owner = Owner::import(&store, "app", Pages::generate(512, 100), DAY).await;
+        owner.delete().await;
+        let sweep = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            _ = sweep_deleted_tenant(&owner.log.bucket).await;
+        };
+        let create = async {
+            sleep(Duration::from_millis(100)).await;
+            create_empty_tenant(&store, &parse_name("app"))
+                .await
+                .unwrap();
+        };
+        tokio::join!(sweep, create);
+        assert_eq!(
+            list_registered_tenants(&store).await.unwrap().len(),
+            1,
+            "delay {delay_ms}"
+        );
+        assert_eq!(owner.verify().await.unwrap(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_fork_is_swept_after_its_timeout() {
+    let store = create_slow_store(Duration::from_millis(10));
+    let mut source = Owner::import(&store, "app", Pages::generate(512, 100), Duration::ZERO).await;
+    source.commit_small_writes(2).await;
+    let names = ["app", "fork"].map(parse_name);
+    let mut fork = std::pin::pin!(fork_tenant(&store, &names[0], &names[1], Latest));
+    while list_keys(&store, "/fork/layers/").await.is_empty() {
+        assert!(timeout(Duration::from_millis(1), &mut fork).await.is_err());
+    }
+    sweep_all(&store).await;
+    source.rewrite_backup().await;
+    assert_eq!(
+        list_keys(&store, "/layers/").await.len(),
+        3,
+        "a recent creation keeps its upload and its pin"
+    );
+
+    let key = &list_keys(&store, "/fork/manifest").await[0];
+    let mut manifest =
+        Manifest::decode(&store.get(key, PRIORITY).await.unwrap().unwrap().bytes).unwrap();
+    manifest.state.timestamp_ms -= 2 * DAY.as_millis() as u64;
+    store.put(key, manifest.encode(), PRIORITY).await.unwrap();
+    sweep_all(&store).await;
+    sweep_all(&store).await;
+    source.collect_garbage().await;
+    assert_eq!(list_keys(&store, "/layers/").await.len(), 1);
+    assert!(matches!(fork.await, Err(StorageError::Superseded(_))));
+    assert_eq!(
+        list_registered_tenants(&store).await.unwrap(),
+        [parse_name("app")]
+    );
+}

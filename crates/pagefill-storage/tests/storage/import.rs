@@ -1,0 +1,178 @@
+use bytes::Bytes;
+use pagefill_format::SEGMENT_BYTES;
+use pagefill_storage::{
+    RestoreTarget, StorageError, create_empty_tenant, import_database, restore_database,
+};
+use pagefill_store::Store;
+
+use crate::support::*;
+
+async fn import_bytes(store: &Store, bytes: &[u8]) -> Result<(), StorageError> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), bytes).unwrap();
+    import_database(store, &parse_name("app"), file.path(), &|_, _| {})
+        .await
+        .map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_page_size_round_trips() {
+    for page_size in (9..=16).map(|exponent| 1 << exponent) {
+        let pages = Pages::generate(page_size, (20_000_000 / page_size).min(30_000));
+        let mut owner = Owner::import(&Store::new_in_memory(), "app", pages, DAY).await;
+        owner.check_backup().await;
+        owner.commit_small_writes(3).await;
+        owner.check_backup().await;
+        owner.rewrite_backup().await;
+        owner.check_backup().await;
+        assert_eq!(owner.verify().await.unwrap(), 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn layer_of_several_segments_round_trips() {
+    let mut owner = Owner::import(
+        &Store::new_in_memory(),
+        "app",
+        Pages::generate(4096, 300),
+        DAY,
+    )
+    .await;
+    let mut write = owner
+        .get_pages()
+        .generate_write(0, (SEGMENT_BYTES / 4096) as u32 * 9 / 4);
+    for page in write.pages.values_mut() {
+        let mut bytes = vec![0; 4096];
+        fastrand::fill(&mut bytes);
+        *page = Bytes::from(bytes);
+    }
+    owner.commit(&write, 1).await;
+    assert_eq!(owner.list_keys("layers/commit").await.len(), 3);
+    owner.check_backup().await;
+    owner.rewrite_backup().await;
+    owner.check_backup().await;
+    owner.verify().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn bad_files_are_refused_and_leave_no_object() {
+    let database = Pages::generate(4096, 300).0.concat();
+    let mut bad_page_size = database.clone();
+    bad_page_size[16..18].copy_from_slice(&3000u16.to_be_bytes());
+    let cases: [(&[u8], &str); 5] = [
+        (b"id,name\n1,example\n", "SQLite format 3"),
+        (&database[..50], "truncated"),
+        (&database[..database.len() - 1], "truncated"),
+        (&database[..database.len() - 4096], "truncated"),
+        (&bad_page_size, "page size 3000"),
+    ];
+    let store = Store::new_in_memory();
+    for (bytes, expected) in cases {
+        let message = import_bytes(&store, bytes).await.unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    let directory = tempfile::tempdir().unwrap();
+    for path in [directory.path(), &directory.path().join("absent.db")] {
+        let result = import_database(&store, &parse_name("app"), path, &|_, _| {}).await;
+        assert!(
+            matches!(result, Err(StorageError::File { .. })),
+            "{result:?}"
+        );
+    }
+    assert_eq!(list_keys(&store, "").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn size_comes_from_the_header_unless_the_header_is_stale() {
+    let mut pages = Pages::generate(4096, 300);
+    let (store, mut padded) = (
+        Store::new_in_memory(),
+        [pages.0.concat(), vec![0; 4096]].concat(),
+    );
+    import_bytes(&store, &padded).await.unwrap();
+    assert_eq!(
+        restore_pages(&store, "app", RestoreTarget::Latest)
+            .await
+            .unwrap()
+            .1,
+        pages
+    );
+
+    // The version-valid-for field no longer equals the change counter.
+    padded[95] ^= 1;
+    pages = Pages(padded.chunks(4096).map(Bytes::copy_from_slice).collect());
+    let store = Store::new_in_memory();
+    import_bytes(&store, &padded).await.unwrap();
+    assert_eq!(
+        restore_pages(&store, "app", RestoreTarget::Latest)
+            .await
+            .unwrap()
+            .1,
+        pages
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_file_becomes_a_database_that_sqlite_accepts() {
+    let (store, directory) = (Store::new_in_memory(), tempfile::tempdir().unwrap());
+    import_bytes(&store, b"").await.unwrap();
+    let path = directory.path().join("app.db");
+    restore_database(
+        &store,
+        &parse_name("app"),
+        &path,
+        RestoreTarget::Latest,
+        &|_, _| {},
+    )
+    .await
+    .unwrap();
+    let connection = rusqlite::Connection::open(&path).unwrap();
+    connection.execute_batch("CREATE TABLE item (id)").unwrap();
+    let result: String = connection
+        .query_row("PRAGMA integrity_check", [], |row| row.get(0))
+        .unwrap();
+    assert_eq!(result, "ok");
+}
+
+#[tokio::test(start_paused = true)]
+async fn existing_tenant_and_existing_output_are_not_replaced() {
+    let owner = Owner::create(DAY).await;
+    let name = parse_name("app");
+    assert!(matches!(
+        create_empty_tenant(&owner.store, &name).await,
+        Err(StorageError::TenantExists(_))
+    ));
+    owner.check_backup().await;
+
+    let output = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(output.path(), "contents").unwrap();
+    let result = restore_database(
+        &owner.store,
+        &name,
+        output.path(),
+        RestoreTarget::Latest,
+        &|_, _| {},
+    )
+    .await;
+    assert!(result.unwrap_err().to_string().contains("already exists"));
+    assert_eq!(std::fs::read(output.path()).unwrap(), b"contents");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_two_concurrent_imports_succeeds() {
+    for delay_ms in (0..120).step_by(7) {
+        let store = create_slow_store(std::time::Duration::from_millis(10));
+        let candidates = [Pages::generate(512, 100), Pages::generate(1024, 100)];
+        let import = async |index: usize| {
+            tokio::time::sleep(std::time::Duration::from_millis(delay_ms * index as u64)).await;
+            import_bytes(&store, &candidates[index].0.concat()).await
+        };
+        let (first, second) = tokio::join!(import(0), import(1));
+        assert_ne!(first.is_ok(), second.is_ok(), "delay {delay_ms}");
+        let actual = restore_pages(&store, "app", RestoreTarget::Latest)
+            .await
+            .unwrap()
+            .1;
+        assert_eq!(actual, candidates[usize::from(second.is_ok())]);
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of a tenant's backup over an in-memory store. Time is paused, so grace periods cost nothing.
+
+mod deletion;
+mod import;
+mod log;
+mod model;
+mod restore_points;
+mod support;
+mod verification;

@@ -1,0 +1,137 @@
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use pagefill_storage::{CompactionGoal, RestoreTarget, list_registered_tenants};
+
+use crate::support::*;
+
+fn at_unix_ms(timestamp_ms: u64) -> RestoreTarget {
+    RestoreTarget::Timestamp(UNIX_EPOCH + Duration::from_millis(timestamp_ms))
+}
+
+async fn assert_refused(owner: &Owner, target: RestoreTarget, expected: &[&str]) {
+    for error in [
+        owner.restore(target).await.err(),
+        owner.fork("refused", target).await.err(),
+    ] {
+        let message = error.unwrap().to_string();
+        assert!(
+            expected.iter().all(|part| message.contains(part)),
+            "{message}"
+        );
+    }
+    assert_eq!(
+        list_registered_tenants(&owner.store).await.unwrap(),
+        [parse_name(&owner.name)]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_retained_txid_and_timestamp_restores_exactly() {
+    let mut owner = Owner::create(DAY).await;
+    let created_ms = owner.timestamp_ms;
+    for round in 0..8 {
+        owner.commit_small_writes(45).await;
+        match round % 3 {
+            0 => owner.rewrite_backup().await,
+            1 => owner.compact(CompactionGoal::Tail).await,
+            _ => owner = owner.start_successor().await,
+        }
+    }
+    owner.commit_small_writes(5).await;
+    owner.collect_garbage().await;
+    assert!(owner.log.lock_head().manifest.restore_points.len() > 1);
+    for (&txid, pages) in owner
+        .states
+        .iter()
+        .filter(|(txid, _)| **txid % 45 < 3 || **txid > 360)
+    {
+        let timestamp_ms = created_ms + 2 * (txid - 1);
+        for target in [
+            RestoreTarget::Txid(txid),
+            at_unix_ms(timestamp_ms),
+            at_unix_ms(timestamp_ms + 1),
+        ] {
+            assert_eq!(
+                owner.restore(target).await.unwrap(),
+                (txid, pages.clone()),
+                "{target}"
+            );
+        }
+        let fork = owner
+            .fork(&format!("fork-{txid}"), at_unix_ms(timestamp_ms))
+            .await
+            .unwrap();
+        assert_eq!(fork.get_txid(), txid);
+        fork.check_backup().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_name_the_nearest_points() {
+    let mut owner = Owner::create(Duration::ZERO).await;
+    owner.commit_small_writes(4).await;
+    owner.rewrite_backup().await;
+    let write = owner.get_pages().generate_write(5, 50);
+    owner.commit(&write, 3).await;
+
+    assert_refused(&owner, RestoreTarget::Txid(0), &["oldest is txid 5"]).await;
+    assert_refused(&owner, RestoreTarget::Txid(4), &["oldest is txid 5"]).await;
+    assert_refused(
+        &owner,
+        RestoreTarget::Txid(7),
+        &["group", "txid 5 at", "txid 8 at"],
+    )
+    .await;
+    assert_refused(&owner, RestoreTarget::Txid(9), &["newest is txid 8"]).await;
+    assert_refused(
+        &owner,
+        RestoreTarget::Timestamp(UNIX_EPOCH - DAY),
+        &["oldest is txid 5"],
+    )
+    .await;
+    assert_refused(
+        &owner,
+        RestoreTarget::Timestamp(SystemTime::now() + DAY),
+        &["newest is txid 8"],
+    )
+    .await;
+    assert_refused(&owner, at_unix_ms(u64::MAX), &["newest is txid 8"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_points_are_bounded_and_keep_the_oldest() {
+    let mut owner = Owner::create(DAY).await;
+    for _ in 0..50 {
+        let write = owner
+            .get_pages()
+            .generate_write(3, owner.get_pages().count_pages());
+        owner.commit(&write, 300).await;
+        owner.rewrite_backup().await;
+    }
+    assert_eq!(owner.log.lock_head().manifest.restore_points.len(), 32);
+    assert_eq!(owner.list_keys("layers/").await.len(), 33);
+    for (txid, pages) in &owner.states {
+        assert_eq!(
+            &owner.restore(RestoreTarget::Txid(*txid)).await.unwrap().1,
+            pages
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_starts_again_when_its_layers_are_collected() {
+    let store = create_slow_store(Duration::from_millis(10));
+    let mut owner =
+        Owner::import(&store, "app", Pages::generate(512, 30_000), Duration::ZERO).await;
+    owner.commit_small_writes(2).await;
+    let reference = owner.clone();
+    let mut restore = std::pin::pin!(reference.check_backup());
+    // The restore reads the manifest, and is not polled again until the layers in it are gone.
+    assert!(
+        tokio::time::timeout(Duration::from_millis(35), &mut restore)
+            .await
+            .is_err()
+    );
+    owner.rewrite_backup().await;
+    restore.await;
+}
