@@ -1,43 +1,40 @@
 //! What must hold once the faults have ended.
 
-use std::{path::Path, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use pagefill_cluster::{Operation, TenantState, TenantStatus};
-use pagefill_storage::{RestoreTarget, restore_database, verify_tenant};
+use pagefill_storage::verify_tenant;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    checker::{Rows, check_history},
+    checker::check_history,
     cluster::{Cluster, Server},
-    workload::{Tenant, check_payload},
+    database::read_database,
+    trace::record_event,
+    workload::Tenant,
 };
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 const FILL_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Every server must take a write and a read.
-async fn check_progress(cluster: &Cluster, tenant: &Tenant) -> Result<()> {
-    for host_index in 0..cluster.hosts.len() {
-        let server = cluster
-            .find_server(host_index)
-            .expect("every server has restarted");
-        for is_write in [true, false] {
-            let retry = async {
-                while !tenant.run_transaction(&server, is_write).await {
-                    sleep(RETRY_DELAY).await;
-                }
-            };
-            timeout(PROGRESS_TIMEOUT, retry).await.ok().with_context(|| {
-                format!("no progress: host {host_index} served no request (is_write {is_write}) in {PROGRESS_TIMEOUT:?}")
-            })?;
-        }
+/// `server` must take a read and a write.
+async fn check_progress(server: &Server, tenant: &Tenant) -> Result<()> {
+    for is_write in [false, true] {
+        let retry = async {
+            while !tenant.run_transaction(server, is_write).await {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        timeout(PROGRESS_TIMEOUT, retry).await.ok().with_context(|| {
+            format!("no progress: {} served no request (is_write {is_write}) in {PROGRESS_TIMEOUT:?}", server.process.name)
+        })?;
     }
     Ok(())
 }
 
-/// Resumes the fill and checkpoints. Returns the status if no commit or takeover came in between.
+/// Resumes the fill and checkpoints. Returns the status of a complete file, if no commit or takeover came in between.
 async fn checkpoint_tenant(server: &Server, tenant: &Tenant) -> Option<TenantStatus> {
     let name = tenant.name.clone();
     let status = server.run(|node| async move {
@@ -45,43 +42,43 @@ async fn checkpoint_tenant(server: &Server, tenant: &Tenant) -> Option<TenantSta
             .await
             .ok()?;
         let before = node.get_tenant_status(&name).await.ok()?;
+        (before.state == TenantState::Complete).then_some(())?;
         node.run_operation(&name, Operation::Checkpoint)
             .await
             .ok()?;
         let after = node.get_tenant_status(&name).await.ok()?;
-        ((before.epoch, before.txid) == (after.epoch, after.txid)).then_some(after)
+        ((before.epoch, before.txid, before.state) == (after.epoch, after.txid, after.state))
+            .then_some(after)
     });
     status.await?
 }
 
-/// Waits for the fill, and restores the tenant to `path`. The two files must be identical.
-async fn compare_fill_with_restore(cluster: &Cluster, tenant: &Tenant, path: &Path) -> Result<()> {
-    let server = cluster.find_server(0).expect("every server has restarted");
-    let store = cluster.connect_store(None, Default::default());
+/// Waits for the owner's fill. Its file must be identical to a restore, whose path is returned with the owner's id.
+async fn compare_fill_with_restore(
+    cluster: &Cluster,
+    server: &Server,
+    tenant: &Tenant,
+) -> Result<(PathBuf, String)> {
+    let store = cluster.connect_reliable_store();
     loop {
-        let status = checkpoint_tenant(&server, tenant).await;
         if let Some(TenantStatus {
-            state: TenantState::Complete,
             database_path: Some(filled_path),
+            owner: Some(owner),
             txid,
             ..
-        }) = status
+        }) = checkpoint_tenant(server, tenant).await
         {
             let filled = std::fs::read(filled_path)?;
-            let report = restore_database(
-                &store,
-                &tenant.name,
-                path,
-                RestoreTarget::Latest,
-                &|_, _| {},
-            )
-            .await;
+            let (path, restored_txid) = cluster
+                .restore_tenant(&store, &tenant.name)
+                .await
+                .context("restore failed")?;
             // A write with an unknown outcome may still commit.
-            if report.context("restore failed")?.txid == txid {
-                let restored = std::fs::read(path)?;
+            if restored_txid == txid {
+                let restored = std::fs::read(&path)?;
                 ensure!(
                     filled == restored,
-                    "filled file differs from the restore: lengths {} and {}, first difference at {:?}",
+                    "filled file differs from the restore: lengths {} and {}, first difference at {:?}, on {owner}",
                     filled.len(),
                     restored.len(),
                     filled
@@ -89,52 +86,63 @@ async fn compare_fill_with_restore(cluster: &Cluster, tenant: &Tenant, path: &Pa
                         .zip(&restored)
                         .position(|(left, right)| left != right)
                 );
-                verify_tenant(&store, &tenant.name, &|_, _| {})
-                    .await
-                    .context("verify failed")?;
-                return Ok(());
+                record_event(
+                    "file comparison",
+                    format_args!("{} on {owner}", tenant.name),
+                );
+                return Ok((path, owner));
             }
-            std::fs::remove_file(path)?;
         }
         sleep(RETRY_DELAY).await;
     }
 }
 
-/// Reads the restored database with stock SQLite, and checks the history against it.
-fn check_database(tenant: &Tenant, path: &Path) -> Result<()> {
-    let connection = rusqlite::Connection::open(path)?;
-    let integrity: String = connection.query_row("PRAGMA integrity_check", [], |row| row.get(0))?;
-    ensure!(integrity == "ok", "corrupt database: {integrity}");
-    let applied_ids: Vec<_> = connection
-        .prepare("SELECT id FROM writes ORDER BY sequence")?
-        .query_map([], |row| row.get(0))?
-        .collect::<Result<_, _>>()?;
-    let rows: Rows = connection
-        .prepare("SELECT key, writer, payload FROM items")?
-        .query_map([], |row| {
-            let (key, writer) = (row.get(0)?, row.get(1)?);
-            check_payload(key, writer, row.get_ref(2)?.as_blob()?);
-            Ok((key, writer))
-        })?
-        .collect::<Result<_, _>>()?;
-    check_history(
-        &tenant.history.lock(),
-        &tenant.preloaded,
-        &applied_ids,
-        &rows,
-    )
-}
-
-pub async fn audit_tenant(cluster: &Cluster, tenant: &Tenant) -> Result<()> {
-    check_progress(cluster, tenant).await?;
-    let path = cluster.directory.join(format!("{}.restored", tenant.name));
-    let comparison = timeout(
-        FILL_TIMEOUT,
-        compare_fill_with_restore(cluster, tenant, &path),
-    )
-    .await;
-    comparison
-        .ok()
-        .with_context(|| format!("no progress: the fill did not end in {FILL_TIMEOUT:?}"))??;
-    check_database(tenant, &path)
+/// Checks every tenant, and then kills one owner after another, so that the pages that each
+/// standby or earlier run left on a disk are compared as well.
+pub async fn audit_cluster(cluster: &Cluster) -> Result<()> {
+    let mut servers: Vec<_> = (0..cluster.hosts.len())
+        .map(|index| {
+            cluster
+                .find_server(index)
+                .expect("every server has restarted")
+        })
+        .collect();
+    let mut tenants = cluster.tenants.lock().clone();
+    fastrand::shuffle(&mut tenants);
+    for (index, tenant) in tenants.iter().enumerate() {
+        let audit = async {
+            for server in &servers {
+                check_progress(server, tenant).await?;
+            }
+            let path = loop {
+                let comparison = timeout(
+                    FILL_TIMEOUT,
+                    compare_fill_with_restore(cluster, &servers[0], tenant),
+                )
+                .await;
+                let (path, owner) = comparison.ok().with_context(|| {
+                    format!("no progress: the fill did not end in {FILL_TIMEOUT:?}")
+                })??;
+                if index + 1 < tenants.len() || servers.len() == 1 {
+                    break path;
+                }
+                servers
+                    .extract_if(.., |server| server.process.name == owner)
+                    .for_each(|server| server.process.kill());
+                check_progress(&servers[0], tenant).await?;
+            };
+            verify_tenant(&cluster.connect_reliable_store(), &tenant.name, &|_, _| {})
+                .await
+                .context("verify failed")?;
+            check_history(
+                &tenant.history.lock(),
+                &tenant.initial_contents,
+                &read_database(&path)?,
+            )
+        };
+        audit
+            .await
+            .map_err(|error| anyhow::anyhow!("{error:#} ({})", tenant.name))?;
+    }
+    Ok(())
 }

@@ -9,10 +9,18 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use anyhow::{Context, Result, bail, ensure};
 
-/// Positive. Zero is the writer of preloaded rows.
+/// Positive, and unique in a schedule.
 pub type WriteId = i64;
 /// The last writer of each row.
 pub type Rows = BTreeMap<i64, WriteId>;
+
+/// What a database holds.
+#[derive(Clone, Debug, Default)]
+pub struct Contents {
+    /// The applied writes, oldest first.
+    pub write_ids: Vec<WriteId>,
+    pub rows: Rows,
+}
 
 #[derive(Clone, Debug)]
 pub struct Write {
@@ -26,7 +34,7 @@ pub struct Write {
 pub struct Observation {
     pub keys: RangeInclusive<i64>,
     pub rows: Rows,
-    /// The latest write, if the transaction read the table of writes.
+    /// The latest write or zero, if the transaction read the table of writes.
     pub latest_write_id: Option<WriteId>,
 }
 
@@ -49,14 +57,15 @@ pub struct Operation {
 
 /// Every state of a tenant. State `index` is the one after that many writes.
 struct States<'a> {
-    preloaded: &'a Rows,
+    initial: &'a Contents,
     writes: Vec<&'a Write>,
 }
 
 impl States<'_> {
     fn read_rows(&self, index: usize, keys: RangeInclusive<i64>) -> Rows {
         let mut rows: Rows = self
-            .preloaded
+            .initial
+            .rows
             .range(keys.clone())
             .map(|(key, id)| (*key, *id))
             .collect();
@@ -72,7 +81,10 @@ impl States<'_> {
     }
 
     fn explains(&self, index: usize, observation: &Observation) -> bool {
-        let latest_write_id = self.writes[..index].last().map_or(0, |write| write.id);
+        let latest_write_id = self.writes[..index].last().map(|write| write.id);
+        let latest_write_id = latest_write_id
+            .or(self.initial.write_ids.last().copied())
+            .unwrap_or(0);
         observation
             .latest_write_id
             .is_none_or(|id| id == latest_write_id)
@@ -120,13 +132,11 @@ impl States<'_> {
     }
 }
 
-/// `applied_ids` and `final_rows` are the contents of the final database.
-pub fn check_history(
-    history: &[Operation],
-    preloaded: &Rows,
-    applied_ids: &[WriteId],
-    final_rows: &Rows,
-) -> Result<()> {
+pub fn check_history(history: &[Operation], initial: &Contents, last: &Contents) -> Result<()> {
+    let applied_ids = last
+        .write_ids
+        .strip_prefix(&initial.write_ids[..])
+        .context("lost write: it preceded the fork")?;
     let mut unapplied: BTreeMap<_, _> = history
         .iter()
         .flat_map(|operation| &operation.write)
@@ -138,7 +148,7 @@ pub fn check_history(
             .with_context(|| format!("duplicate write: id {id} was applied more often than sent"))
     };
     let writes = applied_ids.iter().map(take_write).collect::<Result<_>>()?;
-    let states = States { preloaded, writes };
+    let states = States { initial, writes };
 
     let mut history: Vec<_> = history.iter().collect();
     history.sort_by_key(|operation| operation.start);
@@ -156,7 +166,7 @@ pub fn check_history(
     }
     let expected_rows = states.read_rows(applied_ids.len(), i64::MIN..=i64::MAX);
     ensure!(
-        expected_rows == *final_rows,
+        expected_rows == last.rows,
         "wrong final rows: they are not the result of the applied writes"
     );
     Ok(())
@@ -186,8 +196,15 @@ mod tests {
     }
 
     fn describe_result(history: &[Operation], applied_ids: &[WriteId]) -> String {
-        let final_rows = [(1, applied_ids.last().copied().unwrap_or(0))].into();
-        match check_history(history, &[(1, 0)].into(), applied_ids, &final_rows) {
+        let initial = Contents {
+            write_ids: Vec::new(),
+            rows: [(1, 0)].into(),
+        };
+        let last = Contents {
+            write_ids: applied_ids.to_vec(),
+            rows: [(1, applied_ids.last().copied().unwrap_or(0))].into(),
+        };
+        match check_history(history, &initial, &last) {
             Ok(()) => "valid".to_owned(),
             Err(error) => error.to_string().split(':').next().unwrap().to_owned(),
         }

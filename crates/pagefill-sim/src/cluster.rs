@@ -21,6 +21,7 @@ use crate::{
     process::Process,
     random::{choose, draw_chance},
     trace::record_event,
+    workload::Tenant,
 };
 
 /// The extremes differ by just under the 10% that leases tolerate.
@@ -63,6 +64,7 @@ pub struct Host {
 
 pub struct Cluster {
     pub hosts: Vec<Host>,
+    pub tenants: Mutex<Vec<Arc<Tenant>>>,
     pub bucket: Arc<Bucket>,
     pub network: Network,
     pub directory: PathBuf,
@@ -77,7 +79,7 @@ impl Cluster {
         let mut options =
             Arguments::parse_from(["", "--data-dir=unset", "--node-id=unset"]).options;
         options.retention = Duration::from_secs(choose(&[0, 0, 0, 10]));
-        options.snapshot_interval = Duration::from_secs(choose(&[2, 10, 3600]));
+        options.snapshot_interval = Duration::from_secs(choose(&[2, 10, 3600, 3600]));
         options.rebalance_interval = Duration::from_secs(choose(&[0, 2]));
         options.fill_mb_per_s = choose(&[None, Some(0.05)]);
         options.disable = vec![
@@ -97,6 +99,7 @@ impl Cluster {
         );
         Arc::new(Self {
             hosts: (0..host_count).map(|_| Host::default()).collect(),
+            tenants: Mutex::default(),
             bucket: Bucket::new(max_latency).into(),
             network: Network::default(),
             directory,
@@ -110,6 +113,10 @@ impl Cluster {
     pub fn connect_store(&self, host_index: Option<usize>, tuning: Tuning) -> Store {
         let bucket = self.bucket.clone();
         Store::from_object_store(Arc::new(BucketClient { bucket, host_index }), tuning)
+    }
+
+    pub fn connect_reliable_store(&self) -> Store {
+        self.connect_store(None, Tuning::default())
     }
 
     pub fn draw_host_index(&self) -> usize {

@@ -8,15 +8,18 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
-    ops::ControlFlow,
     os::{
         fd::RawFd,
         unix::fs::{FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
+    time::Duration,
 };
 
-use crate::random::{choose, draw_chance};
+use crate::{
+    process::get_time,
+    random::{choose, draw_chance},
+};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -54,6 +57,12 @@ impl TrackedFile {
     }
 }
 
+pub enum SyncOutcome {
+    Succeeded,
+    Failed,
+    PowerLoss,
+}
+
 pub struct Disk {
     root: PathBuf,
     files: BTreeMap<Inode, TrackedFile>,
@@ -62,6 +71,9 @@ pub struct Disk {
     /// Power fails at the start of the sync at which this reaches zero.
     pub syncs_until_power_loss: Option<u32>,
     image_at_power_loss: Option<Image>,
+    pub full_until: Duration,
+    /// Until this time a sync of a file may fail.
+    pub failing_until: Duration,
 }
 
 fn list_entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
@@ -81,6 +93,8 @@ impl Disk {
             listings: BTreeMap::new(),
             syncs_until_power_loss: None,
             image_at_power_loss: None,
+            full_until: Duration::ZERO,
+            failing_until: Duration::ZERO,
         };
         for (path, contents) in image {
             let path = disk.root.join(path);
@@ -128,14 +142,21 @@ impl Disk {
         Ok(())
     }
 
-    /// Records an `fsync`, or breaks if power fails before it takes effect.
-    pub fn observe_sync(&mut self, descriptor: RawFd) -> ControlFlow<()> {
+    /// Drops unsynced writes from the page cache, as Linux may after a failed sync.
+    fn discard_unsynced_writes(&mut self, path: &Path) -> io::Result<()> {
+        let (_, file) = self.track_file(path)?;
+        let mut contents = file.read_after_power_loss()?;
+        contents.resize(file.handle.metadata()?.len() as usize, 0);
+        fs::write(path, contents)
+    }
+
+    pub fn observe_sync(&mut self, descriptor: RawFd) -> SyncOutcome {
         self.syncs_until_power_loss = self
             .syncs_until_power_loss
             .map(|count| count.saturating_sub(1));
         if self.syncs_until_power_loss == Some(0) {
             self.cut_power();
-            return ControlFlow::Break(());
+            return SyncOutcome::PowerLoss;
         }
         let path = fs::read_link(format!("/proc/self/fd/{descriptor}"));
         let path = path.expect("the descriptor is open");
@@ -144,9 +165,14 @@ impl Disk {
                 .parent()
                 .is_some_and(|parent| parent.starts_with(self.root.join("tenants")))
         {
+            if get_time() < self.failing_until && path.is_file() && fastrand::bool() {
+                self.discard_unsynced_writes(&path)
+                    .expect("cannot rewrite a file");
+                return SyncOutcome::Failed;
+            }
             self.sync_path(&path).expect("cannot read a synced file");
         }
-        ControlFlow::Continue(())
+        SyncOutcome::Succeeded
     }
 
     fn read_image(&mut self, loses_writes: bool) -> io::Result<Image> {

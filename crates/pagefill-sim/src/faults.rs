@@ -36,7 +36,7 @@ enum DiskState {
     Wiped,
     Old,
     Foreign,
-    /// Each file is from this or an earlier state of the disk.
+    /// Some files are from an earlier state of the disk.
     Torn,
     BitFlips,
 }
@@ -50,11 +50,14 @@ pub enum Fault {
     /// Affects a random set of link directions.
     Links(LinkFault),
     Store(StoreFault),
+    DiskFull,
+    /// A sync fails, and the writes that it covered are lost.
+    SyncError,
     ClockJump,
     Maintenance,
 }
 
-const FAULTS: [Fault; 21] = [
+const FAULTS: [Fault; 23] = [
     Fault::Restart(Stop::Kill),
     Fault::Restart(Stop::PowerLoss),
     Fault::Restart(Stop::PowerLossDuringSync),
@@ -74,6 +77,8 @@ const FAULTS: [Fault; 21] = [
     Fault::Store(StoreFault::LateWrite),
     Fault::Store(StoreFault::CorruptBody),
     Fault::Store(StoreFault::CutBody),
+    Fault::DiskFull,
+    Fault::SyncError,
     Fault::ClockJump,
     Fault::Maintenance,
 ];
@@ -157,11 +162,17 @@ impl Cluster {
             Wiped => image.clear(),
             Old => image = draw_saved_image(host_index),
             Foreign => image = draw_saved_image(self.draw_host_index()),
-            Torn => image.extend(
-                draw_saved_image(host_index)
-                    .into_iter()
-                    .filter(|_| fastrand::bool()),
-            ),
+            Torn => {
+                let (is_presence_old, is_random) = (draw_chance(0.3), draw_chance(0.3));
+                image.extend(
+                    draw_saved_image(host_index)
+                        .into_iter()
+                        .filter(|(path, _)| match is_random {
+                            true => fastrand::bool(),
+                            false => path.ends_with("presence") == is_presence_old,
+                        }),
+                );
+            }
             BitFlips => {
                 for contents in image.values_mut().filter(|contents| !contents.is_empty()) {
                     for _ in 0..choose(&[0, 1, 20]) {
@@ -266,6 +277,14 @@ impl Cluster {
                 self.bucket.fault_periods.lock().push(period);
             }
             (Fault::Pause, Some(server)) => server.process.pause(duration),
+            (Fault::DiskFull, Some(server)) => {
+                let mut disk = server.get_disk().lock();
+                disk.full_until = disk.full_until.max(get_time() + duration);
+            }
+            (Fault::SyncError, Some(server)) => {
+                let mut disk = server.get_disk().lock();
+                disk.failing_until = disk.failing_until.max(get_time() + duration);
+            }
             (Fault::ClockJump, Some(server)) => {
                 let offset_ms = fastrand::i64(-MAX_CLOCK_JUMP_MS..MAX_CLOCK_JUMP_MS);
                 return server

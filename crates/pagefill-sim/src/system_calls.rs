@@ -7,7 +7,10 @@ use std::{cell::RefCell, time::Duration};
 
 use libc::{c_int, c_uint, c_void, clockid_t, cpu_set_t, epoll_event, pid_t, timespec};
 
-use crate::process::{self, Process};
+use crate::{
+    disk::SyncOutcome,
+    process::{self, Process},
+};
 
 thread_local! {
     static ENTROPY: RefCell<Option<fastrand::Rng>> = const { RefCell::new(None) };
@@ -89,16 +92,44 @@ unsafe extern "C" fn sched_getaffinity(pid: pid_t, size: usize, cores: *mut cpu_
     0
 }
 
+fn set_errno(code: c_int) -> c_int {
+    // SAFETY: the C library returns the address of this thread's `errno`.
+    unsafe { libc::__errno_location().write(code) };
+    -1
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(
+    descriptor: c_int,
+    buffer: *const c_void,
+    mut length: usize,
+    offset: libc::off64_t,
+) -> isize {
+    let disk = Process::find_current().and_then(|process| process.disk.as_ref());
+    if disk.is_some_and(|disk| process::get_time() < disk.lock().full_until) {
+        if fastrand::bool() {
+            return set_errno(libc::ENOSPC) as isize;
+        }
+        length = length.div_ceil(2);
+    }
+    // SAFETY: the arguments are the caller's, and `length` is no greater than the caller's.
+    unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, buffer, length, offset) as isize }
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: c_int) -> c_int {
     let Some(process) = Process::find_current() else {
         // SAFETY: the system call takes no pointer.
         return unsafe { libc::syscall(libc::SYS_fsync, descriptor) as c_int };
     };
-    if let Some(disk) = &process.disk
-        && disk.lock().observe_sync(descriptor).is_break()
+    match process
+        .disk
+        .as_ref()
+        .map(|disk| disk.lock().observe_sync(descriptor))
     {
-        process.kill();
+        Some(SyncOutcome::Failed) => return set_errno(libc::EIO),
+        Some(SyncOutcome::PowerLoss) => process.kill(),
+        Some(SyncOutcome::Succeeded) | None => {}
     }
     0
 }

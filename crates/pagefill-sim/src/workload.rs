@@ -1,13 +1,15 @@
-//! A tenant's data, and the transactions that clients run on it.
+//! The transactions that clients run on a tenant, and their history.
 
 use std::{
     ops::RangeInclusive,
-    path::Path,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pagefill_cluster::ErrorKind;
 use pagefill_format::TenantName;
 use pagefill_hrana::{
@@ -15,37 +17,23 @@ use pagefill_hrana::{
     StmtResult, StreamRequest, StreamResponse, StreamResult, Value,
 };
 use parking_lot::Mutex;
+use tokio::sync::{RwLock, RwLockReadGuard};
 
 use crate::{
-    checker::{Observation, Operation, Outcome, Rows, Write, WriteId},
+    checker::{Contents, Observation, Operation, Outcome, Write, WriteId},
     cluster::Server,
+    database::{PUT_ITEM, WRITE_PADDING, check_payload, generate_payload},
     random::{choose, draw_chance, draw_duration},
     trace::record_event,
 };
 
-const SCHEMA: &str = "
-    CREATE TABLE writes(sequence INTEGER PRIMARY KEY, id INTEGER NOT NULL);
-    CREATE TABLE items(key INTEGER PRIMARY KEY, writer INTEGER NOT NULL, payload BLOB NOT NULL);
-    CREATE INDEX items_by_writer ON items(writer);";
-const PUT_ITEM: &str = "INSERT OR REPLACE INTO items VALUES (?, ?, ?)";
 /// Half of the transactions start in this many keys, so that they conflict.
 const HOT_KEY_COUNT: i64 = 4;
 
-/// Returns the incompressible payload that `writer` gives row `key`. Some need overflow pages.
-fn generate_payload(key: i64, writer: WriteId) -> Vec<u8> {
-    let mut generator = fastrand::Rng::with_seed((writer << 32 | key) as u64);
-    let max_length = if generator.u8(..16) == 0 { 2000 } else { 150 };
-    let mut payload = vec![0; generator.usize(..max_length)];
-    generator.fill(&mut payload);
-    payload
-}
-
-/// Panics unless `payload` is the one that `writer` wrote.
-pub fn check_payload(key: i64, writer: WriteId, payload: &[u8]) {
-    assert!(
-        payload == generate_payload(key, writer),
-        "wrong payload: row {key} of writer {writer}"
-    );
+/// Returns the next value of the counter that orders events and names writes.
+pub fn advance_counter() -> u64 {
+    static COUNTER: AtomicU64 = AtomicU64::new(1);
+    COUNTER.fetch_add(1, Relaxed)
 }
 
 /// Why a request did not succeed.
@@ -59,9 +47,10 @@ enum Failure {
 
 pub struct Tenant {
     pub name: TenantName,
-    pub preloaded: Rows,
+    pub initial_contents: Contents,
+    pub is_large: bool,
     pub history: Mutex<Vec<Operation>>,
-    clock: AtomicU64,
+    is_deleted: RwLock<bool>,
 }
 
 /// Chains `statements` as libSQL clients do: each runs if the one before it succeeded.
@@ -145,31 +134,68 @@ fn parse_observation(
 }
 
 impl Tenant {
-    /// Draws a tenant, and writes its preloaded database to `path` with stock SQLite.
-    pub fn generate(name: TenantName, path: &Path) -> Result<Self> {
-        let preloaded: Rows = (0..choose(&[20, 300, 1500])).map(|key| (key, 0)).collect();
-        let (page_size, auto_vacuum) = (choose(&[512, 512, 512, 4096]), choose(&["NONE", "FULL"]));
-        let connection = rusqlite::Connection::open(path)?;
-        connection.execute_batch(&format!(
-            "PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = {auto_vacuum};
-             PRAGMA journal_mode = OFF; BEGIN; {SCHEMA}"
-        ))?;
-        let mut statement = connection.prepare(PUT_ITEM)?;
-        for &key in preloaded.keys() {
-            statement.execute((key, 0, generate_payload(key, 0)))?;
-        }
-        connection.execute_batch("COMMIT")?;
-        Ok(Self {
+    pub fn new(name: TenantName, initial_contents: Contents, is_large: bool) -> Arc<Self> {
+        Arc::new(Self {
             name,
-            preloaded,
+            initial_contents,
+            is_large,
             history: Mutex::default(),
-            clock: 1.into(),
+            is_deleted: false.into(),
         })
     }
 
+    /// Keeps the tenant from being deleted. Returns `None` if its deletion has begun.
+    pub async fn begin_usage(&self) -> Option<RwLockReadGuard<'_, bool>> {
+        Some(self.is_deleted.read().await).filter(|is_deleted| !**is_deleted)
+    }
+
+    /// Waits for the current users, and admits no more. Returns false on later calls.
+    pub async fn end_usage(&self) -> bool {
+        !std::mem::replace(&mut *self.is_deleted.write().await, true)
+    }
+
+    pub fn record_full_read(&self, start: u64, end: u64, contents: &Contents) {
+        let outcome = Outcome::Succeeded(Observation {
+            keys: i64::MIN..=i64::MAX,
+            rows: contents.rows.clone(),
+            latest_write_id: Some(contents.write_ids.last().copied().unwrap_or(0)),
+        });
+        self.history.lock().push(Operation {
+            start,
+            end,
+            write: None,
+            outcome,
+        });
+    }
+
+    /// A read of a deleted tenant must fail.
+    pub async fn check_absence(&self, server: &Server) -> Result<()> {
+        let result = self
+            .execute_transaction(server, self.draw_keys(1), None)
+            .await;
+        ensure!(
+            result.is_err(),
+            "stale read: deleted tenant {} returned {result:?}",
+            self.name
+        );
+        Ok(())
+    }
+
+    /// Rewrites every page and changes no row, so its outcome does not matter.
+    pub async fn run_vacuum(&self, server: &Server) {
+        let result = self
+            .send_statements(server, None, vec![Stmt::new("VACUUM", vec![])], false)
+            .await;
+        record_event(
+            "vacuum",
+            format_args!("{} {:?}", self.name, result.map(drop)),
+        );
+    }
+
     fn draw_keys(&self, max_count: i64) -> RangeInclusive<i64> {
-        let first_key =
-            fastrand::i64(0..choose(&[HOT_KEY_COUNT, self.preloaded.len() as i64 + 10]));
+        let first_key = fastrand::i64(
+            0..choose(&[HOT_KEY_COUNT, self.initial_contents.rows.len() as i64 + 10]),
+        );
         first_key..=first_key + fastrand::i64(0..max_count)
     }
 
@@ -197,7 +223,12 @@ impl Tenant {
                     error.kind,
                     StreamExpired | Overloaded | Unavailable | OutcomeUnknown
                 );
-                assert!(is_transient, "unexpected error: {error:?}");
+                let is_deleted = error.kind == TenantNotFound
+                    && self
+                        .is_deleted
+                        .try_read()
+                        .is_ok_and(|is_deleted| *is_deleted);
+                assert!(is_transient || is_deleted, "unexpected error: {error:?}");
                 Failure::Request(error.kind)
             })?;
         let mut response: PipelineResponse =
@@ -255,6 +286,10 @@ impl Tenant {
             )
         }));
         statements.extend(write.into_iter().flat_map(list_write_statements));
+        if write.is_some() && self.is_large && draw_chance(0.1) {
+            statements.push(Stmt::new("DELETE FROM padding WHERE key = 1", vec![]));
+            statements.push(Stmt::new(WRITE_PADDING, vec![]));
+        }
         let (mut results, mut baton) = (Vec::new(), None);
         if is_interactive {
             let first_statements = statements
@@ -275,7 +310,7 @@ impl Tenant {
 
     /// Runs a random transaction through `server`, records it, and returns whether it succeeded.
     pub async fn run_transaction(&self, server: &Server, is_write: bool) -> bool {
-        let start = self.clock.fetch_add(1, Relaxed);
+        let start = advance_counter();
         let write = is_write.then(|| {
             let is_deletion = draw_chance(0.15);
             let keys = self.draw_keys(if is_deletion { 40 } else { choose(&[1, 3, 12]) });
@@ -307,7 +342,7 @@ impl Tenant {
             }
             Err(_) => Outcome::Failed,
         };
-        let end = self.clock.fetch_add(1, Relaxed);
+        let end = advance_counter();
         self.history.lock().push(Operation {
             start,
             end,
