@@ -99,6 +99,12 @@ fn get_origin_bucket(bucket: &TenantBucket, descriptor: &LayerDescriptor) -> Ten
     )
 }
 
+fn verify_blocks(layer_id: LayerId, first_number: u64, bytes: &[u8]) -> Result<(), FormatError> {
+    (first_number..)
+        .zip(bytes.chunks(BLOCK_BYTES as usize))
+        .try_for_each(|(number, block)| IndexBlock::parse(layer_id, number, block).map(drop))
+}
+
 async fn read_segments(
     bucket: &TenantBucket,
     layer_id: LayerId,
@@ -239,6 +245,9 @@ impl Layer {
                 index_length => index_length == Some(get_index_length(summary.pages.len())),
             };
         is_consistent.then_some(()).ok_or_else(reject)?;
+        // An index in the trailer is never read again, so damage in transit must be found now.
+        let index = get_section(summary.index_offset..summary.boot_offset).unwrap_or_default();
+        verify_blocks(descriptor.id, 0, index)?;
         Ok(Self {
             descriptor,
             pages: summary.pages,
@@ -406,12 +415,7 @@ impl Layer {
         priority: Priority,
     ) -> Result<Vec<(u64, Bytes)>, StorageError> {
         let first_block_number = (range.start - self.index_range.start) / BLOCK_BYTES;
-        let verify = |bytes: &[u8]| {
-            let mut blocks = (first_block_number..).zip(bytes.chunks(BLOCK_BYTES as usize));
-            blocks.try_for_each(|(number, block)| {
-                IndexBlock::parse(self.get_id(), number, block).map(drop)
-            })
-        };
+        let verify = |bytes: &[u8]| verify_blocks(self.get_id(), first_block_number, bytes);
         let bytes = self.read_verified(range, priority, verify).await?;
         Ok((first_block_number..)
             .zip(
