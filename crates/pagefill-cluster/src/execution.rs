@@ -511,17 +511,25 @@ impl Node {
                 return Ok(Reply::Refused);
             }
         }
-        let replica = self.open_replica(tenant, Priority::Urgent).await?;
-        replica.follower.lock().last_use = Instant::now();
-        let workload = prefetch
-            .filter(|_| replica.get_owner().is_none())
-            .map(|requests| parse_workload(&requests, None))
-            .transpose()?;
-        let _permits = self.admit_request(&replica)?;
-        let takeover = self.acquire_ownership(&replica, TakeoverCause::Demand { min_epoch });
-        Ok(Reply::Route(
+        let acquire = async || {
+            let replica = self.open_replica(tenant, Priority::Urgent).await?;
+            replica.follower.lock().last_use = Instant::now();
+            let workload = prefetch
+                .as_ref()
+                .filter(|_| replica.get_owner().is_none())
+                .map(|requests| parse_workload(requests, None))
+                .transpose()?;
+            let _permits = self.admit_request(&replica)?;
+            let takeover = self.acquire_ownership(&replica, TakeoverCause::Demand { min_epoch });
             self.overlap_prefetch(&replica, workload.as_ref(), takeover)
-                .await?,
-        ))
+                .await
+        };
+        let was_open = self.find_replica(tenant).is_some();
+        match acquire().await {
+            // The open replica may have been that of a deleted tenant, whose name is in use again.
+            Err(error) if was_open && error.kind == ErrorKind::TenantNotFound => acquire().await,
+            result => result,
+        }
+        .map(Reply::Route)
     }
 }
