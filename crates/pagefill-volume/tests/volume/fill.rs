@@ -1,0 +1,154 @@
+use std::time::Duration;
+
+use pagefill_volume::VolumeError;
+use tokio::time::{sleep, timeout};
+
+use crate::{server::*, support::*};
+
+#[tokio::test(start_paused = true)]
+async fn late_fill_response_never_replaces_a_write() {
+    let mut overlap_count = 0;
+    for delay_ms in (5..80).step_by(10) {
+        let mut owner = create_owner(30_000).await;
+        let server = Server::start_owner(&mut owner, &Disk::new()).await;
+        // The fill is not polled while the write and its checkpoint pass its requests.
+        let mut fill = std::pin::pin!(server.volume.fill());
+        if timeout(Duration::from_millis(delay_ms), &mut fill)
+            .await
+            .is_ok()
+        {
+            continue;
+        }
+        overlap_count += 1;
+        let write = owner
+            .get_pages()
+            .generate_write(2000, owner.get_pages().count_pages() + 10);
+        server.commit(&mut owner, &write).await;
+        server.volume.checkpoint_and_sync().await.unwrap();
+        fill.await.unwrap();
+        server.check_filled_file(&owner).await;
+    }
+    assert!(overlap_count >= 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn page_from_before_a_truncation_never_returns() {
+    let mut owner = create_owner(30_000).await;
+    let server = Server::start_owner(&mut owner, &Disk::new()).await;
+    let mut fill = std::pin::pin!(server.volume.fill());
+    assert!(timeout(LATENCY * 5 / 2, &mut fill).await.is_err());
+    let page_count = owner.get_pages().count_pages();
+    let write = owner.get_pages().generate_write(1, page_count / 4);
+    server.commit(&mut owner, &write).await;
+    server.volume.checkpoint_and_sync().await.unwrap();
+
+    // SQLite may grow a file without writing the new pages, which then read as zeros.
+    let change = server
+        .volume
+        .begin_snapshot()
+        .commit(Default::default(), page_count + 100)
+        .unwrap();
+    assert!(
+        change
+            .pages
+            .iter()
+            .all(|(_, page)| page.iter().all(|byte| *byte == 0))
+    );
+    owner
+        .commit(
+            &Write {
+                pages: change.pages.iter().cloned().collect(),
+                page_count: page_count + 100,
+            },
+            1,
+        )
+        .await;
+    fill.await.unwrap();
+    server.check_reads(&owner).await;
+    server.check_filled_file(&owner).await;
+    owner.rewrite_backup().await;
+    owner.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_survives_collection_at_retention_zero() {
+    for delay_ms in [0, 15, 25] {
+        let mut owner = create_owner(30_000).await;
+        let follower = Server::start_follower(&owner, &Disk::new()).await;
+        let mut fill = std::pin::pin!(follower.volume.fill());
+        assert!(
+            timeout(Duration::from_millis(delay_ms), &mut fill)
+                .await
+                .is_err()
+        );
+        for _ in 0..3 {
+            owner.commit_small_writes(20).await;
+            owner.rewrite_backup().await;
+        }
+        fill.await.unwrap();
+        follower.log.catch_up(1, PRIORITY).await.unwrap();
+        follower.check_reads(&owner).await;
+        follower.check_filled_file(&owner).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn page_of_a_lost_layer_is_an_error_and_the_file_stays_incomplete() {
+    let mut owner = create_owner(5000).await;
+    let server = Server::start_owner(&mut owner, &Disk::new()).await;
+    owner
+        .store
+        .delete(&owner.list_keys("layers/").await, PRIORITY)
+        .await
+        .unwrap();
+    let result = server.read_page(&server.volume.begin_snapshot(), 700).await;
+    assert!(
+        matches!(
+            result,
+            Err(VolumeError::Fetch {
+                page_number: 700,
+                ..
+            })
+        ),
+        "{result:?}"
+    );
+    assert!(server.volume.fill().await.is_err());
+    server.volume.checkpoint_and_sync().await.unwrap();
+    assert!(!server.copy_disk().contains_key("database.sqlite"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_keeps_its_state_across_commits_and_compaction() {
+    let mut owner = create_owner(5000).await;
+    let server = Server::start_owner(&mut owner, &Disk::new()).await;
+    let (snapshot, expected) = (server.volume.begin_snapshot(), owner.get_pages().clone());
+    let write = expected.generate_write(500, expected.count_pages() / 2);
+    server.commit(&mut owner, &write).await;
+    owner.compact(pagefill_storage::CompactionGoal::Tail).await;
+    sleep(Duration::from_secs(10)).await;
+    for (page_number, page) in (1..).zip(&expected.0) {
+        assert_eq!(
+            server.read_page(&snapshot, page_number).await.unwrap(),
+            page
+        );
+    }
+    assert!(matches!(
+        snapshot.commit(write.pages, write.page_count),
+        Err(VolumeError::SnapshotExpired)
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn undurable_change_never_reaches_the_file() {
+    let mut owner = create_owner(5000).await;
+    let server = Server::start_owner(&mut owner, &Disk::new()).await;
+    server.submit(&owner.get_pages().generate_write(500, 3000));
+    let snapshot = server.volume.begin_snapshot();
+    server.check_filled_file(&owner).await;
+    server.volume.discard_undurable_changes();
+    assert!(matches!(
+        server.read_page(&snapshot, 1).await,
+        Err(VolumeError::SnapshotExpired)
+    ));
+    server.check_reads(&owner).await;
+}

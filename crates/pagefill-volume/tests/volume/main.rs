@@ -1,0 +1,12 @@
+//! Tests of a volume over an in-memory store with latency, in paused time.
+
+mod disk;
+mod fill;
+mod model;
+#[allow(dead_code)]
+#[path = "../../../pagefill-storage/tests/fuzz/mutation.rs"]
+mod mutation;
+mod server;
+#[allow(dead_code)]
+#[path = "../../../pagefill-storage/tests/storage/support.rs"]
+mod support;
