@@ -1,9 +1,16 @@
 //! Operations on tenants and servers, on the calling side and on the side that performs them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream};
-use pagefill_format::{NodeIdentity, Successor, TenantName};
+use pagefill_format::{Epoch, NodeIdentity, Successor, TenantName};
 use pagefill_storage::{
     CompactionGoal, Log, StorageError, TenantBucket, create_empty_tenant, finish_deletion,
     list_registered_tenants, sweep_deleted_tenant,
@@ -12,7 +19,7 @@ use pagefill_store::Priority;
 
 use crate::{
     ErrorKind, Node, NodeState, NodeStatus, Operation, RequestError, TenantState, TenantStatus,
-    message::{Reply, Request, Route, TenantRequest},
+    message::{Attempt, Reply, Request, Route, TenantRequest},
     owner::Owner,
     peers::FAILURE_SILENCE,
     replica::Replica,
@@ -28,7 +35,17 @@ impl Node {
     }
 
     pub async fn delete_tenant(&self, tenant: &TenantName) -> Result<(), RequestError> {
-        self.route_to_owner(tenant, 0, None, |_| TenantRequest::Delete)
+        let first_attempt_epoch = AtomicU64::new(0);
+        let create_request = |attempt: Attempt| {
+            if attempt.retry_after_txid.is_none() {
+                first_attempt_epoch.store(attempt.epoch, Relaxed);
+            }
+            TenantRequest::Delete {
+                epoch: attempt.epoch,
+                first_attempt_epoch: first_attempt_epoch.load(Relaxed),
+            }
+        };
+        self.route_to_owner(tenant, 0, None, create_request)
             .await
             .map(drop)
     }
@@ -294,10 +311,20 @@ impl Node {
     pub(crate) async fn perform_deletion(
         self: &Arc<Self>,
         tenant: &TenantName,
+        epoch: Epoch,
+        first_attempt_epoch: Epoch,
     ) -> Result<Reply, RequestError> {
-        let Some((replica, owner)) = self.find_owner(tenant) else {
+        let Some((replica, owner)) = self
+            .find_owner(tenant)
+            .filter(|(_, owner)| owner.epoch == epoch)
+        else {
             return Ok(Reply::Refused);
         };
+        if replica.log.lock_head().state.first_epoch > first_attempt_epoch {
+            return Err(ErrorKind::OutcomeUnknown.with_message(format!(
+                "tenant {tenant} was created again, possibly after this deletion took effect"
+            )));
+        }
         let bucket = replica.log.bucket.clone();
         let _quiescence = owner.quiesce().await?;
         // A deletion changes what reads return, so like a commit it needs earlier leases settled.

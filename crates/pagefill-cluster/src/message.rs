@@ -131,7 +131,12 @@ pub(crate) enum TenantRequest {
     CountLocalPages,
     GetStatus,
     Operate(Operation),
-    Delete,
+    /// Only the owner of `epoch` executes this, so a late message cannot delete a later tenant of that name.
+    Delete {
+        epoch: Epoch,
+        /// The epoch of the earliest attempt that may have been executed.
+        first_attempt_epoch: Epoch,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

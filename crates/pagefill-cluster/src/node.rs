@@ -351,7 +351,13 @@ impl Node {
                 None => Reply::Refused,
             },
             TenantRequest::Operate(operation) => self.perform_operation(tenant, operation).await?,
-            TenantRequest::Delete => self.perform_deletion(tenant).await?,
+            TenantRequest::Delete {
+                epoch,
+                first_attempt_epoch,
+            } => {
+                self.perform_deletion(tenant, epoch, first_attempt_epoch)
+                    .await?
+            }
         })
     }
 }
