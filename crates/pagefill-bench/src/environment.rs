@@ -15,6 +15,7 @@ use crate::dataset::{Template, TemplateSpec};
 use crate::operations::Servers;
 use crate::report::StoreUsage;
 use crate::tenant::Tenant;
+use crate::tokens::Tokens;
 
 /// Preparation is not measured, so its store has no latency and no limits.
 const PREPARATION_STORE_ARGUMENTS: [&str; 4] = [
@@ -262,7 +263,7 @@ impl Deployment {
         let first_index = self.cluster.servers.len();
         self.cluster.add_servers(&rack_names).await?;
         let urls = self.cluster.servers[first_index..].iter().map(Server::url);
-        Ok(Servers::new(urls, self.request_timeout))
+        Servers::new(urls, self.request_timeout, &Tokens::default())
     }
 }
 

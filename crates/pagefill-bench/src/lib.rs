@@ -11,4 +11,5 @@ pub mod report;
 pub mod scan;
 pub mod scenario;
 pub mod tenant;
+pub mod tokens;
 pub mod traffic;

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use pagefill_testkit::{AdminClient, HranaClient, TenantStatus, build_http_client, wait_until};
+use pagefill_testkit::{
+    AdminClient, HranaClient, TenantStatus, build_authorized_client, build_http_client, wait_until,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::tenant::{RequestKind, Tenant};
+use crate::tokens::Tokens;
 use crate::traffic::{Outcome, PlannedRequest, Sample};
 
 const STORE_CONCURRENCY: usize = 1024;
@@ -27,7 +30,7 @@ pub async fn run_concurrently<I: IntoIterator, T, F: Future<Output = Result<T>>>
     run_with_limit(STORE_CONCURRENCY, items, operation).await
 }
 
-async fn run_with_limit<I: IntoIterator, T, F: Future<Output = Result<T>>>(
+pub async fn run_with_limit<I: IntoIterator, T, F: Future<Output = Result<T>>>(
     limit: usize,
     items: I,
     operation: impl FnMut(I::Item) -> F,
@@ -60,21 +63,31 @@ pub struct Servers {
 }
 
 impl Servers {
-    pub fn new(urls: impl IntoIterator<Item = String>, timeout: Duration) -> Self {
+    pub fn new(
+        urls: impl IntoIterator<Item = String>,
+        timeout: Duration,
+        tokens: &Tokens,
+    ) -> Result<Self> {
         let (http, setup_http) = (build_http_client(timeout), build_http_client(SETUP_TIMEOUT));
+        let admin_http = build_authorized_client(SETUP_TIMEOUT, tokens.admin.as_deref())?;
         let create_clients = |url: String| {
-            let admin = AdminClient::with_http_client(setup_http.clone(), &url);
-            let setup = HranaClient::with_http_client(setup_http.clone(), &url);
+            let [timed, setup] = [&http, &setup_http].map(|http| {
+                HranaClient::with_http_client(http.clone(), &url)
+                    .with_tokens(tokens.tenants.clone())
+            });
             (
-                HranaClient::with_http_client(http.clone(), &url),
-                (setup, admin),
+                timed,
+                (
+                    setup,
+                    AdminClient::with_http_client(admin_http.clone(), &url),
+                ),
             )
         };
         let (clients, setup_clients): (Vec<_>, _) = urls.into_iter().map(create_clients).unzip();
-        Self {
+        Ok(Self {
             clients: clients.into(),
             setup_clients,
-        }
+        })
     }
 
     fn select_setup_clients(&self) -> &(HranaClient, AdminClient) {
@@ -165,13 +178,13 @@ impl Servers {
         requests: impl Iterator<Item = &PlannedRequest>,
     ) -> Result<()> {
         let mut keys = HashSet::new();
-        let distinct =
-            requests.filter(|request| keys.insert((request.tenant.rank, request.ordinal)));
+        let distinct = requests
+            .filter(|request| keys.insert((request.tenant.rank, request.ordinal, request.kind)));
         let reads = self.run_for_each(distinct, async |request| {
-            let read = PlannedRequest {
-                kind: RequestKind::IndexedRead,
-                ..request.clone()
-            };
+            let mut read = request.clone();
+            if read.kind == RequestKind::Write {
+                read.kind = RequestKind::IndexedRead;
+            }
             match read.send(&self.clients).await.outcome {
                 Outcome::Error(message) => bail!(message),
                 outcome => Ok(outcome),

@@ -12,7 +12,7 @@ use crate::dataset::{ITEMS_PER_ORDER, ORDER_COLUMNS, Template};
 /// Benchmark writes use the Unix time in microseconds as version, which is far above this.
 const MAX_INITIAL_VERSION: u64 = 1_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RequestKind {
     /// One order by primary key.
     RowidRead,

@@ -1,5 +1,7 @@
 //! A Hrana client over the HTTP pipeline endpoint. It never retries.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -93,6 +95,7 @@ type Result<T> = std::result::Result<T, HranaError>;
 pub struct HranaClient {
     http: reqwest::Client,
     server_url: String,
+    tokens: Arc<HashMap<String, String>>,
 }
 
 impl HranaClient {
@@ -102,7 +105,16 @@ impl HranaClient {
 
     pub fn with_http_client(http: reqwest::Client, server_url: &str) -> Self {
         let server_url = server_url.trim_end_matches('/').to_owned();
-        Self { http, server_url }
+        Self {
+            http,
+            server_url,
+            tokens: Arc::default(),
+        }
+    }
+
+    /// Sets the bearer token of each tenant.
+    pub fn with_tokens(self, tokens: Arc<HashMap<String, String>>) -> Self {
+        Self { tokens, ..self }
     }
 
     /// Returns a stream that keeps its baton between requests, for interactive transactions.
@@ -111,6 +123,7 @@ impl HranaClient {
             http: self.http.clone(),
             url: format!("{}/t/{tenant}/v3/pipeline", self.server_url),
             baton: None,
+            token: self.tokens.get(tenant).cloned(),
         }
     }
 
@@ -175,6 +188,7 @@ pub struct HranaStream {
     http: reqwest::Client,
     url: String,
     baton: Option<String>,
+    token: Option<String>,
 }
 
 impl HranaStream {
@@ -197,7 +211,11 @@ impl HranaStream {
         }
         let request_count = requests.len();
         let body = json!({"baton": self.baton, "requests": requests});
-        let response = self.http.post(&self.url).json(&body).send().await?;
+        let mut request = self.http.post(&self.url).json(&body);
+        if let Some(token) = &self.token {
+            request = request.bearer_auth(token);
+        }
+        let response = request.send().await?;
         let status = response.status().as_u16();
         let body = response.text().await?;
         if status != 200 {

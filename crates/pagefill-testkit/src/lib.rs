@@ -14,7 +14,7 @@ mod value;
 pub use admin::{AdminClient, TenantStatus};
 pub use cluster::Cluster;
 pub use hrana::{HranaClient, HranaError, HranaStream, Statement, StatementResult};
-pub use http::build_http_client;
+pub use http::{build_authorized_client, build_http_client};
 pub use process::{Process, allocate_address, wait_until};
 pub use server::Server;
 pub use store::{Store, StoreClient, StoreLocation, StoreStats};

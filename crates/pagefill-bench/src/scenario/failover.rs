@@ -1,8 +1,11 @@
 //! Loses a server or a rack under load, and times each lost tenant's first answer from the fault.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use pagefill_testkit::Server;
+use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 use super::fault_load::{FaultLoad, LoadOptions};
@@ -81,6 +84,16 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
     Ok(report)
 }
 
+/// Times the end of a killed server's sockets. Linux frees a process's memory first, and peers
+/// see only silence until then.
+async fn measure_reset_delay(address: SocketAddr) -> f64 {
+    let start = Instant::now();
+    if let Ok(stream) = TcpStream::connect(address).await {
+        let _ = stream.readable().await;
+    }
+    start.elapsed().as_secs_f64() * 1e3
+}
+
 async fn run_round(environment: &Environment, arguments: &Arguments) -> Result<Report> {
     let tenant_count = arguments.tenants + arguments.other_tenants;
     let mut deployment = environment
@@ -126,16 +139,20 @@ async fn run_round(environment: &Environment, arguments: &Arguments) -> Result<R
         link_capacity: Some(environment.options.get_link_capacity(arguments.survivors)),
         fault_time: Instant::now() + arguments.load.warm_up,
     };
+    let mut reset_timer = None;
     let inject_fault = async {
-        lost_servers
-            .iter()
-            .try_for_each(|server| match arguments.fault {
-                Fault::Crash => server.kill(),
-                Fault::Silent => server.freeze(),
-            })
+        if matches!(arguments.fault, Fault::Silent) {
+            return lost_servers.iter().try_for_each(Server::freeze);
+        }
+        lost_servers.iter().try_for_each(Server::kill)?;
+        reset_timer = Some(tokio::spawn(measure_reset_delay(lost_servers[0].address)));
+        Ok(())
     };
-    let report = load.run(inject_fault).await?;
+    let mut report = load.run(inject_fault).await?;
     tracing::debug!("load finished");
+    if let Some(timer) = reset_timer {
+        report.add_value("ms from SIGKILL until the sockets close", timer.await?);
+    }
     for server in &deployment.cluster.servers[arguments.lost_servers..] {
         ensure!(
             server.is_running(),

@@ -53,7 +53,7 @@ pub struct LoadOptions {
     #[arg(long, value_delimiter = ',', default_value = "cold-read")]
     pub kinds: Vec<FirstRequest>,
     /// Duration of the traffic before the fault
-    #[arg(long, default_value = "4s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
     pub warm_up: Duration,
     /// Duration of the traffic after the fault
     #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
@@ -173,7 +173,7 @@ impl FaultLoad<'_> {
                 self.survivors.wait_until_complete(tenant).await?;
             }
             report.add_value(
-                "seconds to hydration",
+                "seconds to hydration, at most",
                 self.fault_time.elapsed().as_secs_f64(),
             );
         }

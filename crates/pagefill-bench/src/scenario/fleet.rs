@@ -18,6 +18,7 @@ use crate::environment::Options;
 use crate::operations::Servers;
 use crate::report::Report;
 use crate::tenant::{Tenant, get_unix_microseconds};
+use crate::tokens::Tokens;
 
 const PLAN_KEY: &str = "fleet.json";
 
@@ -32,6 +33,9 @@ pub struct Arguments {
     /// A file with one line `NODE_ID RACK URL` for each server
     #[arg(long, global = true, value_name = "PATH")]
     servers: Option<PathBuf>,
+    /// The servers' key, from which tokens are made with `pagefill token`
+    #[arg(long, global = true, value_name = "FILE")]
+    key_file: Option<PathBuf>,
     /// This client handles the tenants whose rank modulo --client-count is this
     #[arg(long, global = true, default_value_t = 0)]
     client_index: usize,
@@ -149,11 +153,17 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
         bucket: arguments.bucket.clone(),
     };
     let catalog = Catalog::new(&location, &options.catalog);
-    let connect = |nodes: &[Node]| {
-        Servers::new(
-            nodes.iter().map(|node| node.url.clone()),
-            options.request_timeout,
-        )
+    let connect = async |nodes: &[Node]| {
+        let tenants = arguments.load_own_tenants(&catalog).await?;
+        let tokens = match &arguments.key_file {
+            Some(path) => Tokens::load_or_create(options, path, &tenants).await?,
+            None => Tokens::default(),
+        };
+        let urls = nodes.iter().map(|node| node.url.clone());
+        anyhow::Ok((
+            Servers::new(urls, options.request_timeout, &tokens)?,
+            tenants,
+        ))
     };
     let mut report = Report::default();
     match &arguments.step {
@@ -183,7 +193,7 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
             standby_timeout,
         } => {
             let nodes = read_nodes(arguments.servers.as_deref())?;
-            let (servers, tenants) = (connect(&nodes), arguments.load_own_tenants(&catalog).await?);
+            let (servers, tenants) = connect(&nodes).await?;
             servers.open_tenants(&tenants, !fill).await?;
             if let (false, Some(hottest @ [tenant])) = (fill, tenants.get(..1))
                 && tenant.rank == 0
@@ -222,10 +232,7 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                     .partition(is_lost);
             ensure!(!lost_nodes.is_empty(), "no server is in {lost_rack:?}");
             ensure!(!other_nodes.is_empty(), "every server is in {lost_rack:?}");
-            let (survivors, tenants) = (
-                connect(&other_nodes),
-                arguments.load_own_tenants(&catalog).await?,
-            );
+            let (survivors, tenants) = connect(&other_nodes).await?;
             let statuses = survivors.get_statuses(&tenants).await?;
             ensure!(
                 Instant::now() + load.warm_up < fault_time,

@@ -22,8 +22,8 @@ pub struct Arguments {
     /// Reads in each of the two phases
     #[arg(long, default_value_t = 1000)]
     samples: usize,
-    /// Reads per second
-    #[arg(long, default_value_t = 100.0)]
+    /// Reads per second for each server
+    #[arg(long, default_value_t = 40.0)]
     rate: f64,
 }
 
@@ -44,7 +44,7 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
         let reads = run_cold_requests(
             probed_tenants,
             RequestKind::RowidRead,
-            arguments.rate,
+            arguments.rate * server_count as f64,
             arguments.samples,
             &servers.clients,
         );
