@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use crate::{
     deployment::Deployment,
     disk,
-    network::{Endpoint, Link},
+    network::{Endpoint, Link, list_links_across},
     workload::RECOVERY_TIMEOUT,
 };
 
@@ -46,7 +46,9 @@ pub enum Fault {
     PeerPartition,
     /// Cuts only the link between a tenant's owner and its standby.
     StandbyPartition,
-    /// Blocks a random half of the directed links between servers.
+    /// Cuts an owner and its standby, which go on granting each other leases, off from the others.
+    PairPartition,
+    /// Blocks a random half of the directed links between a server and its peers.
     OneWayPartition,
     /// Cuts a server off from its peers and the store; it still reaches its clients.
     Isolation,
@@ -107,11 +109,7 @@ impl<'a> Injector<'a> {
         let target =
             [owner, owner, standby, self.rng.usize(all_indexes.clone())][self.rng.usize(..4)];
         let (server, store) = (Endpoint::Server(target), Endpoint::Store);
-        let peers = all_indexes
-            .clone()
-            .map(Endpoint::Server)
-            .filter(|&peer| peer != server);
-        let peer_links = peers.flat_map(|peer| [(server, peer), (peer, server)]);
+        let peer_links = list_links_across(&[target], all_indexes.len()).into_iter();
         let delay_ms = self.rng.u32(10..3000);
         match fault {
             Fault::Kill => self.kill_servers([target], false).await?,
@@ -131,6 +129,9 @@ impl<'a> Injector<'a> {
                 return Ok(self.stop_gracefully(fault, target).await?.then_some(target));
             }
             Fault::PeerPartition => self.blocked_links.extend(peer_links),
+            Fault::PairPartition => self
+                .blocked_links
+                .extend(list_links_across(&[owner, standby], all_indexes.len())),
             Fault::StandbyPartition => {
                 let (owner, standby) = (Endpoint::Server(owner), Endpoint::Server(standby));
                 self.blocked_links

@@ -32,6 +32,16 @@ pub enum Endpoint {
 /// A direction of traffic: `(sender, receiver)`.
 pub type Link = (Endpoint, Endpoint);
 
+/// Returns both directions of every link between the servers in `side` and the other servers.
+pub fn list_links_across(side: &[usize], server_count: usize) -> Vec<Link> {
+    let pairs = (0..server_count)
+        .flat_map(|sender| (0..server_count).map(move |receiver| (sender, receiver)));
+    pairs
+        .filter(|(sender, receiver)| side.contains(sender) != side.contains(receiver))
+        .map(|(sender, receiver)| (Endpoint::Server(sender), Endpoint::Server(receiver)))
+        .collect()
+}
+
 /// The state that all proxies of one cluster share.
 #[derive(Default)]
 pub struct Network {
