@@ -1,0 +1,183 @@
+//! Records the messages of an in-process cluster, and gives its servers mutated copies of them.
+//! A server may answer anything, and must not panic. `PAGEFILL_TEST_SEEDS` sets the length of a run.
+
+#[path = "../../pagefill-storage/tests/fuzz/mutation.rs"]
+mod mutation;
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use clap::Parser;
+use futures::future::join_all;
+use mutation::{BoundedAllocator, mutate_bytes};
+use pagefill_cluster::{CallError, Lane, Node, NodeOptions, Operation, Transport};
+use pagefill_hrana::Access;
+use pagefill_store::Store;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+#[global_allocator]
+static ALLOCATOR: BoundedAllocator = BoundedAllocator;
+static PANIC_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+const BATCH_COUNT: usize = 20;
+const MESSAGES_PER_BATCH: usize = 250;
+/// A valid request may wait long, for example for a server that does not exist.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(50);
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: NodeOptions,
+}
+
+/// Opens no socket: an address that is not a key of `nodes` is unreachable.
+#[derive(Default)]
+struct RecordingNetwork {
+    nodes: Mutex<BTreeMap<String, Weak<Node>>>,
+    /// The last message of each length, which gives rare kinds as much weight as pings.
+    messages: Mutex<BTreeMap<usize, (Weak<Node>, Bytes)>>,
+}
+
+#[async_trait]
+impl Transport for RecordingNetwork {
+    async fn call(&self, address: &str, _: Lane, message: Bytes) -> Result<Bytes, CallError> {
+        let node = self
+            .nodes
+            .lock()
+            .get(address)
+            .and_then(Weak::upgrade)
+            .ok_or(CallError::NotSent)?;
+        self.messages
+            .lock()
+            .insert(message.len(), (Arc::downgrade(&node), message.clone()));
+        Ok(node.handle_message(message).await)
+    }
+
+    fn disconnect(&self, _: &str) {}
+}
+
+async fn generate_traffic(nodes: &[Arc<Node>]) {
+    let tenant = "app".parse().unwrap();
+    nodes[0].create_tenant(&tenant).await.unwrap();
+    for sql in [
+        "CREATE TABLE item (body)",
+        "INSERT INTO item VALUES (zeroblob(9000))",
+        "SELECT count(*) FROM item",
+    ] {
+        for node in nodes {
+            let request = serde_json::json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]});
+            node.execute(
+                &tenant,
+                serde_json::from_value(request).unwrap(),
+                Access::ReadWrite,
+            )
+            .await
+            .unwrap();
+            node.run_operation(&tenant, Operation::Compact)
+                .await
+                .unwrap();
+            node.get_tenant_status(&tenant).await.unwrap();
+        }
+        sleep(Duration::from_millis(300)).await;
+    }
+    nodes[0].list_nodes().await.unwrap();
+    nodes[0].list_tenants().await.unwrap();
+}
+
+/// Returns how many messages were rejected as malformed, and how many were not.
+async fn run_cluster(directory: &std::path::Path) -> [usize; 2] {
+    let (store, network, mut nodes) = (
+        Store::new_in_memory(),
+        Arc::new(RecordingNetwork::default()),
+        Vec::new(),
+    );
+    for id in ["a", "b", "c"] {
+        let data_directory = directory.join(id);
+        let arguments = [
+            "test",
+            "--node-id",
+            id,
+            "--rack",
+            id,
+            "--data-dir",
+            data_directory.to_str().unwrap(),
+        ];
+        let node = Node::new(
+            store.clone(),
+            Arguments::parse_from(arguments).options,
+            id.into(),
+            network.clone(),
+        )
+        .unwrap();
+        network
+            .nodes
+            .lock()
+            .insert(id.into(), Arc::downgrade(&node));
+        node.join().await.unwrap();
+        nodes.push(node);
+    }
+    generate_traffic(&nodes).await;
+    let corpus: Vec<_> = network.messages.lock().values().cloned().collect();
+    assert!(
+        corpus.len() >= 8,
+        "only {} kinds of message were recorded",
+        corpus.len()
+    );
+
+    let send_mutation = async || {
+        let (node, message) = fastrand::choice(&corpus).unwrap();
+        // The incarnation is kept, as a message for another one is dropped unread.
+        let body = postcard::take_from_bytes::<u64>(message).unwrap().1;
+        let mut mutated = body.to_vec();
+        mutate_bytes(&mut mutated);
+        let message = [&message[..message.len() - body.len()], &mutated].concat();
+        let reply = timeout(
+            REPLY_TIMEOUT,
+            node.upgrade().unwrap().handle_message(message.into()),
+        )
+        .await;
+        reply.is_ok_and(|reply| {
+            String::from_utf8_lossy(&reply).contains("peer message is malformed")
+        })
+    };
+    let mut outcome_counts = [0; 2];
+    for _ in 0..BATCH_COUNT {
+        for is_malformed in join_all((0..MESSAGES_PER_BATCH).map(|_| send_mutation())).await {
+            outcome_counts[usize::from(!is_malformed)] += 1;
+        }
+    }
+    outcome_counts
+}
+
+#[test]
+fn mutated_messages_cause_no_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        PANIC_COUNT.fetch_add(1, Relaxed);
+        print_panic(panic);
+    }));
+    for seed in 0..std::env::var("PAGEFILL_TEST_SEEDS").map_or(2, |text| text.parse().unwrap()) {
+        fastrand::seed(seed);
+        let directory = tempfile::tempdir().unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .enable_all()
+            .build()
+            .unwrap();
+        let outcome_counts = runtime.block_on(run_cluster(directory.path()));
+        assert_eq!(PANIC_COUNT.swap(0, Relaxed), 0, "seed {seed}");
+        assert!(!outcome_counts.contains(&0), "{outcome_counts:?}");
+        runtime.shutdown_timeout(Duration::from_secs(1));
+        // Work that was waiting for the runtime may panic when it stops.
+        PANIC_COUNT.store(0, Relaxed);
+    }
+}
