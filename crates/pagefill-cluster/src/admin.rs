@@ -211,10 +211,10 @@ impl Node {
             return owner.hand_over(self, replica, &successor).await;
         }
         let _quiescence = owner.quiesce().await?;
-        Ok(self
-            .seal_epoch(replica, owner.epoch, Successor::Released)
-            .await
-            .map(drop)?)
+        self.seal_epoch(replica, owner.epoch, Successor::Released)
+            .await?;
+        // A seal in the tail would cost the next open a round trip.
+        owner.compact(self, replica, CompactionGoal::Tail).await
     }
 
     pub(crate) async fn drain(self: &Arc<Self>) -> Result<(), RequestError> {
@@ -293,11 +293,8 @@ impl Node {
                         .await?
                 }
                 Operation::Gc => _ = owner.collect_garbage().await?,
-                Operation::PauseFill | Operation::ResumeFill => {
-                    _ = owner
-                        .is_fill_paused
-                        .send_replace(operation == Operation::PauseFill)
-                }
+                Operation::PauseFill => owner.pause_fill().await,
+                Operation::ResumeFill => _ = owner.is_fill_paused.send_replace(false),
             }
             Ok(Reply::Done)
         };

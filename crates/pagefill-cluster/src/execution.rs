@@ -29,6 +29,7 @@ use crate::{
 const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
 /// A read is run again when the volume or its owner changes under it.
 const MAX_READ_ATTEMPT_COUNT: usize = 4;
+const SLOW_REQUEST_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const SLOW_REQUEST_THRESHOLD: Duration = Duration::from_millis(200);
 
 fn parse_workload(
@@ -118,7 +119,7 @@ impl Job {
                 },
             );
         }
-        drop(execution.write_guard);
+
         let stream = match baton.filter(|baton| baton.stream.is_some() || baton.has_state) {
             Some(baton) => Some((baton, connection)),
             None => {
@@ -126,6 +127,8 @@ impl Job {
                 None
             }
         };
+        // Released last, so that the next writer gets this connection and its warm page cache.
+        drop(execution.write_guard);
         Ok(Outcome {
             body,
             stream,
@@ -137,7 +140,7 @@ impl Job {
     }
 }
 
-/// Logs where the time of a slow request went.
+/// Logs where the time of a slow request went, and at debug level that of every request.
 fn log_slow_request(
     replica: &Replica,
     role: &str,
@@ -147,7 +150,19 @@ fn log_slow_request(
     if misses.wait_count > 0 {
         metrics::histogram!("pagefill_page_wait_seconds").record(misses.wait_time);
     }
-    if arrived_at.elapsed() >= SLOW_REQUEST_THRESHOLD || tracing::enabled!(tracing::Level::DEBUG) {
+    let is_due = || {
+        let mut last_log = replica.last_slow_request_log.lock();
+        let is_due = last_log.is_none_or(|time| time.elapsed() >= SLOW_REQUEST_LOG_INTERVAL);
+        *last_log = if is_due {
+            Some(Instant::now())
+        } else {
+            *last_log
+        };
+        is_due
+    };
+    if tracing::enabled!(tracing::Level::DEBUG)
+        || (arrived_at.elapsed() >= SLOW_REQUEST_THRESHOLD && is_due())
+    {
         let to_ms = |duration: Duration| duration.as_micros() as f64 / 1000.0;
         tracing::info!(
             tenant = %replica.tenant,

@@ -90,26 +90,26 @@ impl Replica {
         if !has_caught_up || is_behind || last_news.elapsed() > 3 * HEARTBEAT_INTERVAL {
             self.probe_log().await?;
             *last_probe = Instant::now();
+            self.upkeep_due.notify_one();
         }
         if update.is_some_and(|(_, revision, _)| revision > self.log.lock_head().manifest.revision)
         {
             self.log.refresh_manifest(Priority::Commit).await?;
+            self.upkeep_due.notify_one();
         }
         Ok(())
     }
 
     /// Keeps the working set local, and the file within a standby's budget unless the tenant is coming here.
     async fn run_standby_upkeep(self: Arc<Self>) {
-        let mut maintained = None;
         loop {
-            let (is_move_planned, may_trim, update_time) = {
+            let (is_move_planned, may_trim) = {
                 let follower = self.follower.lock();
                 let may_trim = follower.test_update(|update| update.is_owner_complete)
                     || !follower.may_get_tenant_back();
                 (
                     follower.test_update(|update| update.is_move_planned),
                     may_trim,
-                    follower.update.as_ref().map(|(_, time)| *time),
                 )
             };
             let upkeep = async {
@@ -132,16 +132,17 @@ impl Replica {
                     (false, false) => Ok(()),
                 }
             };
-            if maintained != Some(update_time) {
-                match upkeep.await {
-                    Ok(()) => maintained = Some(update_time),
-                    Err(error) => {
-                        tracing::warn!(tenant = %self.tenant, %error, "standby upkeep failed");
-                        sleep(CHECK_INTERVAL).await;
-                    }
+            match upkeep.await {
+                Ok(()) => {
+                    _ = timeout(RETURN_PERIOD, self.upkeep_due.notified()).await;
+                    // Meanwhile more news collects, and a checkpoint moves the volume onto it.
+                    sleep(UPKEEP_INTERVAL).await;
+                }
+                Err(error) => {
+                    tracing::warn!(tenant = %self.tenant, %error, "standby upkeep failed");
+                    sleep(CHECK_INTERVAL).await;
                 }
             }
-            sleep(UPKEEP_INTERVAL).await;
         }
     }
 }
@@ -164,6 +165,14 @@ impl Node {
         {
             return Ok(Reply::Refused);
         }
+        let is_completeness_known = replica
+            .follower
+            .lock()
+            .test_update(|last| last.is_owner_complete == update.is_owner_complete);
+        let has_news = !update.records.is_empty()
+            || !update.hot_pages.is_empty()
+            || update.is_move_planned
+            || !is_completeness_known;
         for (position, bytes) in std::mem::take(&mut update.records) {
             replica.log.apply(
                 position,
@@ -190,6 +199,9 @@ impl Node {
         (follower.update, follower.last_use) = (Some((update, Instant::now())), Instant::now());
         let is_ready = follower.is_ready;
         drop(follower);
+        if has_news {
+            replica.upkeep_due.notify_one();
+        }
         Ok(Reply::Standby(StandbyReport {
             is_ready,
             disk_bytes: replica.volume.measure_disk_usage(),
@@ -202,17 +214,21 @@ impl Node {
         &self,
         replica: &Arc<Replica>,
         owner: &NodeIdentity,
+        is_owner_wanted: bool,
     ) -> Option<TakeoverCause> {
         let epoch = replica.log.get_position().epoch;
         // A takeover that has begun must finish, as the owner gets no more leases.
         if self.leases.is_retired(&replica.tenant, epoch) {
             return Some(TakeoverCause::Succession { epoch });
         }
-        if self
-            .peers
-            .probe(owner, IDLE_FAILURE_SILENCE)
-            .await
-            .is_none()
+        let is_known_alive =
+            !is_owner_wanted && self.peers.has_answered_within(owner, CHECK_INTERVAL);
+        if !is_known_alive
+            && self
+                .peers
+                .probe(owner, IDLE_FAILURE_SILENCE)
+                .await
+                .is_none()
         {
             return Some(TakeoverCause::Demand { min_epoch: 0 });
         }
@@ -267,7 +283,9 @@ impl Node {
                 })
             });
             let cause = match route.get_owner() {
-                Some(owner) if is_standby => self.watch_owner(&replica, owner).await,
+                Some(owner) if is_standby => {
+                    self.watch_owner(&replica, owner, is_owner_wanted).await
+                }
                 owner => (is_owner_wanted || owner == Some(&self.identity))
                     .then_some(TakeoverCause::Demand { min_epoch: 0 }),
             };

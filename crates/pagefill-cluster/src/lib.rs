@@ -30,6 +30,6 @@ mod tcp;
 pub use error::{ErrorKind, RequestError};
 pub use message::Operation;
 pub use node::{Node, StartError};
-pub use options::{Mechanism, NodeOptions};
+pub use options::{Mechanism, NodeOptions, resolve_address};
 pub use peers::{CallError, Lane, Transport};
 pub use status::{Failover, NodeState, NodeStatus, TenantState, TenantStatus};

@@ -18,6 +18,8 @@ const TICK: Duration = Duration::from_secs(1);
 const STREAM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// After a takeover, the first requests have the links to themselves for this long.
 const FILL_DELAY: Duration = Duration::from_millis(300);
+const WORKING_SET_DELAY: Duration = Duration::from_millis(100);
+const WORKING_SET_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the fill waits for a silent previous owner, which may only have stalled.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 const RETURN_PERIOD: Duration = Duration::from_secs(80);
@@ -95,8 +97,26 @@ impl Owner {
         }
     }
 
+    /// Pauses the fill, once the working set is local: without it every miss is a large read.
+    pub async fn pause_fill(&self) {
+        self.is_fill_paused.send_replace(true);
+        _ = timeout(
+            WORKING_SET_TIMEOUT,
+            self.has_working_set
+                .subscribe()
+                .wait_for(|is_local| *is_local),
+        )
+        .await;
+    }
+
     async fn run_fill(&self, node: &Arc<Node>, replica: &Replica) {
-        sleep(FILL_DELAY).await;
+        sleep(WORKING_SET_DELAY).await;
+        while let Err(error) = replica.volume.maintain_working_set().await {
+            self.fill.lock().error = Some(error.to_string());
+            sleep(TICK).await;
+        }
+        self.has_working_set.send_replace(true);
+        tokio::time::sleep_until(self.started_at + FILL_DELAY).await;
         while !replica.volume.is_complete()
             && !self.offer_return(node, replica).await
             && self.started_at.elapsed() < PREDECESSOR_TIMEOUT
@@ -105,7 +125,13 @@ impl Owner {
         }
         let mut is_paused = self.is_fill_paused.subscribe();
         loop {
-            _ = is_paused.wait_for(|is_paused| !*is_paused).await;
+            // Compaction makes new layers, whose indexes a paused tenant needs as well.
+            while timeout(TICK, is_paused.wait_for(|is_paused| !*is_paused))
+                .await
+                .is_err()
+            {
+                _ = replica.volume.download_indexes().await;
+            }
             let result = tokio::select! {
                 biased;
                 () = self.supervise_fill(node, replica) => None,

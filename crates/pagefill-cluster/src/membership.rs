@@ -44,6 +44,7 @@ impl Node {
         members.retain(|member| member.id != self.identity.id);
         members.push(self.identity.clone());
         members.sort();
+        members.dedup();
         self.members.send_if_modified(|current| {
             let is_changed = **current != members;
             if is_changed {
@@ -67,14 +68,22 @@ impl Node {
         self.set_members(members);
     }
 
-    async fn list_members(&self) -> Result<Vec<NodeIdentity>, StoreError> {
-        Ok(self
-            .store
-            .list(PREFIX, Priority::Commit)
-            .await?
+    /// Adopts the members that the bucket lists, and returns them.
+    async fn read_members(&self) -> Result<Vec<NodeIdentity>, StoreError> {
+        let known = self.get_members();
+        let entries = self.store.list(PREFIX, Priority::Commit).await?;
+        let listed: Vec<_> = entries
             .iter()
             .filter_map(|entry| parse_key(&entry.key))
-            .collect())
+            .collect();
+        // A server that announced itself during the listing may be missing from it.
+        let joined = self
+            .get_members()
+            .to_vec()
+            .into_iter()
+            .filter(|member| known.binary_search(member).is_err());
+        self.set_members(joined.chain(listed.clone()).collect());
+        Ok(listed)
     }
 
     pub(crate) fn sample_peers(&self, count: usize) -> Vec<NodeIdentity> {
@@ -104,7 +113,7 @@ impl Node {
                 Priority::Commit,
             )
             .await?;
-        let members = self.list_members().await?;
+        let members = self.read_members().await?;
         let earlier = members
             .iter()
             .filter(|member| member.id == self.identity.id && **member != self.identity);
@@ -114,7 +123,6 @@ impl Node {
                 Priority::Commit,
             )
             .await?;
-        self.set_members(members);
         self.notify_members(Request::Join(self.identity.clone()))
             .await;
         Ok(())
@@ -129,20 +137,9 @@ impl Node {
     }
 
     async fn refresh_members(&self) -> Result<(), StoreError> {
-        let known = self.get_members();
-        let mut members = self.list_members().await?;
-        if !members.contains(&self.identity) && !self.is_draining() {
+        if !self.read_members().await?.contains(&self.identity) && !self.is_draining() {
             return self.join_cluster().await;
         }
-        // A server that announced itself during the listing may be missing from it.
-        let joined: Vec<_> = self
-            .get_members()
-            .iter()
-            .filter(|member| !known.contains(member) && !members.contains(member))
-            .cloned()
-            .collect();
-        members.extend(joined);
-        self.set_members(members);
         self.peers.forget_idle_peers(4 * EXPULSION_DELAY);
         // One random member is checked in each round. If it is alive after all, it registers again.
         for peer in self.sample_peers(1) {

@@ -85,7 +85,8 @@ pub struct NodeOptions {
     pub limits: Limits,
 }
 
-fn resolve_address(text: &str) -> Result<SocketAddr, String> {
+/// Parses HOST:PORT.
+pub fn resolve_address(text: &str) -> Result<SocketAddr, String> {
     let mut addresses = std::net::ToSocketAddrs::to_socket_addrs(text)
         .map_err(|error| format!("expected HOST:PORT: {error}"))?;
     addresses

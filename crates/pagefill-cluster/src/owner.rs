@@ -83,6 +83,8 @@ pub(crate) struct Owner {
     pub compactor: Arc<Compactor>,
     pub fill: Mutex<FillState>,
     pub is_fill_paused: watch::Sender<bool>,
+    /// Set once the page indexes and interior pages are local.
+    pub has_working_set: watch::Sender<bool>,
 }
 
 impl Owner {

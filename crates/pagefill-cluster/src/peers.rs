@@ -158,6 +158,11 @@ impl Peers {
             .map_or(Duration::ZERO, |health| health.borrow().silence)
     }
 
+    pub fn has_answered_within(&self, peer: &NodeIdentity, age: Duration) -> bool {
+        let health = *self.get_health(peer).borrow();
+        health.silence.is_zero() && health.last_ping_end.is_some_and(|end| end.elapsed() < age)
+    }
+
     fn get_jitter(&self) -> Duration {
         let (round_trip, time) = *self.slowest_ping.lock();
         round_trip.mul_f64(0.5f64.powf(time.elapsed().div_duration_f64(JITTER_HALF_LIFE)))

@@ -172,9 +172,10 @@ impl Owner {
             .lock()
             .as_ref()
             .is_some_and(|(_, report)| report.is_ready);
-        let is_current = link.last_update.is_some_and(|(revision, time)| {
-            revision == manifest_revision && time.elapsed() < HEARTBEAT_INTERVAL
-        });
+        let is_current = node.peers.get_silence(&standby).is_zero()
+            && link.last_update.is_some_and(|(revision, time)| {
+                revision == manifest_revision && time.elapsed() < HEARTBEAT_INTERVAL
+            });
         if is_ready
             && is_current
             && records.is_empty()

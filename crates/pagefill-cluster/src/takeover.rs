@@ -164,6 +164,7 @@ impl Node {
             compactor,
             fill: Default::default(),
             is_fill_paused: Default::default(),
+            has_working_set: Default::default(),
         });
         replica.set_owner(&head, owner.clone());
         drop(head);

@@ -147,7 +147,11 @@ impl Compactor {
             state,
             ..
         } = &*head;
-        if state.position.epoch != self.epoch
+        // An owner that has released the tenant may fold its own seal into the manifest.
+        let is_released = state.position.epoch == self.epoch + 1
+            && state.ownership.is_none()
+            && !state.is_deleted;
+        if (state.position.epoch != self.epoch && !is_released)
             || running_jobs.values().any(|includes_tail| *includes_tail)
         {
             return None;

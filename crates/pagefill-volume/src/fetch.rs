@@ -16,11 +16,15 @@ use crate::{Volume, VolumeError};
 
 /// A missing lowest interior page is read together with its leaves, up to this size.
 const MAX_DESCENT_BYTES: u64 = 2 << 20;
+/// A descent saves round trips with bytes. Past this much on a server the bytes cost more, and misses use the index.
+pub(crate) const MAX_DESCENT_BYTES_IN_FLIGHT: usize = 12 << 20;
+/// Descents are sent twice while those in flight hold less than this.
+const MAX_DUPLICATED_DESCENT_BYTES: usize = 2 << 20;
 pub(crate) const MAX_READ_BYTES: u64 = 2 << 20;
 /// More misses than this at once are a bulk access: they are coalesced widely and sent as prefetch.
 const MAX_URGENT_PAGE_COUNT: usize = 128;
 const URGENT_GAP_BYTES: u64 = 32 << 10;
-pub(crate) const BULK_GAP_BYTES: u64 = 256 << 10;
+pub(crate) const BULK_GAP_BYTES: u64 = 64 << 10;
 /// A round achieves nothing when compaction replaces a layer while it is being read.
 const MAX_ROUND_COUNT: usize = 16;
 const MAX_STAGED_BYTES: u64 = 256 << 20;
@@ -31,6 +35,20 @@ pub(crate) type PendingRead = Shared<BoxFuture<'static, Result<(), VolumeError>>
 /// Foreground reads in flight, by layer, start and end. Fill reads are not listed: a miss never waits for one.
 #[derive(Default)]
 pub(crate) struct PendingReads(Mutex<BTreeMap<(LayerId, u64, u64), PendingRead>>);
+
+impl PendingReads {
+    /// Returns a read that covers `range`, if one starts at or just before it.
+    fn find(&self, layer_id: LayerId, range: &Range<u64>) -> Option<PendingRead> {
+        let reads = self.0.lock();
+        let mut earlier_reads = reads
+            .range((layer_id, 0, 0)..=(layer_id, range.start, u64::MAX))
+            .rev()
+            .take(4);
+        earlier_reads
+            .find(|((_, _, end), _)| *end >= range.end)
+            .map(|(_, read)| read.clone())
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FetchOptions {
@@ -78,14 +96,11 @@ impl Volume {
         priority: Priority,
     ) -> PendingRead {
         let key = (layer.get_id(), range.start, range.end);
-        let mut pending_reads = self.pending_reads.0.lock();
-        let mut earlier_reads = pending_reads
-            .range((key.0, 0, 0)..=(key.0, key.1, u64::MAX))
-            .rev()
-            .take(4);
-        if let Some((_, read)) = earlier_reads.find(|((_, _, end), _)| *end >= range.end) {
-            return read.clone();
+        if let Some(read) = self.pending_reads.find(key.0, &range) {
+            return read;
         }
+        // The lock is held until the read is listed, so that the task cannot unlist it first.
+        let mut pending_reads = self.pending_reads.0.lock();
         let (volume, layer) = (self.clone(), layer.clone());
         let task = tokio::spawn(async move {
             let read = async {
@@ -116,25 +131,53 @@ impl Volume {
         root: PageNumber,
     ) -> Option<Vec<PendingRead>> {
         let is_small = |start: u64, end: u64| end - start <= MAX_DESCENT_BYTES;
-        let mut reads = Vec::new();
-        let mut has_root = false;
-        for layer in &stack.layers {
-            if let Some(extent) = layer
+        let find_range = |layer: &Layer| {
+            let extent = layer
                 .find_subtree(root)
-                .filter(|extent| is_small(extent.start, extent.leaf_end))
-            {
-                let end = if is_small(extent.start, extent.end) {
+                .filter(|extent| is_small(extent.start, extent.leaf_end))?;
+            Some(
+                extent.start..if is_small(extent.start, extent.end) {
                     extent.end
                 } else {
                     extent.leaf_end
-                };
-                reads.push(self.start_read(layer, extent.start..end, 0, Priority::Urgent));
-                has_root |= stack
-                    .find_layer(root)
-                    .is_some_and(|newest| Arc::ptr_eq(newest, layer));
-            }
+                },
+            )
+        };
+        let ranges: Vec<_> = stack
+            .layers
+            .iter()
+            .filter_map(|layer| Some((layer, find_range(layer)?)))
+            .collect();
+        let mut reads = Vec::new();
+        for (layer, range) in &ranges {
+            let pending = self.pending_reads.find(layer.get_id(), range);
+            let read = pending.or_else(|| {
+                let budget = self.limits.descent_bytes.clone();
+                let permit = budget
+                    .clone()
+                    .try_acquire_many_owned((range.end - range.start) as u32)
+                    .ok()?;
+                let is_duplicated = MAX_DESCENT_BYTES_IN_FLIGHT - budget.available_permits()
+                    <= MAX_DUPLICATED_DESCENT_BYTES;
+                let read = self.start_read(
+                    layer,
+                    range.clone(),
+                    0,
+                    if is_duplicated {
+                        Priority::Urgent
+                    } else {
+                        Priority::Commit
+                    },
+                );
+                tokio::spawn(read.clone().map(move |_| drop(permit)));
+                Some(read)
+            });
+            reads.push(read?);
         }
-        has_root.then_some(reads)
+        stack
+            .find_layer(root)
+            .and_then(|layer| find_range(layer))
+            .map(|_| reads)
     }
 
     async fn fetch_once(

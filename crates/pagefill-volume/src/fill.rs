@@ -16,6 +16,8 @@ use tokio::sync::Semaphore;
 
 use crate::{Volume, VolumeError};
 
+use crate::fetch::MAX_DESCENT_BYTES_IN_FLIGHT;
+
 const READS_PER_VOLUME: usize = 128;
 const READS_PER_SERVER: usize = 192;
 const SPARSE_GAP_BYTES: u64 = 16 << 10;
@@ -27,10 +29,12 @@ const MIN_STANDBY_BUDGET_BYTES: u64 = 8 << 20;
 const OVERHEAD_BYTES_PER_PAGE: u64 = 16;
 const MAX_RESERVED_DISK_BYTES: u64 = 1 << 30;
 
-/// Bounds the memory and threads that all background copying on a server uses.
+/// Bounds the memory, threads and speculative bytes that all volumes of a server use.
 pub struct BackgroundLimits {
     reads: Semaphore,
     installs: Semaphore,
+    /// Bytes of cold descents in flight.
+    pub(crate) descent_bytes: Arc<Semaphore>,
 }
 
 impl Default for BackgroundLimits {
@@ -38,6 +42,7 @@ impl Default for BackgroundLimits {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             reads: Semaphore::new(READS_PER_SERVER),
+            descent_bytes: Semaphore::new(MAX_DESCENT_BYTES_IN_FLIGHT).into(),
             installs: Semaphore::new(core_count.div_ceil(2).min(8)),
         }
     }
@@ -190,14 +195,22 @@ impl Volume {
         pages
     }
 
+    /// Copies the page index of every layer to the disk.
+    pub async fn download_indexes(&self) -> Result<(), VolumeError> {
+        let (stack, directory) = (self.get_base_stack(), self.file.get_parent_directory());
+        Ok(try_join_all(
+            stack
+                .layers
+                .iter()
+                .map(|layer| layer.download_index(directory, Priority::Upkeep)),
+        )
+        .await
+        .map(drop)?)
+    }
+
     /// Copies what makes a miss one round trip, and then what makes misses rare.
     async fn copy_working_set(self: &Arc<Self>, stack: &LayerStack) -> Result<(), VolumeError> {
-        try_join_all(
-            stack.layers.iter().map(|layer| {
-                layer.download_index(self.file.get_parent_directory(), Priority::Upkeep)
-            }),
-        )
-        .await?;
+        self.download_indexes().await?;
         self.copy_pages(stack, self.list_essential_pages(stack), false)
             .await?;
         let hot_pages = self.hot_set.lock().list_pages();
@@ -251,10 +264,7 @@ impl Volume {
                 continue;
             }
             let copy = async {
-                try_join_all(stack.layers.iter().map(|layer| {
-                    layer.download_index(self.file.get_parent_directory(), Priority::Fill)
-                }))
-                .await?;
+                self.download_indexes().await?;
                 self.copy_pages(&stack, stack.list_pages(), true).await
             };
             // A new snapshot makes the plan useless. Smaller merges only cost their part of one pass.

@@ -14,8 +14,11 @@ use crate::{
     fetch::{BULK_GAP_BYTES, MAX_READ_BYTES, PendingRead},
 };
 
-/// The window is this many times what the scan has consumed, which bounds the waste when it stops early.
-const WINDOW_GROWTH: usize = 16;
+/// The window is at most this many times what the scan has consumed, so a short one wastes little.
+const WINDOW_GROWTH: usize = 8;
+/// About what SQLite consumes in a round trip. The window grows past it only as a fifth of the
+/// bytes consumed, which bounds the waste of a long scan that stops.
+const BASE_WINDOW_BYTES: u64 = 24 << 20;
 const MAX_WINDOW_BYTES: u64 = 128 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +37,7 @@ pub struct Scan {
     current_index: usize,
     /// Subtrees before this index have been requested.
     requested_count: usize,
+    requested_bytes: u64,
     includes_overflow: bool,
     reads: Vec<PendingRead>,
 }
@@ -63,6 +67,7 @@ impl Scan {
             subtree_roots,
             current_index: 0,
             requested_count: 0,
+            requested_bytes: 0,
             includes_overflow: false,
             reads: Vec::new(),
         };
@@ -120,21 +125,24 @@ impl Scan {
 
     fn request_ranges(&mut self, layer: &Arc<Layer>, frames: Vec<std::ops::Range<u64>>) {
         for range in layer.coalesce_frames(frames, BULK_GAP_BYTES, MAX_READ_BYTES) {
+            self.requested_bytes += range.end - range.start;
             self.reads
                 .push(self.volume.start_read(layer, range, 0, Priority::Prefetch));
         }
     }
 
-    /// Requests the rest of the window once less than half of it is requested, so that reads stay large.
+    /// Requests the rest of the window once a third of it is free, so that reads stay large.
     fn request_window(&mut self) {
         let stack = self.volume.get_base_stack();
         let mut window_bytes = 0;
+        let max_window_bytes =
+            (self.requested_bytes / 6).clamp(BASE_WINDOW_BYTES, MAX_WINDOW_BYTES);
         let window = self.subtree_roots[self.current_index..]
             .iter()
-            .take(WINDOW_GROWTH * (self.current_index + 1) / 2);
+            .take(WINDOW_GROWTH * (self.current_index + 1));
         let window_length = window
             .take_while(|root| {
-                let is_within_limit = window_bytes < MAX_WINDOW_BYTES;
+                let is_within_limit = window_bytes < max_window_bytes;
                 let extent = stack.layers.iter().find_map(|layer| layer.find_subtree(**root));
                 window_bytes += extent.map_or(0, |extent| if self.includes_overflow { extent.end } else { extent.leaf_end } - extent.start);
                 is_within_limit
@@ -143,7 +151,8 @@ impl Scan {
         let end = self.current_index + window_length;
         let is_last_window = end == self.subtree_roots.len();
         if self.requested_count >= end
-            || (self.requested_count - self.current_index > window_length / 2 && !is_last_window)
+            || (self.requested_count - self.current_index > window_length * 2 / 3
+                && !is_last_window)
         {
             return;
         }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use clap::builder::BoolishValueParser;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
-use pagefill_cluster::{Node, NodeOptions};
+use pagefill_cluster::{Node, NodeOptions, resolve_address};
 use pagefill_server::{
     AppState, Authenticator, Listener, RootKey, build_admin_router, build_router,
 };
@@ -165,12 +165,6 @@ impl ServeArgs {
         tracing::info!("shut down");
         Ok(())
     }
-}
-
-fn resolve_address(text: &str) -> Result<SocketAddr> {
-    let mut addresses =
-        std::net::ToSocketAddrs::to_socket_addrs(text).context("expected HOST:PORT")?;
-    addresses.next().context("the host has no address")
 }
 
 fn install_metrics_recorder() -> Result<PrometheusHandle> {
