@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use pagefill_cluster::{Operation, TenantState, TenantStatus};
-use pagefill_storage::verify_tenant;
+use pagefill_storage::{RestoreTarget, verify_tenant};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -70,7 +70,7 @@ async fn compare_fill_with_restore(
         {
             let filled = std::fs::read(filled_path)?;
             let (path, restored_txid) = cluster
-                .restore_tenant(&store, &tenant.name)
+                .restore_tenant(&store, &tenant.name, RestoreTarget::Latest)
                 .await
                 .context("restore failed")?;
             // A write with an unknown outcome may still commit.

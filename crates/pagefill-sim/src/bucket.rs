@@ -56,6 +56,8 @@ pub struct Bucket {
     objects: Mutex<Objects>,
     pub fault_periods: Mutex<Vec<StoreFaultPeriod>>,
     max_latency: Duration,
+    /// The host that last wrote a log record, which is probably an owner.
+    pub last_log_writer: Mutex<Option<usize>>,
 }
 
 fn create_error(message: &str) -> Error {
@@ -111,6 +113,9 @@ impl BucketClient {
             let apply = move || {
                 let result = operation(&mut bucket.objects.lock());
                 let is_ok = result.is_ok();
+                if is_ok && method == "store PUT" && key.contains("/log/") {
+                    *bucket.last_log_writer.lock() = host_index;
+                }
                 record_event(
                     method,
                     format_args!("{key} host={host_index:?} ok={is_ok} fault={fault:?}"),

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefill_cluster::Operation;
 use pagefill_format::TenantName;
+use pagefill_storage::COLLECTION_GRACE;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -18,6 +19,13 @@ use crate::{
 
 /// Longer than a server's interval between syncs.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(7);
+const MAINTENANCE: [&[Operation]; 5] = [
+    &[Operation::Compact, Operation::Gc],
+    &[Operation::Snapshot, Operation::Gc],
+    &[Operation::PauseFill],
+    &[Operation::ResumeFill],
+    &[Operation::Checkpoint],
+];
 const MAX_CLOCK_JUMP_MS: i64 = 48 * 3600 * 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +55,8 @@ pub enum Fault {
     Pause,
     /// Cuts a host off from its peers in both directions.
     Isolation,
+    /// Cuts one or two hosts off from the others and from the bucket. Their clients still reach them.
+    Partition,
     /// Affects a random set of link directions.
     Links(LinkFault),
     Store(StoreFault),
@@ -57,7 +67,7 @@ pub enum Fault {
     Maintenance,
 }
 
-const FAULTS: [Fault; 23] = [
+const FAULTS: [Fault; 24] = [
     Fault::Restart(Stop::Kill),
     Fault::Restart(Stop::PowerLoss),
     Fault::Restart(Stop::PowerLossDuringSync),
@@ -65,6 +75,7 @@ const FAULTS: [Fault; 23] = [
     Fault::Restart(Stop::Drain),
     Fault::Pause,
     Fault::Isolation,
+    Fault::Partition,
     Fault::Links(LinkFault::Blocked),
     Fault::Links(LinkFault::Slow),
     Fault::Links(LinkFault::Reset),
@@ -83,11 +94,14 @@ const FAULTS: [Fault; 23] = [
     Fault::Maintenance,
 ];
 
+/// This many faults, from the first, can cause a takeover. Most schedules have one of them.
+const SERVER_FAULT_COUNT: usize = 11;
+
 /// Draws the faults of one schedule. A few kinds, repeated, reach deeper states than all kinds at once.
 pub fn draw_fault_kinds() -> Vec<Fault> {
     let mut faults = vec![Fault::Maintenance];
     if draw_chance(0.97) {
-        faults.extend((0..fastrand::usize(1..=3)).map(|_| choose(&FAULTS[..10])));
+        faults.extend((0..fastrand::usize(1..=3)).map(|_| choose(&FAULTS[..SERVER_FAULT_COUNT])));
         faults.extend((0..fastrand::usize(0..=4)).map(|_| choose(&FAULTS)));
     }
     faults
@@ -129,6 +143,22 @@ impl Cluster {
     fn isolate_host(&self, host_index: usize, duration: Duration) {
         let is_affected = |source, destination| source == host_index || destination == host_index;
         self.impair_links(LinkFault::Blocked, duration, is_affected);
+    }
+
+    fn partition_hosts(&self, side: [usize; 2], duration: Duration) {
+        self.impair_links(LinkFault::Blocked, duration, |source, destination| {
+            side.contains(&source) != side.contains(&destination)
+        });
+        let fault = choose(&[StoreFault::Down, StoreFault::Unreachable]);
+        self.bucket
+            .fault_periods
+            .lock()
+            .extend(side.map(|host_index| StoreFaultPeriod {
+                fault,
+                host_index: Some(host_index),
+                probability: 1.0,
+                end: get_time() + duration,
+            }));
     }
 
     /// Keeps the current state of each disk, for a later restart with an old or foreign one.
@@ -231,15 +261,10 @@ impl Cluster {
             .await;
     }
 
-    async fn force_maintenance(&self, server: Server, tenant: TenantName) {
-        use Operation::*;
-        let operations = choose(&[
-            &[Compact, Gc][..],
-            &[Snapshot, Gc],
-            &[PauseFill],
-            &[ResumeFill],
-            &[Checkpoint],
-        ]);
+    async fn force_maintenance(&self, tenant: TenantName, operations: &[Operation]) {
+        let Some(server) = self.find_server(self.draw_host_index()) else {
+            return;
+        };
         for &operation in operations {
             let tenant = tenant.clone();
             let result =
@@ -256,7 +281,13 @@ impl Cluster {
 
     /// Injects `fault`, and returns once it has ended.
     pub async fn inject_fault(self: Arc<Self>, fault: Fault, tenant: TenantName) {
-        let (host_index, duration) = (self.draw_host_index(), draw_fault_duration());
+        let last_log_writer = self
+            .bucket
+            .last_log_writer
+            .lock()
+            .filter(|_| draw_chance(0.4));
+        let host_index = last_log_writer.unwrap_or_else(|| self.draw_host_index());
+        let duration = draw_fault_duration();
         record_event(
             &format!("fault {fault:?}"),
             format_args!("host {host_index} for {duration:?}"),
@@ -266,6 +297,10 @@ impl Cluster {
                 return self.restart_server(host_index, stop, duration).await;
             }
             (Fault::Isolation, _) => self.isolate_host(host_index, duration),
+            (Fault::Partition, _) => {
+                let other_index = choose(&[host_index, self.draw_host_index()]);
+                self.partition_hosts([host_index, other_index], duration);
+            }
             (Fault::Links(fault), _) => self.impair_links(fault, duration, |_, _| fastrand::bool()),
             (Fault::Store(fault), _) => {
                 let period = StoreFaultPeriod {
@@ -291,11 +326,19 @@ impl Cluster {
                     .process
                     .set_wall_clock_offset(offset_ms >> fastrand::u32(..20));
             }
-            (Fault::Maintenance, Some(server)) => {
-                return self.force_maintenance(server, tenant).await;
+            (Fault::Maintenance, _) => {
+                return self.force_maintenance(tenant, choose(&MAINTENANCE)).await;
             }
             (_, None) => return,
         }
-        sleep(duration).await;
+        // A host that returns from a long absence should find the objects that it knew collected.
+        let collect = async {
+            if duration > COLLECTION_GRACE && fastrand::bool() {
+                sleep(draw_duration(COLLECTION_GRACE)).await;
+                self.force_maintenance(tenant, choose(&MAINTENANCE[..2]))
+                    .await;
+            }
+        };
+        tokio::join!(collect, sleep(duration));
     }
 }

@@ -1,8 +1,8 @@
 //! Imports, restores, forks and deletions, which run beside the traffic and the faults.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use pagefill_cluster::ErrorKind;
 use pagefill_format::{TenantName, Txid};
 use pagefill_storage::{
@@ -22,6 +22,7 @@ use crate::{
 
 /// A large tenant costs as much as ten schedules.
 const LARGE_TENANT_PROBABILITY: f64 = 0.01;
+const MAX_RESTORE_POINT_AGE: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl Cluster {
@@ -53,21 +54,21 @@ impl Cluster {
         Ok(())
     }
 
-    /// Restores the newest state to a new file.
+    /// Restores to a new file, and returns its path and txid.
     pub async fn restore_tenant(
         &self,
         store: &Store,
         name: &TenantName,
+        target: RestoreTarget,
     ) -> Result<(PathBuf, Txid), StorageError> {
         let path = self.create_file_path();
-        let report =
-            restore_database(store, name, &path, RestoreTarget::Latest, &|_, _| {}).await?;
+        let report = restore_database(store, name, &path, target, &|_, _| {}).await?;
         Ok((path, report.txid))
     }
 
     async fn read_backup(&self, name: &TenantName) -> Result<Contents> {
         let restored = self
-            .restore_tenant(&self.connect_reliable_store(), name)
+            .restore_tenant(&self.connect_reliable_store(), name, RestoreTarget::Latest)
             .await;
         read_database(
             &restored
@@ -76,24 +77,41 @@ impl Cluster {
         )
     }
 
-    /// A restore that succeeds is a read of the whole tenant.
+    /// A restore is a read of the whole tenant. A later one to the same txid is identical or refused.
     pub async fn run_restore(self: Arc<Self>, tenant: Arc<Tenant>) -> Result<()> {
         let Some(_usage) = tenant.begin_usage().await else {
             return Ok(());
         };
         let start = advance_counter();
-        match self
-            .restore_tenant(&self.connect_faulty_store(), &tenant.name)
-            .await
-        {
-            Ok((path, txid)) => {
-                record_event(
-                    "tenant restore",
-                    format_args!("{} at txid {txid}", tenant.name),
-                );
-                tenant.record_full_read(start, advance_counter(), &read_database(&path)?);
-            }
-            Err(error) => record_event("tenant restore failed", format_args!("{error}")),
+        let restore = async |target| {
+            let result = self
+                .restore_tenant(&self.connect_faulty_store(), &tenant.name, target)
+                .await;
+            let kind = if result.is_ok() {
+                "tenant restore"
+            } else {
+                "tenant restore failed"
+            };
+            record_event(
+                kind,
+                format_args!(
+                    "{} to {target}: {:?}",
+                    tenant.name,
+                    result.as_ref().map(|(_, txid)| txid)
+                ),
+            );
+            result
+        };
+        let Ok((path, txid)) = restore(RestoreTarget::Latest).await else {
+            return Ok(());
+        };
+        tenant.record_full_read(start, advance_counter(), &read_database(&path)?);
+        sleep(MAX_RESTORE_POINT_AGE.mul_f64(fastrand::f64())).await;
+        if let Ok((later_path, _)) = restore(RestoreTarget::Txid(txid)).await {
+            ensure!(
+                fs::read(path)? == fs::read(later_path)?,
+                "restores to txid {txid} differ"
+            );
         }
         Ok(())
     }
