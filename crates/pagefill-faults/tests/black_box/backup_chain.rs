@@ -111,6 +111,41 @@ async fn redundant_files_change_nothing() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn missing_middle_change_file_is_an_error_and_not_an_older_state() -> Result<()> {
+    let mut scenario = Scenario::start_paused(1).await?;
+    update_scattered_rows(&scenario, 0).await?;
+    scenario.wipe_fleet().await?;
+    let (bucket, records) = (
+        scenario.open_bucket()?,
+        scenario.list_objects("/log/").await?,
+    );
+    let key = &records[records.len() - 3].location;
+    let bytes = bucket.get(key).await?.bytes().await?;
+    bucket.delete(key).await?;
+
+    let location = scenario.deployment.location.clone();
+    ensure!(
+        location.verify_tenant(TENANT).await.is_err(),
+        "verify accepted a log without {key}"
+    );
+    let restore_result = location
+        .restore_tenant(TENANT, &scenario.deployment.build_path("older.db"))
+        .await;
+    ensure!(
+        restore_result.is_err(),
+        "restore accepted a log without {key}"
+    );
+    scenario.deployment.start_stopped_servers().await?;
+    ensure!(
+        !scenario.attempt_read("SELECT sum(tag) FROM item").await?,
+        "a server answered without {key}"
+    );
+
+    bucket.put(key, bytes.into()).await?;
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn fork_keeps_its_pages_after_the_source_is_rewritten_and_deleted() -> Result<()> {
     let mut scenario = Scenario::start_paused(1).await?;
     update_scattered_rows(&scenario, 0).await?;

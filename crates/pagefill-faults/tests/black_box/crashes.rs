@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pagefill_faults::{
     disk,
     harness::{Report, RunOptions, run_against_urls, run_with_faults},
@@ -154,5 +154,36 @@ async fn rotted_local_page_is_never_returned() -> Result<()> {
     std::fs::write(&path, bytes)?;
     scenario.deployment.start_stopped_servers().await?;
     scenario.execute("SELECT * FROM item").await?;
+    scenario.finish().await
+}
+
+/// A copy of a live data directory holds files of different moments. Each file in turn is the newer one.
+#[tokio::test(flavor = "multi_thread")]
+async fn newer_metadata_beside_older_pages_is_detected() -> Result<()> {
+    let mut scenario = Scenario::start(build_options(1, "100"), &build_item_table(1000)).await?;
+    let data_directory = scenario.deployment.servers[0].data_directory.clone();
+    let directories = ["old", "new"].map(|name| scenario.deployment.build_path(name));
+    for directory in &directories {
+        scenario.deployment.start_stopped_servers().await?;
+        scenario
+            .execute("UPDATE item SET tag = tag + 1 WHERE id % 50 = 0")
+            .await?;
+        scenario.deployment.complete_fill(TENANT, TIMEOUT).await?;
+        scenario.deployment.kill_server(0).await?;
+        disk::copy_files(&data_directory, directory, || true)?;
+    }
+    for new_path in disk::list_files(&directories[1]) {
+        scenario.wipe_fleet().await?;
+        disk::copy_files(&directories[0], &data_directory, || true)?;
+        std::fs::copy(
+            &new_path,
+            data_directory.join(new_path.strip_prefix(&directories[1])?),
+        )?;
+        scenario.deployment.start_stopped_servers().await?;
+        scenario
+            .execute(SCAN_ITEMS)
+            .await
+            .with_context(|| format!("only {} is new", new_path.display()))?;
+    }
     scenario.finish().await
 }

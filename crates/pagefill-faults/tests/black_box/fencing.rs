@@ -6,21 +6,13 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use pagefill_faults::{
     audit,
-    network::{Endpoint, Link},
+    network::{Endpoint, list_links_across},
 };
 use pagefill_s3sim::{Fault, FaultKind};
 use pagefill_testkit::{HranaError, wait_until};
 use tokio::time::sleep;
 
 use crate::scenario::*;
-
-fn list_peer_links(index: usize, server_count: usize) -> Vec<Link> {
-    let server = Endpoint::Server(index);
-    (0..server_count)
-        .map(Endpoint::Server)
-        .flat_map(|peer| [(server, peer), (peer, server)])
-        .collect()
-}
 
 fn is_outcome_unknown(error: &HranaError) -> bool {
     matches!(error, HranaError::Transport(_))
@@ -48,6 +40,17 @@ async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> 
         "INSERT INTO item VALUES (30001, 0, 'late')",
     );
     scenario.deployment.network.block_links(&links);
+    // No peer, revocation notice or manifest tells it of its successor, so only the log can fence it.
+    let peer_links = list_links_across(&[owner], 3);
+    scenario.deployment.network.block_links(&peer_links);
+    let node_id = &scenario.deployment.servers[owner].node_id;
+    let stall = Fault::new(FaultKind::Stall).with_client(node_id);
+    scenario
+        .set_store_faults(&[
+            stall.clone().with_method("LIST"),
+            stall.with_key_contains("/manifest"),
+        ])
+        .await?;
     let replace_owner = async {
         sleep(Duration::from_millis(100)).await;
         scenario.deployment.servers[owner].freeze()?;
@@ -72,6 +75,9 @@ async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> 
         .await?;
         scenario.deployment.network.unblock_links(&links);
         scenario.deployment.servers[owner].thaw()?;
+        sleep(Duration::from_secs(1)).await;
+        scenario.deployment.network.unblock_links(&peer_links);
+        scenario.set_store_faults(&[]).await?;
         let (sql, client) = (
             "SELECT * FROM item WHERE id > 30001",
             scenario.deployment.build_client(owner),
@@ -117,7 +123,7 @@ async fn takeover_succeeds_against_an_owner_that_writes_flat_out() -> Result<()>
     let owner = scenario.find_owner().await?;
     let (increment, links) = (
         "UPDATE counter SET value = value + 1 RETURNING value",
-        list_peer_links(owner, 3),
+        list_links_across(&[owner], 3),
     );
     let (owner_client, stop) = (
         scenario.deployment.build_client(owner),
@@ -180,16 +186,24 @@ async fn takeover_succeeds_against_an_owner_that_writes_flat_out() -> Result<()>
 #[tokio::test(flavor = "multi_thread")]
 async fn partitioned_owner_serves_no_stale_read() -> Result<()> {
     let mut scenario = Scenario::start_paused(3).await?;
-    for cuts_store in [false, true] {
+    for (keeps_standby, cuts_store) in [(false, false), (false, true), (true, false), (true, true)]
+    {
         let owner = scenario.find_owner().await?;
-        let mut links = list_peer_links(owner, 3);
+        let standby = wait_until("the tenant has a standby", TIMEOUT, || async {
+            Ok(scenario
+                .deployment
+                .find_server_index(scenario.get_status().await?.standby.as_deref()))
+        })
+        .await?;
+        let third_server = 3 - owner - standby;
+        let mut links = list_links_across(&[if keeps_standby { third_server } else { owner }], 3);
         links.extend(cuts_store.then_some((Endpoint::Server(owner), Endpoint::Store)));
         scenario.entry_index = owner;
         scenario
             .execute("SELECT tag FROM item WHERE id = 1")
             .await?;
         scenario.deployment.network.block_links(&links);
-        scenario.entry_index = (owner + 1) % 3;
+        scenario.entry_index = third_server;
         scenario
             .execute("UPDATE item SET tag = tag + 1 WHERE id = 1")
             .await?;

@@ -76,18 +76,20 @@ async fn full_disk_is_visible_loses_nothing_and_recovers() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn memory_of_an_open_tenant_does_not_follow_its_page_count() -> Result<()> {
-    const FORK_COUNT: u64 = 16;
+    const WARM_UP_COUNT: usize = 16;
+    const FORK_COUNT: u64 = 48;
     const MAX_BYTES_PER_PAGE: u64 = 8;
     let setup = format!(
         "PRAGMA page_size = 512; {} CREATE TABLE filler(body BLOB); {} INSERT INTO filler SELECT zeroblob(1 << 20) FROM series",
         build_item_table(1000),
         build_series(256)
     );
-    let mut scenario = Scenario::start(build_options(1, "1"), &setup).await?;
+    // The fill runs, but so slowly that the buffers of its reads do not count as growth.
+    let mut scenario = Scenario::start(build_options(1, "0.0001"), &setup).await?;
     scenario.pause_fill().await?;
     let mut resident_bytes = Vec::new();
-    // The first half warms up the allocator and the shared pools.
-    for index in 0..2 * FORK_COUNT {
+
+    for index in 0..WARM_UP_COUNT + FORK_COUNT as usize {
         let fork = format!("fork-{index}");
         scenario
             .deployment
@@ -101,8 +103,9 @@ async fn memory_of_an_open_tenant_does_not_follow_its_page_count() -> Result<()>
         scenario.deployment.run_actions(&fork, &["compact"]).await?;
         resident_bytes.push(read_resident_bytes(&scenario)?);
     }
-    let growth = resident_bytes[2 * FORK_COUNT as usize - 1]
-        .saturating_sub(resident_bytes[FORK_COUNT as usize - 1]);
+    println!("resident bytes after each fork: {resident_bytes:?}");
+    let growth =
+        resident_bytes[resident_bytes.len() - 1].saturating_sub(resident_bytes[WARM_UP_COUNT - 1]);
     let page_count = scenario.get_status().await?.page_count;
     ensure!(
         growth < FORK_COUNT * page_count * MAX_BYTES_PER_PAGE,
