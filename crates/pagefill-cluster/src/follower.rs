@@ -170,7 +170,7 @@ impl Node {
             .lock()
             .test_update(|last| last.is_owner_complete == update.is_owner_complete);
         let has_news = !update.records.is_empty()
-            || !update.hot_pages.is_empty()
+            || update.hot_pages.is_some()
             || update.is_move_planned
             || !is_completeness_known;
         for (position, bytes) in std::mem::take(&mut update.records) {
@@ -179,10 +179,11 @@ impl Node {
                 LogRecord::decode(&bytes).map_err(pagefill_storage::StorageError::from)?,
             )?;
         }
-        replica
-            .volume
-            .record_hot_pages(std::mem::take(&mut update.hot_pages));
-        replica.volume.report_hot_pages(false);
+        update
+            .hot_pages
+            .take()
+            .into_iter()
+            .for_each(|batch| replica.volume.accept_hot_pages(batch));
         let is_current = replica.log.get_position() >= update.route.position;
         let needs_bucket =
             !is_current || update.manifest_revision > replica.log.lock_head().manifest.revision;

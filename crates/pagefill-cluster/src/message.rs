@@ -5,7 +5,7 @@ use pagefill_format::{
     Epoch, LogState, NodeIdentity, Ownership, Position, RequestId, TenantName, Txid,
 };
 use pagefill_hrana::Access;
-use roaring::RoaringBitmap;
+use pagefill_volume::HotPageBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{Failover, Lane, RequestError, TenantStatus, placement::Load, streams::Baton};
@@ -82,7 +82,7 @@ pub(crate) struct Update {
     pub records: Vec<(Position, Bytes)>,
     pub in_flight_count: u64,
     pub manifest_revision: u64,
-    pub hot_pages: RoaringBitmap,
+    pub hot_pages: Option<HotPageBatch>,
     /// The standby is to become the owner, and so fills its whole file.
     pub is_move_planned: bool,
     pub is_owner_complete: bool,

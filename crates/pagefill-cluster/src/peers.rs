@@ -25,9 +25,9 @@ use crate::{
 };
 
 /// The time between pings of a peer that something waits on, and before the first.
-const PING_INTERVAL: Duration = Duration::from_millis(10);
+const PING_INTERVAL: Duration = Duration::from_millis(5);
 const DOWN_PING_INTERVAL: Duration = Duration::from_millis(100);
-const MIN_SILENCE_TICK: Duration = Duration::from_millis(4);
+const MIN_SILENCE_TICK: Duration = Duration::from_millis(2);
 /// After this the peer's connections are closed, so that no call waits out TCP's retransmission backoff.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Silence after which a peer is avoided.
@@ -306,7 +306,7 @@ impl Peers {
         // After a failed ping the silence no longer grows, so the threshold is timed here.
         let was_down = self.get_silence(peer) == Duration::MAX;
         match was_down {
-            true => tokio::time::timeout(threshold.min(5 * PING_INTERVAL), wait_for_ping)
+            true => tokio::time::timeout(threshold.min(MIN_TAKEOVER_SILENCE), wait_for_ping)
                 .await
                 .ok()
                 .flatten(),

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use pagefill_format::{NodeIdentity, Position};
+use pagefill_storage::run_blocking;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -20,6 +21,9 @@ use crate::{
     replica::Replica,
 };
 
+/// A failover's first requests go before the new standby's, by up to twice this.
+const REBUILD_DELAY: Duration = Duration::from_millis(400);
+const HOT_PAGE_INTERVAL: Duration = Duration::from_millis(100);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The standby hears from its owner at least this often.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
@@ -51,6 +55,13 @@ impl Replication {
         *byte_count += bytes.len();
         records.extend((*byte_count <= MAX_QUEUED_BYTES).then_some((position, bytes)));
         self.update_due.notify_one();
+    }
+
+    fn is_standby_ready(&self) -> bool {
+        self.report
+            .lock()
+            .as_ref()
+            .is_some_and(|(_, report)| report.is_ready)
     }
 
     pub fn plan_move(&self, target: NodeIdentity, max_missing_page_count: u64) {
@@ -119,6 +130,7 @@ struct StandbyLink {
     is_usable: bool,
     /// The manifest revision and time of the last update that it acknowledged.
     last_update: Option<(u64, Instant)>,
+    last_batch: Instant,
 }
 
 impl Owner {
@@ -165,13 +177,21 @@ impl Owner {
             let commits = self.commits.lock();
             (commits.count_in_flight(), commits.is_stalled())
         };
-        let hot_pages = replica.volume.report_hot_pages(link.last_update.is_none());
-        let is_ready = self
-            .replication
-            .report
-            .lock()
-            .as_ref()
-            .is_some_and(|(_, report)| report.is_ready);
+        if link.last_update.is_none() {
+            replica.volume.reset_hot_page_reports();
+        }
+        // Hot pages wait for a standby that has caught up and can check them.
+        let is_batch_due =
+            link.last_batch.elapsed() >= HOT_PAGE_INTERVAL && self.replication.is_standby_ready();
+        let mut hot_pages = None;
+        if is_batch_due && replica.volume.has_unreported_hot_pages() {
+            let volume = replica.volume.clone();
+            (hot_pages, link.last_batch) = (
+                Some(run_blocking(move || volume.take_hot_page_batch()).await),
+                Instant::now(),
+            );
+        }
+        let is_ready = self.replication.is_standby_ready();
         let is_current = node.peers.get_silence(&standby).is_zero()
             && link.last_update.is_some_and(|(revision, time)| {
                 revision == manifest_revision && time.elapsed() < HEARTBEAT_INTERVAL
@@ -179,7 +199,7 @@ impl Owner {
         if is_ready
             && is_current
             && records.is_empty()
-            && hot_pages.is_empty()
+            && hot_pages.is_none()
             && planned_move.is_none()
             && !is_owner_stalled
         {
@@ -236,10 +256,14 @@ impl Owner {
             standby: None,
             is_usable: false,
             last_update: None,
+            last_batch: Instant::now(),
         };
         let mut members = node.members.subscribe();
         let (mut selected_at, mut announced_at) = (None::<Instant>, Instant::now());
         node.announce_route(&replica);
+        if self.predecessor.is_some() {
+            tokio::time::sleep(REBUILD_DELAY.mul_f64(1.0 + fastrand::f64())).await;
+        }
         loop {
             let has_new_members = members.has_changed().unwrap_or(false);
             members.mark_unchanged();
@@ -264,7 +288,18 @@ impl Owner {
                 announced_at = Instant::now();
             }
             self.update_standby(&node, &replica, &mut link).await;
-            _ = timeout(UPDATE_INTERVAL, self.replication.update_due.notified()).await;
+            let is_busy = link.standby.is_some()
+                && (replica.volume.has_unreported_hot_pages()
+                    || !self.replication.is_standby_ready());
+            _ = timeout(
+                if is_busy {
+                    HOT_PAGE_INTERVAL
+                } else {
+                    UPDATE_INTERVAL
+                },
+                self.replication.update_due.notified(),
+            )
+            .await;
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::{
 
 /// After this much silence a request also goes to the next server. For a read that costs only
 /// duplicate work. A standby that is asked to take over waits for more silence itself.
-const SUSPICION_SILENCE: Duration = Duration::from_millis(20);
+const SUSPICION_SILENCE: Duration = Duration::from_millis(12);
 /// Passing over a standby makes a third server open the tenant, so it takes more evidence.
 const STANDBY_SUSPICION_SILENCE: Duration = Duration::from_millis(100);
 const MAX_CANDIDATE_COUNT: usize = 8;

@@ -61,6 +61,10 @@ impl Volume {
         self.state.read().base.stack.clone()
     }
 
+    pub(crate) fn has_staging_room(&self, state: &crate::state::State) -> bool {
+        self.page_size.to_byte_count(state.staged.len() as u64) <= MAX_STAGED_BYTES
+    }
+
     /// Decodes `frames`, and stages each page that `is_requested` selects, that is still absent, and
     /// whose base version is in this layer.
     pub(crate) fn stage_frames(
@@ -72,8 +76,7 @@ impl Volume {
         let pages = frames.decode(|page_number| {
             is_requested(page_number) && self.state.read().accepts_page(layer_id, page_number)
         })?;
-        let staged_page_count = self.state.read().staged.len() as u64;
-        if self.page_size.to_byte_count(staged_page_count) > MAX_STAGED_BYTES {
+        if !self.has_staging_room(&self.state.read()) {
             self.flush_staged_pages()?;
         }
         let mut state = self.state.write();

@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use pagefill_format::{PageNumber, PageSource, btree::DatabaseHeader};
+use pagefill_format::{PageSource, btree::DatabaseHeader};
 use pagefill_storage::{Layer, LayerStack, StorageError, run_blocking};
 use pagefill_store::Priority;
 use roaring::{MultiOps, RoaringBitmap};
@@ -72,21 +72,6 @@ fn list_skeleton_pages(stack: &LayerStack) -> RoaringBitmap {
 }
 
 impl Volume {
-    pub fn record_hot_pages(&self, pages: impl IntoIterator<Item = PageNumber>) {
-        self.hot_set.lock().record_pages(pages);
-    }
-
-    /// Returns the hot pages that no earlier call returned, or with `is_first_report` all of them.
-    pub fn report_hot_pages(&self, is_first_report: bool) -> RoaringBitmap {
-        let mut hot_set = self.hot_set.lock();
-        let unreported = std::mem::take(&mut hot_set.unreported);
-        if is_first_report {
-            hot_set.list_pages()
-        } else {
-            unreported
-        }
-    }
-
     /// Returns how many pages a standby may keep.
     fn get_standby_page_budget(&self, stack: &LayerStack) -> u64 {
         let page_count = u64::from(stack.get_page_count());
@@ -213,7 +198,9 @@ impl Volume {
         self.download_indexes().await?;
         self.copy_pages(stack, self.list_essential_pages(stack), false)
             .await?;
-        let hot_pages = self.hot_set.lock().list_pages();
+        // Most hot pages come from the owner, and may still be on their way to the disk.
+        let mut hot_pages = self.hot_set.lock().list_pages();
+        hot_pages -= self.state.read().staged.keys().collect::<RoaringBitmap>();
         self.copy_pages(stack, hot_pages, false).await
     }
 
