@@ -58,9 +58,12 @@ impl FollowerState {
         };
     }
 
+    pub fn was_deposed_within(&self, age: Duration) -> bool {
+        self.deposed_at.is_some_and(|time| time.elapsed() < age)
+    }
+
     fn may_get_tenant_back(&self) -> bool {
-        self.deposed_at
-            .is_some_and(|time| time.elapsed() < RETURN_PERIOD)
+        self.was_deposed_within(RETURN_PERIOD)
     }
 
     fn test_update(&self, test: impl FnOnce(&Update) -> bool) -> bool {

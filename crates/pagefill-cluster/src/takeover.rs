@@ -22,6 +22,9 @@ use crate::{
 
 const MAX_RECENT_FAILOVER_COUNT: usize = 100;
 const OPEN_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A deposed owner leaves its successor this long to settle leases and commit. Otherwise two servers
+/// that reach the bucket but not each other would depose each other in turn, and neither would commit.
+const RETAKE_BACKOFF: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +37,14 @@ pub(crate) enum TakeoverCause {
 
 impl Node {
     /// Returns whether the owner of `route` has failed, and no better successor than this server is alive.
-    async fn should_succeed(&self, route: &Route) -> bool {
+    async fn should_succeed(&self, replica: &Replica, route: &Route) -> bool {
+        let is_rival = route
+            .get_owner()
+            .is_some_and(|owner| *owner != self.identity)
+            && route.get_standby() != Some(&self.identity);
+        if is_rival && replica.follower.lock().was_deposed_within(RETAKE_BACKOFF) {
+            return false;
+        }
         let is_alive =
             async |peer: Option<&NodeIdentity>| match peer.filter(|peer| **peer != self.identity) {
                 Some(peer) => {
@@ -74,7 +84,7 @@ impl Node {
                 TakeoverCause::Demand { min_epoch } if replica.get_owner().is_some() => {
                     epoch < min_epoch
                 }
-                TakeoverCause::Demand { .. } => self.should_succeed(&route).await,
+                TakeoverCause::Demand { .. } => self.should_succeed(replica, &route).await,
             };
             if !is_due
                 || replica.closing.is_cancelled()
