@@ -187,7 +187,8 @@ impl LayerEncoder {
         let remainder = self
             .output
             .split_off(self.output.len().min(SEGMENT_BYTES as usize));
-        let segment = std::mem::replace(&mut self.output, remainder);
+        let mut segment = std::mem::replace(&mut self.output, remainder);
+        segment.shrink_to_fit();
         self.output_offset += segment.len() as u64;
         Ok((!segment.is_empty()).then(|| segment.into()))
     }

@@ -1,0 +1,192 @@
+//! Every bucket in `tests/fixtures/` was written by some release, and must open in all later ones.
+//! `docs/format.md` says how to add one. An existing fixture is never changed or regenerated.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use pagefill_format::{LogRecord, Receipt, RequestId, Seal, Successor, Txid, compute_checksum};
+use pagefill_storage::{
+    CompactionGoal, RestoreTarget, create_empty_tenant, list_registered_tenants,
+};
+use pagefill_store::Store;
+
+use crate::support::*;
+
+const PAGE_SIZE: usize = 512;
+
+fn get_fixtures_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+/// Returns a line of `expected.txt`: tenant, txid, page count, and the CRC-32C of the file.
+fn describe_state(name: &str, txid: Txid, pages: &Pages) -> String {
+    format!(
+        "{name} {txid} {} {:08x}",
+        pages.count_pages(),
+        compute_checksum(&[&pages.0.concat()])
+    )
+}
+
+async fn load_bucket(root: &Path) -> Store {
+    let (store, mut paths) = (Store::new_in_memory(), vec![root.to_owned()]);
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(
+                fs::read_dir(&path)
+                    .unwrap()
+                    .map(|entry| entry.unwrap().path()),
+            );
+        } else {
+            let key = path.strip_prefix(root).unwrap().to_str().unwrap();
+            store
+                .put(key, fs::read(&path).unwrap().into(), PRIORITY)
+                .await
+                .unwrap();
+        }
+    }
+    store
+}
+
+async fn check_fixture(directory: &Path) {
+    let store = load_bucket(&directory.join("bucket")).await;
+    for line in fs::read_to_string(directory.join("expected.txt"))
+        .unwrap()
+        .lines()
+    {
+        let [name, txid, ..] = line.split(' ').collect::<Vec<_>>()[..] else {
+            panic!("malformed line {line:?}")
+        };
+        let (txid, pages) = restore_pages(&store, name, RestoreTarget::Txid(txid.parse().unwrap()))
+            .await
+            .unwrap();
+        assert_eq!(describe_state(name, txid, &pages), line);
+    }
+
+    // This release can also extend, compact and collect the backup.
+    let tenants = list_registered_tenants(&store).await.unwrap();
+    assert!(!tenants.is_empty());
+    for tenant in tenants {
+        let newest = restore_pages(&store, tenant.as_str(), RestoreTarget::Latest)
+            .await
+            .unwrap();
+        let mut owner =
+            Owner::acquire(&store, tenant.as_str(), [newest].into(), Default::default()).await;
+        owner.verify().await.unwrap();
+        owner.commit_small_writes(1).await;
+        owner.rewrite_backup().await;
+        owner.check_backup().await;
+    }
+    create_empty_tenant(&store, &parse_name("deleted"))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_fixture_opens() {
+    let directories: Vec<_> = fs::read_dir(get_fixtures_directory())
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
+    assert!(!directories.is_empty());
+    for directory in directories {
+        check_fixture(&directory).await;
+    }
+}
+
+/// Commits the pages that `sql` changes, with a receipt and a change of standby.
+async fn commit_sql(owner: &mut Owner, sql: &str) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(file.path(), owner.get_pages().0.concat()).unwrap();
+    rusqlite::Connection::open(file.path())
+        .unwrap()
+        .execute_batch(sql)
+        .unwrap();
+    let pages = Pages::read(file.path(), PAGE_SIZE);
+    let page_count = pages.count_pages();
+    let changed = (1..)
+        .zip(pages.0)
+        .filter(|(number, page)| owner.get_pages().0.get(*number as usize - 1) != Some(page));
+    let write = Write {
+        pages: changed.collect(),
+        page_count,
+    };
+    let (position, LogRecord::Commit(mut commit)) = owner.prepare_record(&write, 1).await else {
+        unreachable!()
+    };
+    commit.receipts.push(Receipt {
+        request_id: RequestId::generate(),
+        response: Some("{}".into()),
+    });
+    commit.standby = Some(
+        owner
+            .log
+            .lock_head()
+            .state
+            .ownership
+            .clone()
+            .map(|ownership| ownership.owner),
+    );
+    assert!(
+        owner
+            .append_record((position, LogRecord::Commit(commit)))
+            .await
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "writes tests/fixtures/$PAGEFILL_FIXTURE_NAME"]
+async fn write_fixture() {
+    let directory = get_fixtures_directory().join(std::env::var("PAGEFILL_FIXTURE_NAME").unwrap());
+    fs::create_dir(&directory).expect("a fixture is never replaced");
+    let store = Store::new_in_memory();
+    // The snapshot has subtrees, overflow pages, and an index that is too large for its trailer.
+    let mut app = Owner::import(&store, "app", Pages::generate(PAGE_SIZE, 26_000), DAY).await;
+    for sql in [
+        "UPDATE item SET key = -key WHERE id % 997 = 0",
+        "DELETE FROM item WHERE id BETWEEN 10 AND 20",
+    ] {
+        commit_sql(&mut app, sql).await;
+        app.compact(CompactionGoal::Tail).await;
+    }
+    commit_sql(
+        &mut app,
+        "INSERT INTO item (body) VALUES (zeroblob(150000))",
+    )
+    .await;
+    let mut fork = app.fork("fork", RestoreTarget::Latest).await.unwrap();
+    commit_sql(&mut fork, "UPDATE item SET body = 'fork' WHERE id = 1").await;
+    let release = Seal {
+        successor: Successor::Released,
+        ..generate_seal()
+    };
+    assert!(
+        fork.log
+            .seal(fork.position.epoch, release, 1)
+            .await
+            .unwrap()
+    );
+    app = app.start_successor().await;
+    commit_sql(&mut app, "CREATE TABLE note (body)").await;
+    let deleted = Owner::import(&store, "deleted", Pages::generate(4096, 10), DAY).await;
+    deleted.delete().await;
+
+    let states = [&app, &fork].into_iter().flat_map(|owner| {
+        owner
+            .states
+            .iter()
+            .map(|(txid, pages)| describe_state(&owner.name, *txid, pages) + "\n")
+    });
+    fs::write(directory.join("expected.txt"), states.collect::<String>()).unwrap();
+    for key in list_keys(&store, "").await {
+        let path = directory.join("bucket").join(&key);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(
+            path,
+            store.get(&key, PRIORITY).await.unwrap().unwrap().bytes,
+        )
+        .unwrap();
+    }
+    check_fixture(&directory).await;
+}
