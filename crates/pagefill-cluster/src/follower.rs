@@ -192,9 +192,10 @@ impl Node {
             !is_current || update.manifest_revision > replica.log.lock_head().manifest.revision;
         if is_current {
             // The owner may submit as many again before it fails.
-            replica
-                .probe_window
-                .store(3 + 2 * update.in_flight_count, Relaxed);
+            replica.probe_window.store(
+                update.in_flight_count.saturating_mul(2).saturating_add(3),
+                Relaxed,
+            );
         }
         if needs_bucket || update.is_owner_stalled {
             replica.follower_wakeup.notify_one();

@@ -18,11 +18,16 @@ use pagefill_format::{
 };
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::{
+    fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create},
+    io::Errno,
+};
 
 use crate::{Layer, LayerStack, Progress, StorageError, TenantBucket, run_blocking};
 
 const MAX_MEMORY_IMAGE_BYTES: u64 = 16 << 20;
+/// Writes to one file take its lock, so more threads only add memory and contention.
+const CONSUMER_THREAD_COUNT: usize = 4;
 
 /// Writes `pages`, which ascend, with one system call for each run of consecutive pages.
 pub fn write_pages(
@@ -108,6 +113,7 @@ async fn stream_pages(
         .iter()
         .fold(RoaringBitmap::new(), |union, (_, pages)| union | pages);
     let (consume, done_count) = (Arc::new(consume), AtomicU64::new(0));
+    let consumers = &tokio::sync::Semaphore::new(CONSUMER_THREAD_COUNT);
     let actual = parking_lot::Mutex::new(RoaringBitmap::new());
 
     let plan_layer = |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
@@ -133,13 +139,15 @@ async fn stream_pages(
                 (consume.clone(), &done_count, &actual, expected.len());
             async move {
                 let frames = layer.read_frames(range, 0, priority).await?;
+                let _consumer = consumers.acquire().await;
                 let page_numbers = run_blocking(move || {
-                    let decoded = frames.decode(|page_number| pages.contains(page_number))?;
-                    let page_numbers: Vec<_> = decoded
-                        .iter()
-                        .map(|(page_number, _)| *page_number)
-                        .collect();
-                    consume(decoded).map(|()| page_numbers)
+                    let mut page_numbers = Vec::new();
+                    for part in frames.split()? {
+                        let decoded = part.decode(|page_number| pages.contains(page_number))?;
+                        page_numbers.extend(decoded.iter().map(|(page_number, _)| *page_number));
+                        consume(decoded)?;
+                    }
+                    Ok::<_, StorageError>(page_numbers)
                 })
                 .await?;
                 let page_count = page_numbers.len() as u64;
@@ -208,6 +216,16 @@ impl Image {
             _ => create_unlinked_file(directory).await?,
         };
         Ok(Self::new(file, directory, page_size))
+    }
+
+    /// Reserves disk space for `page_count` pages, which makes scattered writes cheaper and a full
+    /// disk an immediate error.
+    pub async fn allocate(&self, page_count: u32) -> Result<(), StorageError> {
+        let (file, length) = (self.file.clone(), self.page_size.to_byte_count(page_count));
+        match run_blocking(move || fallocate(&file, FallocateFlags::empty(), 0, length)).await {
+            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Err(error) => Err(StorageError::for_path(&self.path)(error.into())),
+        }
     }
 
     /// Writes the pages of `stack` over the image.

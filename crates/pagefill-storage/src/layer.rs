@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
 use crate::{
-    StorageError, TenantBucket,
+    FrameRun, StorageError, TenantBucket,
     bucket::{blame_object, retry_corrupt_read},
     image::create_unlinked_file,
     reads::coalesce_ranges,
@@ -61,35 +61,6 @@ pub struct Layer {
     boot_frames: HashMap<PageNumber, Range<u64>>,
     index_file: OnceLock<File>,
     cached_blocks: Mutex<BTreeMap<u64, Bytes>>,
-}
-
-/// Whole frames of one layer, with verified checksums.
-pub struct FrameRun {
-    layer_id: LayerId,
-    page_size: PageSize,
-    bytes: Bytes,
-}
-
-impl FrameRun {
-    /// Decompresses the pages that `is_needed` selects, and returns them by page number.
-    pub fn decode(
-        &self,
-        is_needed: impl Fn(PageNumber) -> bool,
-    ) -> Result<Vec<(PageNumber, Bytes)>, FormatError> {
-        let mut pages = Vec::new();
-        for frame in Frame::parse_all(self.layer_id, &self.bytes)? {
-            if frame.iter_page_numbers().any(&is_needed) {
-                let mut page_data = Bytes::from(frame.decompress(self.page_size)?);
-                let frame_pages = frame
-                    .iter_page_numbers()
-                    .map(|number| (number, page_data.split_to(self.page_size.get())));
-                pages.extend(frame_pages.filter(|(page_number, _)| is_needed(*page_number)));
-            }
-        }
-        pages.sort_unstable_by_key(|(page_number, _)| *page_number);
-        pages.dedup_by_key(|(page_number, _)| *page_number);
-        Ok(pages)
-    }
 }
 
 fn get_origin_bucket(bucket: &TenantBucket, descriptor: &LayerDescriptor) -> TenantBucket {

@@ -295,6 +295,11 @@ pub async fn restore_database(
             path,
             plan.base.page_size,
         );
+        // Only stored pages count, so that a damaged manifest cannot fill the disk.
+        let stored_count: u64 = plan.base.layers.iter().map(|layer| layer.pages.len()).sum();
+        image
+            .allocate(stored_count.clamp(1, plan.base.get_page_count().max(1).into()) as u32)
+            .await?;
         image.apply(&plan.base, Priority::Bulk, progress).await?;
         let txid = plan.replay(&mut image).await?;
         image.check_completeness()?;

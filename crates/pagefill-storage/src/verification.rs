@@ -24,7 +24,18 @@ async fn verify_layer(layer: &Layer, report_pages: impl Fn(u64)) -> Result<(), S
     }
     let read_pages = |range| async move {
         let frames = layer.read_frames(range, 0, Priority::Bulk).await?;
-        Ok::<_, StorageError>(run_blocking(move || frames.decode(|_| true)).await?)
+        run_blocking(move || {
+            let mut pages = RoaringBitmap::new();
+            for part in frames.split()? {
+                pages.extend(
+                    part.decode(|_| true)?
+                        .iter()
+                        .map(|(page_number, _)| *page_number),
+                );
+            }
+            Ok::<_, StorageError>(pages)
+        })
+        .await
     };
     let mut reads = stream::iter(ranges)
         .map(read_pages)
@@ -32,7 +43,7 @@ async fn verify_layer(layer: &Layer, report_pages: impl Fn(u64)) -> Result<(), S
         .boxed();
     let mut actual = RoaringBitmap::new();
     while let Some(pages) = reads.try_next().await? {
-        actual.extend(pages.iter().map(|(page_number, _)| *page_number));
+        actual |= pages;
         report_pages(actual.len());
     }
     Ok(check_coverage(&layer.pages, &actual)?)

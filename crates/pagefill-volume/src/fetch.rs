@@ -111,7 +111,13 @@ impl Volume {
                     layer.read_frames(range, extra_bytes, priority).await?,
                     volume.clone(),
                 );
-                run_blocking(move || volume.stage_frames(key.0, &frames, |_| true)).await
+                run_blocking(move || {
+                    frames
+                        .split()?
+                        .iter()
+                        .try_for_each(|part| volume.stage_frames(key.0, part, |_| true))
+                })
+                .await
             };
             let result = read.await;
             volume.pending_reads.0.lock().remove(&key);

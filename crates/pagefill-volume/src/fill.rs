@@ -139,10 +139,12 @@ impl Volume {
             let frames = layer.read_frames(range, 0, priority).await?;
             let (_install, volume) = (self.limits.installs.acquire().await, self.clone());
             run_blocking(move || {
-                volume.stage_frames(layer.get_id(), &frames, |page_number| {
-                    pages.contains(page_number)
-                })?;
-                volume.flush_staged_pages()
+                frames.split()?.iter().try_for_each(|part| {
+                    volume.stage_frames(layer.get_id(), part, |page_number| {
+                        pages.contains(page_number)
+                    })?;
+                    volume.flush_staged_pages()
+                })
             })
             .await
         };

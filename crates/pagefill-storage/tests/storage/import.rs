@@ -55,6 +55,39 @@ async fn layer_of_several_segments_round_trips() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_read_of_empty_pages_decodes_in_bounded_parts() {
+    let mut owner = Owner::import(
+        &Store::new_in_memory(),
+        "app",
+        Pages::generate(4096, 10),
+        DAY,
+    )
+    .await;
+    let empty_page = Bytes::from(vec![0; 4096]);
+    let page_count = owner.get_pages().count_pages() + 10_000;
+    let pages = (page_count - 9999..=page_count)
+        .map(|page_number| (page_number, empty_page.clone()))
+        .collect();
+    owner.commit(&Write { pages, page_count }, 1).await;
+    let layer = owner.log.lock_head().stack.layers[1].clone();
+    let frames = layer
+        .read_frames(layer.get_frame_range(), 0, PRIORITY)
+        .await
+        .unwrap();
+    let page_counts: Vec<_> = frames
+        .split()
+        .unwrap()
+        .iter()
+        .map(|part| part.decode(|_| true).unwrap().len())
+        .collect();
+    assert_eq!(
+        (page_counts.iter().sum(), page_counts.iter().max()),
+        (10_000, Some(&1024))
+    );
+    owner.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn bad_files_are_refused_and_leave_no_object() {
     let database = Pages::generate(4096, 300).0.concat();
     let mut bad_page_size = database.clone();

@@ -1,0 +1,52 @@
+use bytes::Bytes;
+use pagefill_format::{
+    FormatError, LayerId, PageNumber, PageSize,
+    frame::{Frame, get_pages_per_frame},
+};
+
+/// Reads are sized in stored bytes, and 1 MiB of empty pages decodes to hundreds.
+const MAX_PART_BYTES: usize = 4 << 20;
+
+/// Whole frames of one layer, with verified checksums.
+pub struct FrameRun {
+    pub(crate) layer_id: LayerId,
+    pub(crate) page_size: PageSize,
+    pub(crate) bytes: Bytes,
+}
+
+impl FrameRun {
+    /// Divides the run into parts that decode to `MAX_PART_BYTES` at most.
+    pub fn split(&self) -> Result<Vec<Self>, FormatError> {
+        let frames_per_part =
+            MAX_PART_BYTES / (get_pages_per_frame(self.page_size) * self.page_size.get());
+        let mut remainder = self.bytes.clone();
+        let take_part = |frames: &[Frame]| Self {
+            bytes: remainder.split_to(frames.iter().map(Frame::get_stored_length).sum()),
+            ..*self
+        };
+        Ok(Frame::parse_all(self.layer_id, &self.bytes)?
+            .chunks(frames_per_part)
+            .map(take_part)
+            .collect())
+    }
+
+    /// Decompresses the pages that `is_needed` selects, and returns them by page number.
+    pub fn decode(
+        &self,
+        is_needed: impl Fn(PageNumber) -> bool,
+    ) -> Result<Vec<(PageNumber, Bytes)>, FormatError> {
+        let mut pages = Vec::new();
+        for frame in Frame::parse_all(self.layer_id, &self.bytes)? {
+            if frame.iter_page_numbers().any(&is_needed) {
+                let mut page_data = Bytes::from(frame.decompress(self.page_size)?);
+                let frame_pages = frame
+                    .iter_page_numbers()
+                    .map(|number| (number, page_data.split_to(self.page_size.get())));
+                pages.extend(frame_pages.filter(|(page_number, _)| is_needed(*page_number)));
+            }
+        }
+        pages.sort_unstable_by_key(|(page_number, _)| *page_number);
+        pages.dedup_by_key(|(page_number, _)| *page_number);
+        Ok(pages)
+    }
+}
