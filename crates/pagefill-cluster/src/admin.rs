@@ -338,8 +338,12 @@ impl Node {
             return Ok(Reply::Refused);
         }
         drop(takeover);
-        finish_deletion(&bucket).await?;
+        let is_gone = finish_deletion(&bucket).await?;
         self.close_replica(&replica, false).await;
+        if !is_gone {
+            // This server owned an earlier tenant of that name.
+            return Ok(Reply::Refused);
+        }
         self.spawn(async move { sweep_deleted_tenant(&bucket).await });
         Ok(Reply::Done)
     }
