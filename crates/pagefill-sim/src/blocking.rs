@@ -10,6 +10,7 @@ use std::{
 
 use corosensei::{Coroutine, CoroutineResult, Yielder, stack::DefaultStack};
 use pagefill_storage::BlockingExecutor;
+use tokio::task::JoinHandle;
 
 use crate::random::{draw_chance, draw_duration};
 
@@ -51,7 +52,7 @@ impl Job {
 }
 
 pub struct CoroutineExecutor {
-    /// How often a job is descheduled: before it starts, and after each wait.
+    /// How often a job is descheduled: before it starts, after each wait, and before it returns.
     pub delay_probability: f64,
 }
 
@@ -64,14 +65,15 @@ async fn delay_randomly(probability: f64) {
 }
 
 impl BlockingExecutor for CoroutineExecutor {
-    fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> JoinHandle<()> {
         let probability = self.delay_probability;
         tokio::spawn(async move {
             delay_randomly(probability).await;
             let mut job = Job::new(work);
             poll_fn(|context| job.poll(context)).await;
             job.release_stack();
-        });
+            delay_randomly(probability).await;
+        })
     }
 
     fn block_on(&self, future: Pin<&mut dyn Future<Output = ()>>) {

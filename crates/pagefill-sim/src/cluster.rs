@@ -4,7 +4,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -68,6 +68,8 @@ pub struct Cluster {
     pub bucket: Arc<Bucket>,
     pub network: Network,
     pub directory: PathBuf,
+    /// The furthest that any wall clock has been set ahead.
+    pub max_clock_offset_ms: AtomicI64,
     options: NodeOptions,
     rack_count: usize,
     start_count: AtomicUsize,
@@ -102,6 +104,7 @@ impl Cluster {
             tenants: Mutex::default(),
             bucket: Bucket::new(max_latency).into(),
             network: Network::default(),
+            max_clock_offset_ms: 0.into(),
             directory,
             options,
             rack_count,

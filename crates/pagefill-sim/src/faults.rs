@@ -1,6 +1,9 @@
 //! The faults that a schedule draws from.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagefill_cluster::Operation;
 use pagefill_format::TenantName;
@@ -322,9 +325,9 @@ impl Cluster {
             }
             (Fault::ClockJump, Some(server)) => {
                 let offset_ms = fastrand::i64(-MAX_CLOCK_JUMP_MS..MAX_CLOCK_JUMP_MS);
-                return server
-                    .process
-                    .set_wall_clock_offset(offset_ms >> fastrand::u32(..20));
+                let offset_ms = offset_ms >> fastrand::u32(..20);
+                self.max_clock_offset_ms.fetch_max(offset_ms, Relaxed);
+                return server.process.set_wall_clock_offset(offset_ms);
             }
             (Fault::Maintenance, _) => {
                 return self.force_maintenance(tenant, choose(&MAINTENANCE)).await;

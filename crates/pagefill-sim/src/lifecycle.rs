@@ -1,6 +1,11 @@
 //! Imports, restores, forks and deletions, which run beside the traffic and the faults.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use pagefill_cluster::ErrorKind;
@@ -23,6 +28,8 @@ use crate::{
 /// A large tenant costs as much as ten schedules.
 const LARGE_TENANT_PROBABILITY: f64 = 0.01;
 const MAX_RESTORE_POINT_AGE: Duration = Duration::from_secs(15);
+/// A server cancels a creation that its wall clock shows to have been pending this long.
+const CREATION_TIMEOUT_MS: i64 = 24 * 3600 * 1000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl Cluster {
@@ -41,9 +48,13 @@ impl Cluster {
             draw_chance(LARGE_TENANT_PROBABILITY),
         );
         let contents = generate_database(&path, advance_counter() as i64, is_large)?;
-        let report =
-            import_database(&self.connect_reliable_store(), &name, &path, &|_, _| {}).await;
-        let page_count = report.context("import failed")?.page_count;
+        let page_count = loop {
+            match import_database(&self.connect_reliable_store(), &name, &path, &|_, _| {}).await {
+                Err(StorageError::Superseded(_))
+                    if self.max_clock_offset_ms.load(Relaxed) > CREATION_TIMEOUT_MS => {}
+                report => break report.context("import failed")?.page_count,
+            }
+        };
         record_event(
             "tenant import",
             format_args!("{name} with {page_count} pages"),

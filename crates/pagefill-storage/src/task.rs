@@ -4,14 +4,14 @@ use std::{
     time::SystemTime,
 };
 
-use tokio::{runtime::Handle, sync::oneshot};
+use tokio::{runtime::Handle, sync::oneshot, task::JoinHandle};
 
 /// Receives the bytes done so far and the bytes in all.
 pub type Progress<'a> = &'a (dyn Fn(u64, u64) + Send + Sync);
 
 /// Replaces the runtime's blocking threads, whose scheduling a seeded simulation cannot replay.
 pub trait BlockingExecutor: Sync {
-    fn spawn(&self, work: Box<dyn FnOnce() + Send>);
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> JoinHandle<()>;
     /// Suspends the calling work until `future` is ready.
     fn block_on(&self, future: Pin<&mut dyn Future<Output = ()>>);
 }
@@ -27,7 +27,9 @@ pub fn install_blocking_executor(executor: &'static dyn BlockingExecutor) {
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     if let Some(executor) = EXECUTOR.get() {
         let (sender, receiver) = oneshot::channel();
-        executor.spawn(Box::new(move || drop(sender.send(work()))));
+        _ = executor
+            .spawn(Box::new(move || drop(sender.send(work()))))
+            .await;
         return receiver.await.expect("the executor finishes all work");
     }
     match tokio::task::spawn_blocking(work)
