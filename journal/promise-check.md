@@ -49,3 +49,54 @@ Two runs of the same statements do not give the same file: SQLite does not write
 - SIGKILL keeps the kernel's page cache, so no unsynced write is dropped. Damaged and mixed disks approximate a power loss; real ones need `pagefill-faults record` against separate machines.
 - The full disk is a file size limit (`EFBIG`, not `ENOSPC`).
 - Clients use the HTTP pipeline only, and clocks are not skewed.
+
+## Results
+
+All runs used a development build on a 32-core machine that other work kept at a load average of 30 to 130, a stand-in with 5-30 ms of latency, four servers and three tenants a cluster, no retention, and a fill capped at 1 MB/s. No run found a violation.
+
+| Run | Faults | Acknowledged writes | Acknowledged reads | Indeterminate writes | Restores checked | Longest recovery | Duration |
+|---|---|---|---|---|---|---|---|
+| 8 clusters, seeds 100-107, no torn disks, first workload | 1,042 | 70,261 | 64,722 | 1,596 | 1,268 | 10.5 s | 6.4 min |
+| 8 clusters, seeds 300-307, all 31 kinds, commit 98f8f23 | 1,044 | 62,285 | 184,171 | 1,064 | 924 | 5.6 s | 4.3 min |
+| 1 cluster on SeaweedFS, no stand-in faults | 60 | 14,232 | 34,284 | 78 | 72 | 3.6 s | 2.4 min |
+
+Tenants were incomplete in 48% of the status samples of the second run. Its forced maintenance succeeded 1,524 times for compaction, 734 for snapshots and 216 for collection.
+
+## What it found
+
+| Finding | Found by | State when written |
+|---|---|---|
+| A newer presence file beside older pages and checksums, as a copy of a live directory gives, returned stale rows | Reading the source, then `crashes::newer_metadata_…` | Fixed |
+| A lost log record in the middle gave an older state, and `verify` accepted it | Reading the source, then `backup_chain::missing_middle_…` | Fixed |
+| Importing a file with a `-wal` reset its schema cookie | `differential` | Fixed |
+| A busy tenant's tail is not compacted for up to 4 s after a takeover; a cold open then took 526 requests | `resources::open_after_40000_commits_…` | Reported |
+| `compact` fails with 503 on a new owner whose predecessor had just published a snapshot | `differential`, seed 101, in 1 of 32 runs | Reported |
+
+## Can the check fail?
+
+Nine bugs were planted in a scratch copy of the servers, one at a time. The harness ran one cluster with 60 faults against each.
+
+| Planted bug | Caught by |
+|---|---|
+| Acknowledge before the upload | Harness: `LostWrite` |
+| Answer a read before the commits that it saw are durable | Harness: `UncommittedRead` |
+| Ignore a rival's record in the commit's slot | Harness: `LostWrite` |
+| Retry a forwarded write without looking for its receipt | Harness: `DuplicateWrite` |
+| Read without a lease | Harness: `RealTimeOrder`, only once in 60 faults; `fencing::partitioned_owner_…` |
+| Let a fetched page overwrite a present one | Harness: `SQLITE_CORRUPT`, no recovery |
+| Trust an old disk without dropping changed pages | Harness: `SQLITE_CORRUPT`, no recovery |
+| Commit without waiting out the previous owner's lease | **Missed** at first; now `fencing::partitioned_owner_…` |
+| Collect seals, and trust free slots below the floor | **Missed** at first; now `fencing::thawed_owner_…` |
+
+The misses had one cause: the servers depose an old owner in several ways, and a test of one mechanism passes through any other.
+
+- The lease bug needs an owner that keeps its standby while a third server takes over. The test and the harness now have that partition.
+- The seal bug showed only once the thawed owner was cut off from peers, revocation notices and the manifest. Cutting the first two was not enough.
+- The first workload wrote through every server all the time, and a write either deposes an old owner or blocks its reads. Servers now get read-only phases. Half of the reads also skip the newest event, since a read that depends on the newest commit never takes the path that answers without waiting for it.
+
+## Tests that were wrong
+
+- The fill's progress across a kill was measured after a write. A restarted owner's first write waits about 2 s for the previous lease, and the fill completed meanwhile. The test now pauses the fill first.
+- Memory for each tenant was first measured over 16 forks with the fill at 1 MB/s. It failed in 2 of 5 runs, on swings of 50 to 100 MB: one fill read of zero pages decodes to tens of megabytes. The limit of 8 bytes a page is unchanged, but the test now uses 48 forks and a negligible fill rate, and measures 2.5 bytes. Separate measurements gave 0.36, 1.2 and 1.7 MB a tenant at 8,000, 530,000 and 1,600,000 pages.
+- The reference for a WAL source committed a journal mode change that the servers never make, so its change counter was one ahead.
+- The throttling test read the stand-in's counter of rate-limited requests, which does not count injected 503s.

@@ -32,8 +32,9 @@ static BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
     std::env::var_os("PAGEFILL_TEST_BINARY")
         .map(PathBuf::from)
         .unwrap_or_else(|| {
+            // Naming a test target selects the features of `cargo test --workspace`, so its build is reused.
             let build = escargot::CargoBuild::new()
-                .arg("--workspace")
+                .args(["--workspace", "--test", "cli"])
                 .bin("pagefill")
                 .current_release();
             build
