@@ -287,7 +287,8 @@ impl Node {
                 } else {
                     confirm().await
                 },
-                outcome.is_expired,
+                // A deposition discards commits that are not known to be durable, but that a follower may have read.
+                outcome.is_expired || owner.deposed.is_cancelled(),
             ) {
                 (Ok(()), false) => {}
                 (Ok(()), true) if baton.has_state => return Err(report_expired_stream()),
