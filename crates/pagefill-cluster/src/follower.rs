@@ -190,10 +190,14 @@ impl Node {
         let is_current = replica.log.get_position() >= update.route.position;
         let needs_bucket =
             !is_current || update.manifest_revision > replica.log.lock_head().manifest.revision;
-        if is_current {
-            // The owner may submit as many again before it fails.
+        let position = replica.log.get_position();
+        if position.epoch == update.route.position.epoch {
+            // The owner may submit as many again as it has in flight before it fails.
+            let missing_count = update.route.position.slot.saturating_sub(position.slot);
             replica.probe_window.store(
-                update.in_flight_count.saturating_mul(2).saturating_add(3),
+                missing_count
+                    .saturating_add(update.in_flight_count.saturating_mul(2))
+                    .saturating_add(2),
                 Relaxed,
             );
         }

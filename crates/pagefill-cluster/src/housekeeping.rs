@@ -62,7 +62,7 @@ impl Node {
             for _ in 0..RATE_INTERVAL.as_millis() / LOAD_INTERVAL.as_millis() {
                 sleep(LOAD_INTERVAL).await;
                 let load = self.measure_load();
-                *self.load.lock() = load;
+                *self.load.lock() = (load, Some(tokio::time::Instant::now()));
                 metrics::gauge!("pagefill_owned_tenants").set(load.owned_count as f64);
                 metrics::gauge!("pagefill_standby_tenants").set(load.standby_count as f64);
                 let owned = self

@@ -219,8 +219,8 @@ impl Owner {
     }
 
     async fn run_compaction(self: &Arc<Self>, node: &Arc<Node>, replica: &Arc<Replica>) {
-        // Jitter spreads the first compactions of the tenants of a lost rack.
-        sleep(TICK.mul_f64(1.0 + 3.0 * fastrand::f64())).await;
+        // Jitter spreads the compactions of the tenants of a lost rack.
+        sleep(TICK.mul_f64(0.5 + fastrand::f64())).await;
         let mut last_commit = (replica.log.get_position(), Instant::now());
         let mut snapshot_due_at = Instant::now() + node.options.snapshot_interval;
         loop {

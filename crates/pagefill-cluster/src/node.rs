@@ -36,6 +36,8 @@ use crate::{
 const MAX_REQUEST_COUNT: usize = 8192;
 /// A query that waits for a page occupies a thread. The runtime needs this many blocking threads, and some more.
 const MAX_SQL_THREAD_COUNT: usize = 768;
+/// A server whose workers have not measured its load for this long is stuck, and fails its pings.
+const MAX_LOAD_AGE: Duration = Duration::from_secs(10);
 const MAX_LARGE_COMPACTION_COUNT: usize = 2;
 /// After the handovers, peers have this long to learn the new routes from this server.
 const SHUTDOWN_LINGER: Duration = Duration::from_millis(200);
@@ -63,7 +65,8 @@ pub struct Node {
     pub(crate) leases: LeaseTable,
     pub(crate) replicas: Mutex<BTreeMap<TenantName, Arc<Replica>>>,
     pub(crate) directory_locks: Mutex<BTreeMap<TenantName, Weak<tokio::sync::Mutex<()>>>>,
-    pub(crate) load: Mutex<Load>,
+    /// What pings report, and when it was measured.
+    pub(crate) load: Mutex<(Load, Option<tokio::time::Instant>)>,
     /// The number of failovers to this server, and the latest of them.
     pub(crate) failovers: Mutex<(u64, VecDeque<Failover>)>,
     pub(crate) admission: Arc<Semaphore>,
@@ -118,8 +121,10 @@ impl Node {
         };
         let transport =
             Arc::new(TcpTransport::new(cluster_key).map_err(|error| reject(error.to_string()))?);
-        let node = Self::new(store, options, address, transport.clone())?;
-        tokio::spawn(transport.serve(listener, node.clone()));
+        let node = Self::new(store, options.clone(), address, transport.clone())?;
+        transport
+            .serve(listener, node.clone())
+            .map_err(|error| reject(error.to_string()))?;
         node.join().await?;
         Ok(node)
     }
@@ -264,10 +269,16 @@ impl Node {
     async fn handle_request(self: &Arc<Self>, request: Request) -> Result<Reply, RequestError> {
         match request {
             Request::Ping => {
-                return Ok(Reply::Load(Load {
-                    is_draining: self.is_draining(),
-                    ..*self.load.lock()
-                }));
+                let (load, measured_at) = *self.load.lock();
+                let is_stuck = measured_at.is_some_and(|time| time.elapsed() > MAX_LOAD_AGE);
+                return Ok(if is_stuck {
+                    Reply::Refused
+                } else {
+                    Reply::Load(Load {
+                        is_draining: self.is_draining(),
+                        ..load
+                    })
+                });
             }
             Request::Join(identity) => self.update_member(identity, true),
             Request::Leave(identity) => self.update_member(identity, false),

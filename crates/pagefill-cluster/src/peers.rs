@@ -36,7 +36,7 @@ pub(crate) const FAILURE_SILENCE: Duration = Duration::from_millis(400);
 /// On a quiet network, the silence after which an owner is replaced for the sake of a write.
 const MIN_TAKEOVER_SILENCE: Duration = Duration::from_millis(60);
 const MAX_JITTER: Duration = Duration::from_millis(250);
-const JITTER_HALF_LIFE: Duration = Duration::from_secs(20);
+const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
 
 /// Each lane has its own connection, so that pings and leases never queue behind large messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -223,8 +223,8 @@ impl Peers {
             }
         };
         // Silence is counted in ticks, so that a pause of this process does not count against the peer.
+        let mut silence = Duration::ZERO;
         let count_silence = async {
-            let mut silence = Duration::ZERO;
             while silence < PING_TIMEOUT {
                 let tick = MIN_SILENCE_TICK.max(silence / 8);
                 sleep(tick).await;
@@ -233,10 +233,10 @@ impl Peers {
             }
             self.transport.disconnect(&peer.address);
         };
-        let sent_at = Instant::now();
+
         let reply =
             tokio::select! { biased; reply = ping => reply.ok(), () = count_silence => None };
-        let round_trip = sent_at.elapsed().min(MAX_JITTER);
+        let round_trip = silence.min(MAX_JITTER);
         if reply.is_some() && round_trip > self.get_jitter() {
             *self.slowest_ping.lock() = (round_trip, Instant::now());
         }

@@ -1,4 +1,7 @@
 //! The peer transport: multiplexed calls over TLS, where both ends prove that they hold the cluster key.
+//!
+//! The control lane runs on a thread of its own. The kernel wakes that idle thread promptly, so a
+//! server whose workers are saturated still answers pings and is not taken for dead.
 
 use std::{collections::HashMap, error::Error, io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -7,8 +10,9 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
+    runtime::Handle,
     sync::{mpsc, oneshot},
     time::timeout,
 };
@@ -50,6 +54,7 @@ struct Link {
 pub(crate) struct TcpTransport {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    control_runtime: Handle,
     links: Mutex<HashMap<(String, Lane), Link>>,
 }
 
@@ -98,11 +103,13 @@ async fn exchange_frames(
 async fn run_link(
     connector: TlsConnector,
     address: String,
+    lane: Lane,
     mut calls: mpsc::UnboundedReceiver<Call>,
 ) {
     let connect = async {
-        let stream = TcpStream::connect(&address).await?;
+        let mut stream = TcpStream::connect(&address).await?;
         configure_stream(&stream)?;
+        stream.write_u8(lane as u8).await?;
         connector
             .connect(
                 ServerName::try_from(SERVER_NAME).expect("the name is valid"),
@@ -178,18 +185,75 @@ impl TcpTransport {
         (server.alpn_protocols, client.alpn_protocols) =
             (vec![PROTOCOL.into()], vec![PROTOCOL.into()]);
         server.send_tls13_tickets = 0;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let control_runtime = runtime.handle().clone();
+        std::thread::Builder::new()
+            .name("peer-control".into())
+            .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         Ok(Self {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
+            control_runtime,
             links: Mutex::default(),
         })
     }
 
-    pub async fn serve(self: Arc<Self>, listener: TcpListener, node: Arc<Node>) {
+    fn get_runtime(&self, lane: Lane, data_runtime: Handle) -> Handle {
+        if lane == Lane::Control {
+            self.control_runtime.clone()
+        } else {
+            data_runtime
+        }
+    }
+
+    pub fn serve(self: Arc<Self>, listener: TcpListener, node: Arc<Node>) -> io::Result<()> {
+        let (listener, data_runtime, control_runtime) = (
+            listener.into_std()?,
+            Handle::current(),
+            self.control_runtime.clone(),
+        );
+        let _context = control_runtime.enter();
+        tokio::spawn(self.accept_connections(TcpListener::from_std(listener)?, node, data_runtime));
+        Ok(())
+    }
+
+    /// The first byte of a connection names its lane, which decides the runtime that serves it.
+    async fn dispatch_connection(
+        self: Arc<Self>,
+        mut stream: TcpStream,
+        node: Arc<Node>,
+        data_runtime: Handle,
+    ) -> io::Result<()> {
+        let is_control = timeout(CONNECT_TIMEOUT, stream.read_u8()).await?? == Lane::Control as u8;
+        let runtime = self.get_runtime(
+            if is_control {
+                Lane::Control
+            } else {
+                Lane::Data
+            },
+            data_runtime,
+        );
+        runtime
+            .spawn(self.serve_connection(stream.into_std()?, node))
+            .await?
+    }
+
+    async fn accept_connections(
+        self: Arc<Self>,
+        listener: TcpListener,
+        node: Arc<Node>,
+        data_runtime: Handle,
+    ) {
         loop {
             match listener.accept().await {
                 Ok((stream, address)) => {
-                    let connection = self.clone().serve_connection(stream, node.clone());
+                    let connection = self.clone().dispatch_connection(
+                        stream,
+                        node.clone(),
+                        data_runtime.clone(),
+                    );
                     tokio::spawn(async move {
                         connection.await.inspect_err(
                             |error| tracing::debug!(%address, %error, "a peer connection ended"),
@@ -206,9 +270,10 @@ impl TcpTransport {
 
     async fn serve_connection(
         self: Arc<Self>,
-        stream: TcpStream,
+        stream: std::net::TcpStream,
         node: Arc<Node>,
     ) -> io::Result<()> {
+        let stream = TcpStream::from_std(stream)?;
         configure_stream(&stream)?;
         let stream = timeout(CONNECT_TIMEOUT, self.acceptor.accept(stream)).await??;
         let (reply_sender, mut replies) = mpsc::unbounded_channel();
@@ -236,9 +301,10 @@ impl Transport for TcpTransport {
             let key = (address.to_owned(), lane);
             if links.get(&key).is_none_or(|link| link.calls.is_closed()) {
                 let (calls, receiver) = mpsc::unbounded_channel();
-                let task = tokio::spawn(run_link(
+                let task = self.get_runtime(lane, Handle::current()).spawn(run_link(
                     self.connector.clone(),
                     address.to_owned(),
+                    lane,
                     receiver,
                 ));
                 links.insert(

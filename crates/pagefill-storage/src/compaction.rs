@@ -209,7 +209,12 @@ impl Compactor {
                 layers,
             },
             floor: includes_tail.then(|| state.clone()),
-            tail_record_count,
+            // A tail that is compacted before it is due says nothing about the next one.
+            tail_record_count: if goal == CompactionGoal::DueTail {
+                tail_record_count
+            } else {
+                0
+            },
         })
     }
 

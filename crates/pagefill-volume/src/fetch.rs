@@ -27,7 +27,7 @@ const URGENT_GAP_BYTES: u64 = 32 << 10;
 pub(crate) const BULK_GAP_BYTES: u64 = 64 << 10;
 /// A round achieves nothing when compaction replaces a layer while it is being read.
 const MAX_ROUND_COUNT: usize = 16;
-const MAX_STAGED_BYTES: u64 = 256 << 20;
+const MAX_STAGED_BYTES: u64 = 128 << 20;
 
 /// Resolves once the pages of a ranged read are readable.
 pub(crate) type PendingRead = Shared<BoxFuture<'static, Result<(), VolumeError>>>;
