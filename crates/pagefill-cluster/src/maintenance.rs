@@ -201,6 +201,11 @@ impl Owner {
         replica: &Replica,
         goal: CompactionGoal,
     ) -> Result<(), RequestError> {
+        // A new owner may not have seen its predecessor's last compaction.
+        replica
+            .log
+            .refresh_manifest(pagefill_store::Priority::Commit)
+            .await?;
         for goal in [CompactionGoal::Tail, goal] {
             let job = loop {
                 let was_idle = self.compactor.is_idle();

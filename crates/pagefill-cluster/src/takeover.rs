@@ -115,17 +115,20 @@ impl Node {
         successor: Successor,
     ) -> Result<bool, StorageError> {
         self.retire_epoch(&replica.tenant, epoch);
+        let window = replica.probe_window.load(Relaxed);
         let seal = replica.log.seal(
             epoch,
             Seal {
                 nonce: fastrand::u64(..),
                 successor,
             },
-            replica.probe_window.load(Relaxed),
+            window,
         );
         // A commit in a slot of the window costs the seal a second round trip, unless a probe reads it meanwhile.
         let probe = async {
-            _ = replica.probe_log().await;
+            if window > 1 {
+                _ = replica.probe_log().await;
+            }
             std::future::pending().await
         };
         tokio::select! { biased; result = seal => result, never = probe => never }

@@ -7,8 +7,6 @@ use pagefill_format::{
 /// Reads are sized in stored bytes, and 1 MiB of empty pages decodes to hundreds.
 const MAX_PART_BYTES: usize = 4 << 20;
 
-const FRAMES_PER_PART: usize = 256;
-
 /// Whole frames of one layer, with verified checksums.
 pub struct FrameRun {
     pub(crate) layer_id: LayerId,
@@ -17,19 +15,6 @@ pub struct FrameRun {
 }
 
 impl FrameRun {
-    /// Splits the run into parts that decode to a few megabytes each, however well they compress.
-    pub fn split(&self) -> Result<Vec<Self>, FormatError> {
-        let mut remainder = self.bytes.clone();
-        let split_part = |frames: &[Frame]| Self {
-            bytes: remainder.split_to(frames.iter().map(Frame::get_stored_length).sum()),
-            ..*self
-        };
-        Ok(Frame::parse_all(self.layer_id, &self.bytes)?
-            .chunks(FRAMES_PER_PART)
-            .map(split_part)
-            .collect())
-    }
-
     /// Divides the run into parts that decode to `MAX_PART_BYTES` at most.
     pub fn split(&self) -> Result<Vec<Self>, FormatError> {
         let frames_per_part =

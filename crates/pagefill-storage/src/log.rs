@@ -372,7 +372,7 @@ impl Log {
     ///
     /// The first call waits for whole windows and probes the next epoch, to detect a lost record.
     pub async fn catch_up(&self, mut window: u64, priority: Priority) -> Result<(), StorageError> {
-        let read_slot = |position| async move {
+        let read_slot = |position, priority| async move {
             Ok((
                 position,
                 Self::read_record(&self.bucket, position, priority).await?,
@@ -389,11 +389,20 @@ impl Log {
             };
             window = window.clamp(1 + u64::from(is_exhaustive), MAX_WINDOW);
             let reads: FuturesOrdered<_> = (0..window)
-                .map(|index| read_slot(start.add_slots(index)))
+                .map(|index| {
+                    read_slot(
+                        start.add_slots(index),
+                        priority.in_round_of(window as usize),
+                    )
+                })
                 .collect();
             let probe_next_epoch = async {
                 let position = start.get_next_epoch();
-                Ok(is_exhaustive && read_slot(position).await?.1.is_some())
+                Ok(is_exhaustive
+                    && read_slot(position, priority.in_round_of(window as usize))
+                        .await?
+                        .1
+                        .is_some())
             };
             let (end, has_next_epoch, ()) = tokio::try_join!(
                 biased;
@@ -482,7 +491,7 @@ impl Log {
                 tokio::select! {
                     biased;
                     () = self.wait_past(position) => Ok(None),
-                    other = self.create_record(position, &bytes, Priority::Urgent) => {
+                    other = self.create_record(position, &bytes, Priority::Urgent.in_round_of(window as usize)) => {
                         other.map(|other| Some((position, other.or_else(|| Some(record.clone())))))
                     }
                 }

@@ -39,6 +39,17 @@ pub enum Priority {
 }
 
 impl Priority {
+    /// Returns the priority for each of `request_count` requests that must all finish.
+    ///
+    /// The slowest of many is near the worst latency with or without duplicates, so only a late one is duplicated.
+    pub fn in_round_of(self, request_count: usize) -> Self {
+        if self == Self::Urgent && request_count > 6 {
+            Self::Commit
+        } else {
+            self
+        }
+    }
+
     /// Returns the value of the `priority` label in metrics.
     pub fn as_str(self) -> &'static str {
         match self {

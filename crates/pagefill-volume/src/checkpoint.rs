@@ -252,6 +252,7 @@ impl Volume {
         let run_flushes = async {
             loop {
                 self.flush_due.notified().await;
+                sleep(CHECKPOINT_INTERVAL).await;
                 let volume = self.clone();
                 if log_failure(run_blocking(move || volume.flush_staged_pages()).await) {
                     sleep(10 * CHECKPOINT_INTERVAL).await;

@@ -27,6 +27,9 @@ const URGENT_GAP_BYTES: u64 = 32 << 10;
 pub(crate) const BULK_GAP_BYTES: u64 = 64 << 10;
 /// A round achieves nothing when compaction replaces a layer while it is being read.
 const MAX_ROUND_COUNT: usize = 16;
+/// So short a read decodes faster than a switch of threads, unless staging may have to wait for the disk.
+const MAX_INLINE_DECODING_BYTES: u64 = 32 << 10;
+const MAX_INLINE_STAGED_COUNT: usize = 1024;
 const MAX_STAGED_BYTES: u64 = 128 << 20;
 
 /// Resolves once the pages of a ranged read are readable.
@@ -107,17 +110,23 @@ impl Volume {
         let (volume, layer) = (self.clone(), layer.clone());
         let task = tokio::spawn(async move {
             let read = async {
+                let is_inline = range.end - range.start + extra_bytes <= MAX_INLINE_DECODING_BYTES
+                    && volume.state.read().staged.len() < MAX_INLINE_STAGED_COUNT;
                 let (frames, volume) = (
                     layer.read_frames(range, extra_bytes, priority).await?,
                     volume.clone(),
                 );
-                run_blocking(move || {
+                let stage = move || {
                     frames
                         .split()?
                         .iter()
                         .try_for_each(|part| volume.stage_frames(key.0, part, |_| true))
-                })
-                .await
+                };
+                if is_inline {
+                    stage()
+                } else {
+                    run_blocking(stage).await
+                }
             };
             let result = read.await;
             volume.pending_reads.0.lock().remove(&key);
@@ -199,7 +208,7 @@ impl Volume {
         let (priority, max_gap) = if is_bulk {
             (Priority::Prefetch, BULK_GAP_BYTES)
         } else {
-            (Priority::Urgent, URGENT_GAP_BYTES)
+            (Priority::Urgent.in_round_of(pages.len()), URGENT_GAP_BYTES)
         };
         let mut descents = Vec::new();
         let mut indexed_pages = RoaringBitmap::new();

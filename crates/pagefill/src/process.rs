@@ -12,6 +12,8 @@ use tracing_subscriber::EnvFilter;
 /// A query that waits for a missing page occupies a blocking thread, and a rack loss makes about
 /// a thousand wait at once.
 const MAX_BLOCKING_THREAD_COUNT: usize = 1100;
+/// Long enough that a failover finds threads waiting.
+const BLOCKING_THREAD_KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(120);
 /// Workers only move bytes and schedule; SQL runs on blocking threads.
 const MAX_DEFAULT_WORKER_COUNT: usize = 16;
 
@@ -72,6 +74,7 @@ impl ProcessOptions {
                     .map_or(default_worker_count, NonZeroUsize::get),
             )
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
             .enable_all()
             .build()?;
         let result = runtime.block_on(command);
