@@ -95,6 +95,24 @@ async fn read_layer(layer: &Layer, pages: &[u32]) -> Option<BTreeMap<u32, Bytes>
     Some(actual)
 }
 
+/// Asserts that a layer of the pages `stored` returns exactly them.
+async fn check_round_trip(stored: &[u32], pages: &Pages) -> Arc<Layer> {
+    let (bucket, encoder) = (
+        TenantBucket::new(&Store::new_in_memory(), &parse_name("app")),
+        create_encoder(stored, pages.clone()),
+    );
+    let image = upload_layer(&bucket, LAYER_ID, || encoder, PRIORITY, &|_, _| {})
+        .await
+        .unwrap();
+    let layer = Layer::new(&bucket, PageSize::try_from(512).unwrap(), image).unwrap();
+    let expected: BTreeMap<_, _> = stored
+        .iter()
+        .map(|number| (*number, pages.0[*number as usize - 1].clone()))
+        .collect();
+    assert!(read_layer(&layer, stored).await.unwrap() == expected);
+    layer
+}
+
 #[tokio::test]
 async fn frames_are_parsed_or_rejected() {
     let frame = encode_frame(
@@ -202,22 +220,46 @@ async fn layer_of_cyclic_and_damaged_trees_holds_every_page() {
         let stored: Vec<_> = (1..=pages.count_pages())
             .filter(|_| fastrand::u8(..100) >= omitted_percent)
             .collect();
-        let (bucket, encoder) = (
-            TenantBucket::new(&Store::new_in_memory(), &parse_name("app")),
-            create_encoder(&stored, pages.clone()),
-        );
-        let image = upload_layer(&bucket, LAYER_ID, || encoder, PRIORITY, &|_, _| {})
-            .await
-            .unwrap();
-        let layer = Layer::new(&bucket, PageSize::try_from(512).unwrap(), image).unwrap();
-        let expected: BTreeMap<_, _> = stored
-            .iter()
-            .map(|number| (*number, pages.0[*number as usize - 1].clone()))
-            .collect();
-        assert!(read_layer(&layer, &stored).await.unwrap() == expected);
-        layer.has_subtrees()
+        check_round_trip(&stored, &pages).await.has_subtrees()
     })
     .await;
+}
+
+/// The leaf of the second subtree is also an overflow page of the first, which takes it.
+#[tokio::test(start_paused = true)]
+async fn overflow_pages_of_a_leaf_that_another_subtree_took_are_stored() {
+    let mut pages = Pages::generate(512, 5000);
+    let parse_page =
+        |number: u32| BtreePage::parse(number, &pages.0[number as usize - 1], 512).unwrap();
+    let list_chains = |leaf: u32| {
+        parse_page(leaf)
+            .iter_cells()
+            .filter_map(|cell| cell.first_overflow_page)
+    };
+    let find_leaf = |root: u32| {
+        parse_page(root)
+            .list_children()
+            .into_iter()
+            .find(|leaf| list_chains(*leaf).count() > 0)
+            .unwrap()
+    };
+    let roots = parse_page(2).list_children();
+    let (first_chain, second_leaf) = (
+        list_chains(find_leaf(roots[0])).next().unwrap(),
+        find_leaf(roots[1]),
+    );
+    let mut omitted = parse_page(roots[1]).list_children();
+    omitted.retain(|leaf| *leaf != second_leaf);
+    omitted.push(roots[1]);
+    let chain_page = &mut pages.0[first_chain as usize - 1];
+    *chain_page = [&second_leaf.to_be_bytes(), &chain_page[4..]]
+        .concat()
+        .into();
+
+    let stored: Vec<_> = (1..=pages.count_pages())
+        .filter(|number| !omitted.contains(number))
+        .collect();
+    assert!(check_round_trip(&stored, &pages).await.has_subtrees());
 }
 
 #[tokio::test(start_paused = true)]
