@@ -5,38 +5,37 @@ use tokio::time::{sleep, timeout};
 
 use crate::{server::*, support::*};
 
+/// Runs the fill until it has copied the interior pages and requested the rest. Its responses are
+/// held until the result is polled again.
+async fn start_fill(server: &Server) -> impl Future<Output = Result<(), VolumeError>> {
+    let mut fill = Box::pin(server.volume.fill());
+    while server.volume.count_present_pages() == 0 {
+        assert!(timeout(LATENCY / 5, &mut fill).await.is_err());
+    }
+    assert!(timeout(LATENCY / 2, &mut fill).await.is_err());
+    assert!(server.volume.count_missing_pages() > 10 * server.volume.count_present_pages());
+    fill
+}
+
 #[tokio::test(start_paused = true)]
 async fn late_fill_response_never_replaces_a_write() {
-    let mut overlap_count = 0;
-    for delay_ms in (5..80).step_by(10) {
-        let mut owner = create_owner(30_000).await;
-        let server = Server::start_owner(&mut owner, &Disk::new()).await;
-        // The fill is not polled while the write and its checkpoint pass its requests.
-        let mut fill = std::pin::pin!(server.volume.fill());
-        if timeout(Duration::from_millis(delay_ms), &mut fill)
-            .await
-            .is_ok()
-        {
-            continue;
-        }
-        overlap_count += 1;
-        let write = owner
-            .get_pages()
-            .generate_write(2000, owner.get_pages().count_pages() + 10);
-        server.commit(&mut owner, &write).await;
-        server.volume.checkpoint_and_sync().await.unwrap();
-        fill.await.unwrap();
-        server.check_filled_file(&owner).await;
-    }
-    assert!(overlap_count >= 3);
+    let mut owner = create_owner(30_000).await;
+    let server = Server::start_owner(&mut owner, &Disk::new()).await;
+    let fill = start_fill(&server).await;
+    let write = owner
+        .get_pages()
+        .generate_write(2000, owner.get_pages().count_pages() + 10);
+    server.commit(&mut owner, &write).await;
+    server.volume.checkpoint_and_sync().await.unwrap();
+    fill.await.unwrap();
+    server.check_filled_file(&owner).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn page_from_before_a_truncation_never_returns() {
     let mut owner = create_owner(30_000).await;
     let server = Server::start_owner(&mut owner, &Disk::new()).await;
-    let mut fill = std::pin::pin!(server.volume.fill());
-    assert!(timeout(LATENCY * 5 / 2, &mut fill).await.is_err());
+    let fill = start_fill(&server).await;
     let page_count = owner.get_pages().count_pages();
     let write = owner.get_pages().generate_write(1, page_count / 4);
     server.commit(&mut owner, &write).await;
@@ -72,24 +71,17 @@ async fn page_from_before_a_truncation_never_returns() {
 
 #[tokio::test(start_paused = true)]
 async fn follower_survives_collection_at_retention_zero() {
-    for delay_ms in [0, 15, 25] {
-        let mut owner = create_owner(30_000).await;
-        let follower = Server::start_follower(&owner, &Disk::new()).await;
-        let mut fill = std::pin::pin!(follower.volume.fill());
-        assert!(
-            timeout(Duration::from_millis(delay_ms), &mut fill)
-                .await
-                .is_err()
-        );
-        for _ in 0..3 {
-            owner.commit_small_writes(20).await;
-            owner.rewrite_backup().await;
-        }
-        fill.await.unwrap();
-        follower.log.catch_up(1, PRIORITY).await.unwrap();
-        follower.check_reads(&owner).await;
-        follower.check_filled_file(&owner).await;
+    let mut owner = create_owner(30_000).await;
+    let follower = Server::start_follower(&owner, &Disk::new()).await;
+    let fill = start_fill(&follower).await;
+    for _ in 0..3 {
+        owner.commit_small_writes(20).await;
+        owner.rewrite_backup().await;
     }
+    fill.await.unwrap();
+    follower.log.catch_up(1, PRIORITY).await.unwrap();
+    follower.check_reads(&owner).await;
+    follower.check_filled_file(&owner).await;
 }
 
 #[tokio::test(start_paused = true)]

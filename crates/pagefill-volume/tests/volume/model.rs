@@ -95,7 +95,7 @@ async fn run_schedule(initial: Pages) {
         }
         let fill = async {
             if fastrand::u8(..4) == 0 {
-                let duration = Duration::from_millis(fastrand::u64(..50));
+                let duration = Duration::from_millis(fastrand::u64(..300));
                 timeout(duration, servers[index].volume.fill())
                     .await
                     .unwrap_or(Ok(()))
