@@ -48,16 +48,18 @@ Two runs of the same statements do not give the same file: SQLite does not write
 
 - SIGKILL keeps the kernel's page cache, so no unsynced write is dropped. Damaged and mixed disks approximate a power loss; real ones need `pagefill-faults record` against separate machines.
 - The full disk is a file size limit (`EFBIG`, not `ENOSPC`).
+- The black-box tests take about a minute with 12 threads, and took 331 s on two shared cores.
 - Clients use the HTTP pipeline only, and clocks are not skewed.
 
 ## Results
 
-All runs used a development build on a 32-core machine that other work kept at a load average of 30 to 130, a stand-in with 5-30 ms of latency, four servers and three tenants a cluster, no retention, and a fill capped at 1 MB/s. No run found a violation.
+All runs used a development build on a 32-core machine that other work kept at a load average of 30 to 130, a stand-in with 5-30 ms of latency unless noted, four servers and three tenants a cluster, no retention, and a fill capped at 1 MB/s. No history had a violation. Seed 402 stopped at a refused `drain` (below), so its history was not judged or counted.
 
 | Run | Faults | Acknowledged writes | Acknowledged reads | Indeterminate writes | Restores checked | Longest recovery | Duration |
 |---|---|---|---|---|---|---|---|
 | 8 clusters, seeds 100-107, no torn disks, first workload | 1,042 | 70,261 | 64,722 | 1,596 | 1,268 | 10.5 s | 6.4 min |
 | 8 clusters, seeds 300-307, all 31 kinds, commit 98f8f23 | 1,044 | 62,285 | 184,171 | 1,064 | 924 | 5.6 s | 4.3 min |
+| 7 clusters, seeds 400-407, 30-80 ms, commit 92d0d8d | 561 | 23,185 | 68,773 | 428 | 782 | 12.8 s | 4.7 min |
 | 1 cluster on SeaweedFS, no stand-in faults | 60 | 14,232 | 34,284 | 78 | 72 | 3.6 s | 2.4 min |
 
 Tenants were incomplete in 48% of the status samples of the second run. Its forced maintenance succeeded 1,524 times for compaction, 734 for snapshots and 216 for collection.
@@ -71,6 +73,7 @@ Tenants were incomplete in 48% of the status samples of the second run. Its forc
 | Importing a file with a `-wal` reset its schema cookie | `differential` | Fixed |
 | A busy tenant's tail is not compacted for up to 4 s after a takeover; a cold open then took 526 requests | `resources::open_after_40000_commits_…` | Reported |
 | `compact` fails with 503 on a new owner whose predecessor had just published a snapshot | `differential`, seed 101, in 1 of 32 runs | Reported |
+| `drain` is refused if no peer answers one 400 ms probe, probably on a stalled machine | Harness, seed 402 | Reported |
 
 ## Can the check fail?
 
