@@ -80,6 +80,8 @@ pub(crate) struct LocalFile {
     handles: OnceLock<Handles>,
     page_count: AtomicU32,
     is_named_complete: AtomicBool,
+    /// Starts at a random value, so that one run's presence file never matches another's checksums.
+    sync_count: AtomicU32,
     /// Derived from the tenant's name, so that another tenant's pages fail their checksums.
     checksum_seed: u32,
 }
@@ -110,6 +112,7 @@ impl LocalFile {
             handles: OnceLock::new(),
             page_count: 0.into(),
             is_named_complete: false.into(),
+            sync_count: fastrand::u32(..).into(),
             checksum_seed: compute_checksum(&[tenant.as_str().as_bytes()]),
         }
     }
@@ -267,12 +270,9 @@ impl LocalFile {
         pages: RoaringBitmap,
     ) -> io::Result<()> {
         let handles = self.get_or_create_handles()?;
-        // The count starts at a random value, so that the files of two volumes do not match.
-        let increment = |entry: &AtomicU32| {
-            _ = entry.compare_exchange(0, fastrand::u32(..), Relaxed, Relaxed);
-            entry.fetch_add(1, Relaxed).wrapping_add(1)
-        };
-        let sync_count = self.with_checksum(0, increment).unwrap_or(0);
+
+        let sync_count = self.sync_count.fetch_add(1, Relaxed);
+        self.with_checksum(0, |entry| entry.store(sync_count, Relaxed));
         let presence = Presence {
             tenant,
             mark,
