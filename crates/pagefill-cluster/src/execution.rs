@@ -527,8 +527,8 @@ impl Node {
                 return Ok(Reply::Refused);
             }
         }
-        let acquire = async || {
-            let replica = self.open_replica(tenant, Priority::Urgent).await?;
+        let open = || self.open_replica(tenant, Priority::Urgent);
+        let acquire = async |replica: Arc<Replica>| {
             replica.follower.lock().last_use = Instant::now();
             let workload = prefetch
                 .as_ref()
@@ -540,10 +540,9 @@ impl Node {
             self.overlap_prefetch(&replica, workload.as_ref(), takeover)
                 .await
         };
-        let was_open = self.find_replica(tenant).is_some();
-        match acquire().await {
-            // The open replica may have been that of a deleted tenant, whose name is in use again.
-            Err(error) if was_open && error.kind == ErrorKind::TenantNotFound => acquire().await,
+        match acquire(open().await?).await {
+            // The replica may have been that of a deleted tenant, whose name is in use again.
+            Err(error) if error.kind == ErrorKind::TenantNotFound => acquire(open().await?).await,
             result => result,
         }
         .map(Reply::Route)
