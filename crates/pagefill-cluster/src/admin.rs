@@ -21,7 +21,6 @@ use crate::{
     ErrorKind, Node, NodeState, NodeStatus, Operation, RequestError, TenantState, TenantStatus,
     message::{Attempt, Reply, Request, Route, TenantRequest},
     owner::Owner,
-    peers::FAILURE_SILENCE,
     replica::Replica,
 };
 
@@ -182,12 +181,12 @@ impl Node {
         let others = members
             .iter()
             .filter(|other| *other != member)
-            .map(|other| self.peers.probe(other, FAILURE_SILENCE));
+            .map(|other| self.peers.call_live(other, Request::Ping));
         if !join_all(others)
             .await
             .into_iter()
             .flatten()
-            .any(|load| !load.is_draining)
+            .any(|reply| matches!(reply, Reply::Load(load) if !load.is_draining))
         {
             return Err(ErrorKind::InvalidRequest.with_message(format!(
                 "no other server is up to take the tenants of {node_id}"

@@ -25,7 +25,7 @@ use crate::{
 
 const MAX_IN_FLIGHT_COUNT: u64 = 12;
 /// The least time between two records, which bounds a busy tenant's request rate.
-const GROUP_INTERVAL: Duration = Duration::from_millis(8);
+const GROUP_INTERVAL: Duration = Duration::from_millis(10);
 /// A larger group is uploaded as a layer of its own, which its record names.
 const MAX_RESIDENT_BYTES: u64 = 4 << 20;
 /// So few pages compress faster than a switch of threads.

@@ -6,27 +6,24 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefill_format::{Epoch, Receipt, RequestId, TenantName, Txid};
-use pagefill_hrana::{Access, Intent, PipelineResponse, StreamRequest, classify_requests};
+use pagefill_format::{Epoch, RequestId, TenantName};
+use pagefill_hrana::{Access, Intent, StreamRequest, classify_requests};
 use pagefill_sqlite::{Connection, MissStatistics, Workload};
-use pagefill_storage::{ReceiptLookup, StorageError, run_blocking};
+use pagefill_storage::{ReceiptLookup, StorageError};
 use pagefill_store::Priority;
-use tokio::{
-    sync::{OwnedMutexGuard, OwnedSemaphorePermit},
-    time::Instant,
-};
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
 use crate::{
     ErrorKind, Node, RequestError,
     commit::get_upload_allowance,
+    job::Job,
     message::{Attempt, Pipeline, Reply, Route},
     owner::{DURABILITY_TIMEOUT, GateError, Owner},
     replica::Replica,
-    streams::{Baton, report_expired_stream},
+    streams::report_expired_stream,
     takeover::TakeoverCause,
 };
 
-const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
 /// A read is run again when the volume or its owner changes under it.
 const MAX_READ_ATTEMPT_COUNT: usize = 4;
 const SLOW_REQUEST_LOG_INTERVAL: Duration = Duration::from_secs(5);
@@ -46,98 +43,6 @@ fn parse_workload(
         requests,
         stored_sql,
     }))
-}
-
-/// One run of a pipeline on a blocking thread.
-struct Job {
-    replica: Arc<Replica>,
-    /// Absent on a follower, which cannot write or keep a stream.
-    owner: Option<(Arc<Owner>, RequestId)>,
-    workload: Arc<Workload>,
-    baton: Baton,
-    access: Access,
-    connection: Option<Connection>,
-    write_guard: Option<OwnedMutexGuard<()>>,
-}
-
-struct Outcome {
-    body: Bytes,
-    /// The stream that the response's baton names.
-    stream: Option<(Baton, Connection)>,
-    dependency_txid: Txid,
-    has_committed: bool,
-    is_expired: bool,
-    misses: MissStatistics,
-}
-
-impl Job {
-    fn run(self) -> Result<Outcome, RequestError> {
-        let database = &self.replica.database;
-        let mut connection = match self.connection {
-            Some(connection) => connection,
-            None => database.acquire_connection()?,
-        };
-        connection
-            .session
-            .set_last_insert_rowid(self.baton.last_insert_rowid);
-        let write_access = self
-            .owner
-            .as_ref()
-            .map(|(owner, _)| owner.write_access.clone());
-        let execution = database.execute(
-            &mut connection,
-            &self.workload,
-            self.access,
-            write_access,
-            self.write_guard,
-        );
-        let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
-        // After a write the connection is kept if there is room, for `changes()` in the next request.
-        let is_kept = session.has_stream_state() || has_committed;
-        let baton = (!session.is_closed()).then(|| Baton {
-            last_insert_rowid: session.get_last_insert_rowid(),
-            stream: self
-                .owner
-                .as_ref()
-                .filter(|_| is_kept)
-                .map(|(owner, _)| (owner.epoch, RequestId::generate())),
-            has_state: session.has_stream_state(),
-        });
-        let response = PipelineResponse {
-            baton: baton.as_ref().map(Baton::encode),
-            base_url: None,
-            results: execution.results,
-        };
-        let body = Bytes::from(serde_json::to_vec(&response).expect("a response is valid JSON"));
-        if let Some((owner, request_id)) = self.owner.filter(|_| has_committed) {
-            let response = (body.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| body.clone());
-            owner.submit_changes(
-                execution.changes,
-                Receipt {
-                    request_id,
-                    response,
-                },
-            );
-        }
-
-        let stream = match baton.filter(|baton| baton.stream.is_some() || baton.has_state) {
-            Some(baton) => Some((baton, connection)),
-            None => {
-                database.release_connection(connection);
-                None
-            }
-        };
-        // Released last, so that the next writer gets this connection and its warm page cache.
-        drop(execution.write_guard);
-        Ok(Outcome {
-            body,
-            stream,
-            dependency_txid: execution.dependency_txid,
-            has_committed,
-            is_expired: execution.is_expired,
-            misses: execution.misses,
-        })
-    }
 }
 
 /// Logs where the time of a slow request went, and at debug level that of every request.
@@ -201,22 +106,6 @@ impl Node {
         ])
     }
 
-    async fn run_job(&self, job: Job) -> Result<Outcome, RequestError> {
-        // The holder of the write lock takes no permit, as the holders of permits may be waiting for it.
-        let holds_write_lock = job.write_guard.is_some()
-            || job
-                .connection
-                .as_ref()
-                .is_some_and(Connection::holds_write_lock);
-        let threads = job.replica.threads.clone();
-        let _permits = if holds_write_lock {
-            None
-        } else {
-            Some((threads.acquire().await, self.threads.acquire().await))
-        };
-        run_blocking(move || job.run()).await
-    }
-
     /// Returns `None` if nothing was executed because `owner` was deposed.
     async fn execute_as_owner(
         self: &Arc<Self>,
@@ -234,24 +123,15 @@ impl Node {
         {
             owner.streams.check_capacity()?;
         }
-        let mut write_guard = None;
-        if workload.intent == Intent::Write
+        let needs_write_lock = workload.intent == Intent::Write
             && pipeline.access == Access::ReadWrite
             && !connection
                 .as_ref()
-                .is_some_and(Connection::holds_write_lock)
-        {
+                .is_some_and(Connection::holds_write_lock);
+        if needs_write_lock {
             owner.check_write_backlog(&replica.volume)?;
             // Writers fetch their pages side by side, and only then take turns.
             replica.database.prefetch(&workload).await;
-            let Some(guard) = owner
-                .deposed
-                .run_until_cancelled(owner.write_access.lock())
-                .await
-            else {
-                return Ok(None);
-            };
-            write_guard = Some(guard?);
         }
         let (is_read_only, started_at) = (workload.intent == Intent::ReadOnly, Instant::now());
         let (baton, access) = (pipeline.baton, pipeline.access);
@@ -262,9 +142,15 @@ impl Node {
             baton,
             access,
             connection,
-            write_guard,
         };
-        let run = async { (self.run_job(job).await, Instant::now()) };
+        let run = async {
+            let outcome = if needs_write_lock {
+                owner.run_write_job(job).await
+            } else {
+                self.run_job(job).await
+            };
+            (outcome, Instant::now())
+        };
         let confirm = || owner.confirm_ownership(self, replica);
         let confirm_early = async {
             if is_read_only {
@@ -281,12 +167,12 @@ impl Node {
 
         if !outcome.has_committed {
             // A commit proves ownership by entering the log. Anything else needs a lease or a probe.
+            let confirmation = match confirmation {
+                Some(confirmation) => confirmation,
+                None => confirm().await,
+            };
             match (
-                if let Some(confirmation) = confirmation {
-                    confirmation
-                } else {
-                    confirm().await
-                },
+                confirmation,
                 // A deposition discards commits that are not known to be durable, but that a follower may have read.
                 outcome.is_expired || owner.deposed.is_cancelled(),
             ) {
@@ -297,12 +183,30 @@ impl Node {
             }
         }
         let limit = DURABILITY_TIMEOUT + get_upload_allowance(replica.volume.get_change_bytes());
-        match (owner.wait_until_durable(outcome.dependency_txid, limit).await, outcome.has_committed) {
+        let report_timeout = |kind: ErrorKind, consequence: &str| {
+            kind.with_message(format!(
+                "the object store has not confirmed a commit in {limit:.0?}; {consequence}"
+            ))
+        };
+        let durability = owner
+            .wait_until_durable(outcome.dependency_txid, limit)
+            .await;
+        match (durability, outcome.has_committed) {
             (Some(Ok(())), _) => {}
             (Some(Err(_)), true) => return Ok(Some(Reply::Interrupted)),
             (Some(Err(_)), false) => return Ok(None),
-            (None, true) => return Err(ErrorKind::OutcomeUnknown.with_message(format!("the object store has not confirmed the commit after {limit:.0?}; it may still be applied"))),
-            (None, false) => return Err(ErrorKind::Unavailable.with_message(format!("the result depends on a commit that the object store has not confirmed after {limit:.0?}"))),
+            (None, true) => {
+                return Err(report_timeout(
+                    ErrorKind::OutcomeUnknown,
+                    "it may still be applied",
+                ));
+            }
+            (None, false) => {
+                return Err(report_timeout(
+                    ErrorKind::Unavailable,
+                    "the result depends on it",
+                ));
+            }
         }
         if let Some((baton, connection)) = outcome.stream {
             if let Some(evicted) =
@@ -353,7 +257,6 @@ impl Node {
             baton,
             access,
             connection: None,
-            write_guard: None,
         };
         let outcome = match self.run_job(job).await {
             Err(_) if generation != replica.volume.get_generation() => return Ok(None),

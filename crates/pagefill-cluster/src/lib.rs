@@ -10,6 +10,7 @@ mod error;
 mod execution;
 mod follower;
 mod housekeeping;
+mod job;
 mod leases;
 mod maintenance;
 mod membership;

@@ -144,6 +144,8 @@ pub(crate) enum Request {
     Ping,
     Join(NodeIdentity),
     Leave(NodeIdentity),
+    /// Asks for a request to be passed to a server that the sender cannot reach.
+    Relay(NodeIdentity, TenantName, Box<TenantRequest>),
     DescribeNode,
     ListOwnedTenants,
     Drain,

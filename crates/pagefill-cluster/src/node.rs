@@ -283,6 +283,9 @@ impl Node {
             Request::Join(identity) => self.update_member(identity, true),
             Request::Leave(identity) => self.update_member(identity, false),
             Request::Drain => self.drain().await?,
+            Request::Relay(peer, tenant, request) => {
+                return Ok(self.peers.relay(&peer, request.address(&tenant)).await);
+            }
             Request::DescribeNode => {
                 let (failover_count, recent) = self.failovers.lock().clone();
                 return Ok(Reply::Node {

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Node, RequestError,
     commit::CommitQueue,
+    job::WriterQueue,
     leases::SHORT_LEASE,
     maintenance::FillState,
     message::{Reply, TenantRequest},
@@ -70,6 +71,7 @@ pub(crate) struct Owner {
     /// The server that owned the tenant before, and may come back with a fuller file.
     pub predecessor: Option<NodeIdentity>,
     pub write_access: WriteAccess,
+    pub writers: WriterQueue,
     pub deposed: CancellationToken,
     pub durable_txid: watch::Sender<Txid>,
     pub commits: Mutex<CommitQueue>,

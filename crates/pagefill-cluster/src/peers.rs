@@ -11,6 +11,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use pagefill_format::NodeIdentity;
 use parking_lot::Mutex;
 use tokio::{
@@ -140,6 +141,25 @@ impl Peers {
                     .with_message(format!("server {} does not answer", peer.id)))
             }
         }
+    }
+
+    /// Calls `peer` for another server, and tells it whether the request may have been delivered.
+    pub fn relay<'a>(
+        self: &'a Arc<Self>,
+        peer: &'a NodeIdentity,
+        request: Request,
+    ) -> BoxFuture<'a, Reply> {
+        Box::pin(async move {
+            tokio::select! {
+                biased;
+                reply = self.call(peer, request) => match reply {
+                    Ok(reply) => reply,
+                    Err(CallError::NotSent) => Reply::Refused,
+                    Err(CallError::Lost) => Reply::Interrupted,
+                },
+                () = self.wait_for_failure(peer, FAILURE_SILENCE) => Reply::Interrupted,
+            }
+        })
     }
 
     fn get_health(&self, peer: &NodeIdentity) -> watch::Sender<Health> {

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     CallError, ErrorKind, Node, RequestError,
-    message::{Attempt, Pipeline, Reply, Route, TenantRequest},
+    message::{Attempt, Pipeline, Reply, Request, Route, TenantRequest},
     peers::FAILURE_SILENCE,
     placement::rank_members,
     streams::Baton,
@@ -107,7 +107,7 @@ impl Node {
         &self,
         mut candidates: impl Iterator<Item = NodeIdentity>,
         route: Option<&Route>,
-        request: crate::message::Request,
+        request: Request,
     ) -> Result<Option<Reply>, RequestError> {
         let mut calls = FuturesUnordered::new();
         let mut latest = None::<NodeIdentity>;
@@ -272,16 +272,30 @@ impl Node {
             {
                 break error;
             }
-            let Some((owner, route)) =
-                find_target().filter(|(owner, _)| self.peers.get_silence(owner) < FAILURE_SILENCE)
-            else {
+            let Some((owner, route)) = find_target() else {
                 continue;
             };
             let epoch = route.position.epoch;
+            let request = create_request(Attempt {
+                epoch,
+                request_id,
+                retry_after_txid,
+            });
+            // An owner that keeps the tenant although it is silent here is cut off from this server alone.
+            let is_reachable =
+                |peer: &&NodeIdentity| self.peers.get_silence(peer) < FAILURE_SILENCE;
+            let (receiver, request) = match route.get_standby().filter(is_reachable) {
+                _ if is_reachable(&&owner) => (&owner, request.address(tenant)),
+                Some(standby) => (
+                    standby,
+                    Request::Relay(owner.clone(), tenant.clone(), request.into()),
+                ),
+                None => continue,
+            };
             let reply = tokio::select! {
                 biased;
-                reply = self.peers.call(&owner, create_request(Attempt { epoch, request_id, retry_after_txid }).address(tenant)) => reply,
-                () = self.wait_for_successor(tenant, &owner, epoch, prefetch) => Err(CallError::Lost),
+                reply = self.peers.call(receiver, request) => reply,
+                () = self.wait_for_successor(tenant, receiver, epoch, prefetch) => Err(CallError::Lost),
             };
             has_failed = true;
             match reply {

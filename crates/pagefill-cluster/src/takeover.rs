@@ -6,10 +6,10 @@ use std::{
 };
 
 use pagefill_format::{Epoch, NodeIdentity, Ownership, Seal, Successor};
-use pagefill_sqlite::WriteAccess;
+use pagefill_sqlite::{WriteAccess, WriteGuard};
 use pagefill_storage::{Compactor, StorageError, get_unix_time_ms};
 use tokio::{
-    sync::{OwnedMutexGuard, watch},
+    sync::watch,
     time::{Instant, sleep},
 };
 
@@ -167,6 +167,7 @@ impl Node {
             write_access: WriteAccess::new(&replica.volume),
             deposed: replica.closing.child_token(),
             durable_txid: watch::Sender::new(head.state.txid),
+            writers: Default::default(),
             commits: Default::default(),
             commit_due: Default::default(),
             is_settled: Default::default(),
@@ -220,7 +221,7 @@ impl Node {
 
 impl Owner {
     /// Stops writes until the guard is dropped, and waits for what is in progress.
-    pub async fn quiesce(&self) -> Result<OwnedMutexGuard<()>, RequestError> {
+    pub async fn quiesce(&self) -> Result<WriteGuard, RequestError> {
         let write_guard = self.write_access.lock().await?;
         let started_at = Instant::now();
         while !self.deposed.is_cancelled() {

@@ -28,6 +28,8 @@ pub struct DatabaseOptions {
     pub is_run_ahead_disabled: bool,
 }
 
+pub type WriteGuard = OwnedMutexGuard<()>;
+
 /// The right to commit. It ends when the volume's generation changes, as it does when an owner is deposed.
 #[derive(Clone)]
 pub struct WriteAccess {
@@ -44,7 +46,7 @@ impl WriteAccess {
     }
 
     /// Waits, in arrival order, until no other transaction writes.
-    pub async fn lock(&self) -> Result<OwnedMutexGuard<()>, FileError> {
+    pub async fn lock(&self) -> Result<WriteGuard, FileError> {
         tokio::time::timeout(LOCK_TIMEOUT, self.lock.clone().lock_owned())
             .await
             .map_err(|_| FileError::LockTimeout(LOCK_TIMEOUT))
@@ -68,7 +70,7 @@ pub struct Execution {
     pub results: Vec<StreamResult>,
     /// Consecutive changes, which the caller must submit to the log before it drops `write_guard`.
     pub changes: Vec<Arc<Change>>,
-    pub write_guard: Option<OwnedMutexGuard<()>>,
+    pub write_guard: Option<WriteGuard>,
     pub dependency_txid: Txid,
     /// The volume or its owner changed under the request, so its results are not to be used.
     pub is_expired: bool,
@@ -166,7 +168,7 @@ impl Database {
         workload: &Arc<Workload>,
         access: Access,
         write_access: Option<WriteAccess>,
-        write_guard: Option<OwnedMutexGuard<()>>,
+        write_guard: Option<WriteGuard>,
     ) -> Execution {
         {
             let mut file = connection.file.lock();

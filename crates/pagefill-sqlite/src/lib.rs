@@ -13,7 +13,7 @@ mod transaction;
 mod tree_tracker;
 mod vfs;
 
-pub use database::{Connection, Database, DatabaseOptions, Execution, WriteAccess};
+pub use database::{Connection, Database, DatabaseOptions, Execution, WriteAccess, WriteGuard};
 pub use miss::MissStatistics;
 pub use run_ahead::Workload;
 pub use vfs::FileError;

@@ -5,10 +5,9 @@ use std::{sync::Arc, time::Duration};
 use pagefill_format::{PageNumber, Txid};
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Volume, VolumeError};
-use tokio::sync::OwnedMutexGuard;
 
 use crate::{
-    FileError, WriteAccess,
+    FileError, WriteAccess, WriteGuard,
     miss::MissResolver,
     transaction::{Transaction, require_transaction},
     vfs::DatabaseFile,
@@ -29,7 +28,7 @@ pub(crate) struct LiveFile {
     pub misses: MissResolver,
     pub write_access: Option<WriteAccess>,
     /// Held from a request's first write to its end, so that its changes are consecutive.
-    pub write_guard: Option<OwnedMutexGuard<()>>,
+    pub write_guard: Option<WriteGuard>,
     pub changes: Vec<Arc<Change>>,
     /// The newest txid whose effects this connection has seen, in its caches or otherwise.
     pub dependency_txid: Txid,

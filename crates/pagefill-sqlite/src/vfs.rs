@@ -225,14 +225,17 @@ unsafe extern "C" fn read_file(
     offset: i64,
 ) -> c_int {
     let mut is_within_file = true;
-    // SAFETY: SQLite passes an open handle and `length` writable bytes. They are zeroed before the
-    // slice is made, which initializes them and is what a short read must leave.
+    // SAFETY: SQLite passes an open handle and `length` writable bytes that C code allocated.
+    // They are written before they are read.
     let code = unsafe {
-        buffer.write_bytes(0, length as usize);
         let buffer = slice::from_raw_parts_mut(buffer.cast(), length as usize);
         call_file(handle, ffi::SQLITE_IOERR_READ, |file| {
-            file.read(offset as u64, buffer)
-                .map(|is_read| is_within_file = is_read)
+            file.read(offset as u64, buffer).map(|is_read| {
+                is_within_file = is_read;
+                if !is_read {
+                    buffer.fill(0);
+                }
+            })
         })
     };
     if is_within_file {

@@ -116,15 +116,15 @@ impl Snapshot {
         page_number: PageNumber,
         page: &mut [u8],
     ) -> Result<Option<Txid>, VolumeError> {
+        let mut has_failed = false;
         loop {
             let state = self.volume.state.read();
-            let was_present = state.present.contains(page_number);
             let version = self
                 .volume
                 .read_local_page(state, page_number, self.txid, page)?;
             let state = self.volume.state.read();
             self.check_validity(&state)?;
-            if version.is_some() || !was_present || !state.present.contains(page_number) {
+            if version.is_some() || !state.present.contains(page_number) {
                 return Ok(version.map(|txid| {
                     if page_number == 1 {
                         self.header_txid
@@ -134,6 +134,10 @@ impl Snapshot {
                 }));
             }
             drop(state);
+            // The page may have arrived since it was looked up, so only a second failure shows damage.
+            if !std::mem::replace(&mut has_failed, true) {
+                continue;
+            }
             tracing::warn!(tenant = %self.volume.log.bucket.tenant, page_number, "a local page is damaged and will be fetched again");
             metrics::counter!("pagefill_damaged_local_pages_total").increment(1);
             self.volume.state.write().present.remove(page_number);

@@ -1,0 +1,179 @@
+//! Runs pipelines on blocking threads: readers side by side, and a tenant's writers back to back.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use pagefill_format::{Receipt, RequestId, Txid};
+use pagefill_hrana::{Access, PipelineResponse};
+use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
+use pagefill_storage::run_blocking;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::{ErrorKind, Node, RequestError, owner::Owner, replica::Replica, streams::Baton};
+
+const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
+/// After this many writers the write lock is released, for those that wait for it elsewhere.
+const MAX_WRITER_BATCH_LENGTH: usize = 64;
+
+/// One run of a pipeline on a blocking thread.
+pub(crate) struct Job {
+    pub replica: Arc<Replica>,
+    /// Absent on a follower, which cannot write or keep a stream.
+    pub owner: Option<(Arc<Owner>, RequestId)>,
+    pub workload: Arc<Workload>,
+    pub baton: Baton,
+    pub access: Access,
+    pub connection: Option<Connection>,
+}
+
+pub(crate) struct Outcome {
+    pub body: Bytes,
+    /// The stream that the response's baton names.
+    pub stream: Option<(Baton, Connection)>,
+    pub dependency_txid: Txid,
+    pub has_committed: bool,
+    pub is_expired: bool,
+    pub misses: MissStatistics,
+}
+
+/// A job and where its outcome goes, until a thread takes it or its request withdraws it.
+type QueuedWriter = Arc<Mutex<Option<(Job, oneshot::Sender<Result<Outcome, RequestError>>)>>>;
+
+#[derive(Default)]
+pub(crate) struct WriterQueue(Mutex<VecDeque<QueuedWriter>>);
+
+impl Job {
+    /// Takes `write_guard` if there is one, and puts back any guard that the request has finished with.
+    fn run(self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
+        let database = &self.replica.database;
+        let mut connection = match self.connection {
+            Some(connection) => connection,
+            None => database.acquire_connection()?,
+        };
+        connection
+            .session
+            .set_last_insert_rowid(self.baton.last_insert_rowid);
+        let write_access = self
+            .owner
+            .as_ref()
+            .map(|(owner, _)| owner.write_access.clone());
+        let execution = database.execute(
+            &mut connection,
+            &self.workload,
+            self.access,
+            write_access,
+            write_guard.take(),
+        );
+        let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
+        // After a write the connection is kept if there is room, for `changes()` in the next request.
+        let is_kept = session.has_stream_state() || has_committed;
+        let baton = (!session.is_closed()).then(|| Baton {
+            last_insert_rowid: session.get_last_insert_rowid(),
+            stream: self
+                .owner
+                .as_ref()
+                .filter(|_| is_kept)
+                .map(|(owner, _)| (owner.epoch, RequestId::generate())),
+            has_state: session.has_stream_state(),
+        });
+        let response = PipelineResponse {
+            baton: baton.as_ref().map(Baton::encode),
+            base_url: None,
+            results: execution.results,
+        };
+        let body = Bytes::from(serde_json::to_vec(&response).expect("a response is valid JSON"));
+        if let Some((owner, request_id)) = self.owner.filter(|_| has_committed) {
+            let response = (body.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| body.clone());
+            owner.submit_changes(
+                execution.changes,
+                Receipt {
+                    request_id,
+                    response,
+                },
+            );
+        }
+
+        let stream = match baton.filter(|baton| baton.stream.is_some() || baton.has_state) {
+            Some(baton) => Some((baton, connection)),
+            None => {
+                database.release_connection(connection);
+                None
+            }
+        };
+        *write_guard = execution.write_guard;
+        Ok(Outcome {
+            body,
+            stream,
+            dependency_txid: execution.dependency_txid,
+            has_committed,
+            is_expired: execution.is_expired,
+            misses: execution.misses,
+        })
+    }
+}
+
+impl WriterQueue {
+    /// Runs waiting writers under one hold of the write lock. Passing the lock from thread to
+    /// thread would cost more than a small transaction does.
+    fn run_writers(&self, write_guard: WriteGuard) {
+        let mut write_guard = Some(write_guard);
+        let writers = std::iter::from_fn(|| self.0.lock().pop_front())
+            .filter_map(|writer| writer.lock().take());
+        for (job, outcome) in writers.take(MAX_WRITER_BATCH_LENGTH) {
+            _ = outcome.send(job.run(&mut write_guard));
+            if write_guard.is_none() {
+                // The job's transaction is still open, and has kept the lock.
+                break;
+            }
+        }
+    }
+}
+
+impl Owner {
+    /// Runs `job` with the write lock. After an error it has not committed.
+    pub async fn run_write_job(self: &Arc<Self>, job: Job) -> Result<Outcome, RequestError> {
+        let (sender, mut outcome) = oneshot::channel();
+        let writer = Arc::new(Mutex::new(Some((job, sender))));
+        self.writers.0.lock().push_back(writer.clone());
+        let report_panic = |_| {
+            ErrorKind::OutcomeUnknown.with_message("the server failed while it ran the request")
+        };
+        while writer.lock().is_some() {
+            let error = tokio::select! {
+                biased;
+                outcome = &mut outcome => return outcome.map_err(report_panic)?,
+                () = self.deposed.cancelled() => ErrorKind::Unavailable.with_message("the owner was deposed"),
+                write_guard = self.write_access.lock() => match write_guard {
+                    Ok(write_guard) => {
+                        let owner = self.clone();
+                        tokio::spawn(run_blocking(move || owner.writers.run_writers(write_guard)));
+                        continue;
+                    }
+                    Err(error) => error.into(),
+                },
+            };
+            if writer.lock().take().is_some() {
+                return Err(error);
+            }
+        }
+        outcome.await.map_err(report_panic)?
+    }
+}
+
+impl Node {
+    pub(crate) async fn run_job(&self, job: Job) -> Result<Outcome, RequestError> {
+        // The holder of the write lock takes no permit, as the holders of permits may be waiting for it.
+        let holds_write_lock = job
+            .connection
+            .as_ref()
+            .is_some_and(Connection::holds_write_lock);
+        let threads = job.replica.threads.clone();
+        let _permits = if holds_write_lock {
+            None
+        } else {
+            Some((threads.acquire().await, self.threads.acquire().await))
+        };
+        run_blocking(move || job.run(&mut None)).await
+    }
+}
