@@ -172,6 +172,10 @@ impl Peers {
 
     /// Returns the silence of `peer` as of its last ping.
     pub fn get_silence(&self, peer: &NodeIdentity) -> Duration {
+        // Nothing repeats a failed ping of this server, which would then never route to itself again.
+        if *peer == self.identity {
+            return Duration::ZERO;
+        }
         self.health
             .lock()
             .get(&peer.incarnation)
