@@ -25,13 +25,12 @@ use crate::{
 
 const MAX_IN_FLIGHT_COUNT: u64 = 12;
 /// The least time between two records, which bounds a busy tenant's request rate.
-const GROUP_INTERVAL: Duration = Duration::from_millis(10);
+const GROUP_INTERVAL: Duration = Duration::from_millis(8);
 /// A larger group is uploaded as a layer of its own, which its record names.
 const MAX_RESIDENT_BYTES: u64 = 4 << 20;
 /// So few pages compress faster than a switch of threads.
 const MAX_INLINE_ENCODING_PAGE_COUNT: usize = 16;
-/// For this long after a takeover, commits are sent twice: a client has already been waiting.
-const URGENT_PERIOD: Duration = Duration::from_secs(2);
+
 /// Writes are refused once the bucket has not taken a record for this long.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 const MAX_UNCHECKPOINTED_BYTES: u64 = 1 << 30;
@@ -206,7 +205,6 @@ impl Owner {
         replica: Arc<Replica>,
         position: Position,
         group: Group,
-        priority: Priority,
     ) {
         let (
             log,
@@ -226,7 +224,7 @@ impl Owner {
         });
         let bytes = record.encode();
         let rival = self
-            .retry_forever(|| log.create_record(position, &bytes, priority))
+            .retry_forever(|| log.create_record(position, &bytes, Priority::Commit))
             .await;
         if let Some(slot) = position.slot.checked_sub(1) {
             log.wait_past(Position { slot, ..position }).await;
@@ -292,30 +290,18 @@ impl Owner {
                 return replica.depose(self.epoch);
             }
             txid += group.changes.len() as u64;
-            // A record is durable only with all before it, so in a pipeline the slowest request sets the latency.
-            let is_urgent =
-                queue.count_in_flight() > 0 || self.started_at.elapsed() < URGENT_PERIOD;
+
             let page_count: usize = group.changes.iter().map(|change| change.pages.len()).sum();
             let allowance =
                 get_upload_allowance(replica.volume.page_size.to_byte_count(page_count as u64));
             queue
                 .stall_deadlines
                 .push_back(Instant::now() + STALL_THRESHOLD + allowance);
-            let (position, priority) = (
-                Position {
-                    epoch: self.epoch,
-                    slot,
-                },
-                if is_urgent {
-                    Priority::Urgent
-                } else {
-                    Priority::Commit
-                },
-            );
-            self.spawn(
-                self.clone()
-                    .append_group(replica.clone(), position, group, priority),
-            );
+            let position = Position {
+                epoch: self.epoch,
+                slot,
+            };
+            self.spawn(self.clone().append_group(replica.clone(), position, group));
         }
     }
 }

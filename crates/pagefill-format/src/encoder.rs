@@ -47,13 +47,22 @@ pub fn encode_resident_layer<'a>(
         .extend(skeleton.map(|(page_number, _)| page_number));
 
     let pages_per_frame = get_pages_per_frame(page_size);
-    let mut trailer = Vec::new();
-    for (page_numbers, contents) in page_numbers
+    let frames: Vec<_> = page_numbers
         .chunks(pages_per_frame)
         .zip(contents.chunks(pages_per_frame))
-    {
-        trailer.extend(encode_frame(id, page_numbers, &contents.concat()));
-    }
+        .collect();
+    let encode = |(page_numbers, contents): &(&[PageNumber], &[&[u8]])| {
+        encode_frame(id, page_numbers, &contents.concat())
+    };
+    let frames: Vec<_> = match frames.len() < 2 * MIN_FRAMES_PER_THREAD {
+        true => frames.iter().map(encode).collect(),
+        false => frames
+            .par_iter()
+            .with_min_len(MIN_FRAMES_PER_THREAD)
+            .map(encode)
+            .collect(),
+    };
+    let mut trailer = frames.concat();
     let summary_offset = trailer.len() as u64;
     trailer.extend(summary.encode());
     let length = trailer.len() as u64;

@@ -45,6 +45,7 @@ pub(crate) async fn fetch_findings(
 ) -> bool {
     let options = FetchOptions {
         read_ahead_bytes: read_ahead_bytes.max(MIN_READ_AHEAD_BYTES),
+        read_behind_bytes: 0,
     };
     let tree_pages = volume.fetch_pages(findings.tree_pages, FetchOptions::default());
     tokio::try_join!(biased; tree_pages, volume.fetch_pages(findings.other_pages, options)).is_ok()
@@ -157,6 +158,11 @@ impl MissResolver {
                 0
             } else {
                 self.read_ahead_bytes
+            },
+            read_behind_bytes: if self.unforeseen_count > 2 {
+                self.read_ahead_bytes
+            } else {
+                0
             },
         };
         let others = fetch_findings(&self.volume, findings, self.read_ahead_bytes);

@@ -187,7 +187,11 @@ async fn a_limit_does_not_fetch_the_table() {
 #[tokio::test(flavor = "multi_thread")]
 async fn scans_and_bulk_writes_match_stock_sqlite() {
     let fixture = Fixture::new().await;
-    let cases: [&[&str]; 5] = [
+    let cases: [&[&str]; 9] = [
+        &["DELETE FROM orders WHERE id % 3 = 0"],
+        &["UPDATE documents SET body = id"],
+        &["PRAGMA integrity_check"],
+        &["CREATE INDEX orders_by_note ON orders (note)"],
         &["SELECT count(*), sum(length(note)) FROM orders"],
         &["SELECT sum(length(note)) FROM (SELECT note FROM orders ORDER BY id DESC LIMIT 30000)"],
         &["SELECT sum(length(note)) FROM orders INDEXED BY orders_by_code WHERE code > '8'"],
@@ -203,7 +207,7 @@ async fn scans_and_bulk_writes_match_stock_sqlite() {
         let (execution, fetched_page_count) = fixture.execute(statements, false).await;
         println!("{:?} {fetched_page_count} {statements:?}", execution.misses);
         assert!(
-            fetched_page_count > 20 * u64::from(execution.misses.wait_count),
+            fetched_page_count > 100 * u64::from(execution.misses.wait_count),
             "{statements:?}: {:?}",
             execution.misses
         );

@@ -273,6 +273,15 @@ impl Layer {
             .map(|index| self.subtrees[index])
     }
 
+    /// Returns the earliest known frame boundary at most `max_distance` before the frame at `offset`.
+    pub fn find_boundary_before(&self, offset: u64, max_distance: u64) -> u64 {
+        let starts = self.subtrees.iter().map(|subtree| subtree.start).chain([0]);
+        let is_near = |start: &u64| {
+            offset < self.index_range.start && offset.abs_diff(*start) <= max_distance
+        };
+        starts.filter(is_near).fold(offset, u64::min)
+    }
+
     /// Returns whether the pages are grouped by subtree, as they are in every layer of some size.
     pub fn has_subtrees(&self) -> bool {
         !self.subtrees.is_empty()

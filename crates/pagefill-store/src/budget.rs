@@ -45,8 +45,6 @@ pub(crate) struct Budgets {
     immediate: TokenBucket,
     /// Keeps one busy tenant from spending the burst that a failover needs.
     immediate_by_flow: Vec<TokenBucket>,
-    /// Enough for one tenant that commits flat out, where each record waits for those before it.
-    immediate_writes: TokenBucket,
     late: TokenBucket,
     retries: TokenBucket,
     suspended_until: Instant,
@@ -64,7 +62,6 @@ impl Budgets {
         Self {
             immediate: TokenBucket::new(4096.0, 100.0),
             immediate_by_flow: vec![TokenBucket::new(256.0, 5.0); FLOW_BUDGET_COUNT],
-            immediate_writes: TokenBucket::new(512.0, 110.0),
             late: TokenBucket::new(256.0, 2.0),
             retries: TokenBucket::new(256.0, 50.0),
             suspended_until: Instant::now(),
@@ -79,10 +76,6 @@ impl Budgets {
         Instant::now() >= self.suspended_until
             && self.immediate_by_flow[flow as usize % FLOW_BUDGET_COUNT].take_token()
             && self.immediate.take_token()
-    }
-
-    pub fn take_immediate_write_duplicate(&mut self) -> bool {
-        Instant::now() >= self.suspended_until && self.immediate_writes.take_token()
     }
 
     pub fn take_late_duplicate(&mut self) -> bool {

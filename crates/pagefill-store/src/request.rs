@@ -269,10 +269,7 @@ impl Request {
         };
         let mut attempts = FuturesUnordered::from_iter([start_attempt(permit)]);
         if self.priority == Priority::Urgent {
-            let permit = self.acquire_duplicate(|budgets| match self.operation {
-                Operation::ConditionalPut => budgets.take_immediate_write_duplicate(),
-                _ => budgets.take_immediate_duplicate(self.flow),
-            });
+            let permit = self.acquire_duplicate(|b| b.take_immediate_duplicate(self.flow));
             attempts.extend(permit.map(start_attempt));
         }
         let transfer_time = Duration::from_secs_f64(self.size as f64 / MINIMUM_STREAM_BYTES_PER_S);

@@ -57,6 +57,8 @@ impl PendingReads {
 pub struct FetchOptions {
     /// Bytes to read after each page. An overflow chain continues there.
     pub read_ahead_bytes: u64,
+    /// Bytes to read before each page, for an access pattern that nothing has recognized.
+    pub read_behind_bytes: u64,
 }
 
 impl Volume {
@@ -232,7 +234,13 @@ impl Volume {
             let ranges = layer.coalesce_frames(frames, max_gap, MAX_READ_BYTES);
             let reads: Vec<_> = ranges
                 .into_iter()
-                .map(|range| self.start_read(&layer, range, options.read_ahead_bytes, priority))
+                .map(|mut range| {
+                    if options.read_behind_bytes > 0 {
+                        range.start =
+                            layer.find_boundary_before(range.start, options.read_behind_bytes);
+                    }
+                    self.start_read(&layer, range, options.read_ahead_bytes, priority)
+                })
                 .collect();
             try_join_all(reads).await
         };
