@@ -1,0 +1,38 @@
+# Leases and failure detection
+
+## Problem
+
+An owner should read without a round trip to the bucket, and a successor should write within a round trip of a failure. A silent failure must be noticed in about 20 ms, yet 600 idle servers must stay under 5% of a core.
+
+## Leases
+
+| Option | Verdict |
+|---|---|
+| No lease; probe the log for each read | Correct, and the fallback. Each read takes 55 ms |
+| A server lease that a successor revokes by compare-and-swap | Two round trips, and contention with the holder's renewals |
+| The same by plain PUT of a random value | A late duplicate of an older PUT restores the old value and hides a revocation |
+| **Create-only notices, one for each tenant and epoch, which the owner lists** | Chosen. The set only grows, and the owner learns exactly what it lost, so a lapse needs no recheck of every tenant |
+| A short lease for each pair of servers, renewed by heartbeat | Needs 40 messages a second for each pair while idle |
+| **A short lease for each tenant, requested by reads** | Chosen. Idle tenants cost nothing, and its 45 ms pass while the seal is in flight |
+
+The model check found two stale reads in the first written form, both from a server using an epoch that it had implicitly given up; see `model-check.md`. One minimum epoch for each tenant fixes both.
+
+A seal names no standby. Choosing one takes pings, which in a silent rack loss wait on dead candidates, so the first commit names it instead.
+
+## Detection
+
+Nothing is pinged unless something waits on it. A read's hedge to the standby needs no agreement, so its threshold can be tiny. Only writes need a takeover.
+
+| Step | Threshold | What happened |
+|---|---|---|
+| First form | Reads 30 ms, takeover 400 ms; a closed connection at once | A killed server's sockets close only after 100 to 240 ms, as the kernel frees its memory first. So a crash is silent for the whole budget, and the fast path for a reset hardly matters |
+| Shorter | Reads 17 ms; takeover 60 ms plus three times the slowest recent ping | With 7 servers on 8 cores, saturated owners missed pings. Their reads went to standbys that were still cold, which cost more CPU. In 3.5 s: 29,000 urgent GETs, 1,173 reads without a lease, 1,937 throttled requests |
+| Pings and grants on their own thread, and smaller first probes | The same | 11,000 urgent GETs, 39 reads without a lease, none throttled |
+
+Silence is counted in timer ticks rather than elapsed time, so a pause of the observer does not count against the peer. A thread that answers pings could hide stuck workers, so it stops answering when they have not run for 10 s.
+
+A takeover needs two independent silences, the router's and the standby's, so one lost packet does not cause one. When one is wrong, the fill waits up to 2 s for the old owner, and the tenant is passed back to it.
+
+## What the simulation added
+
+Two servers that could reach the bucket but not each other sealed each other every 0.2 to 0.6 s. Neither lived the 2.2 s needed to commit. A deposed owner now waits 5 s before it takes a tenant back from a successor that it cannot reach. A router that alone cannot reach the owner relays writes through the standby.
