@@ -177,7 +177,7 @@ impl Node {
                 outcome.is_expired || owner.deposed.is_cancelled(),
             ) {
                 (Ok(()), false) => {}
-                (Ok(()), true) if baton.has_state => return Err(report_expired_stream()),
+                (Ok(()), true) if baton.stream.is_some() => return Err(report_expired_stream()),
                 (Ok(()), true) | (Err(GateError::Deposed), _) => return Ok(None),
                 (Err(GateError::Failed(error)), _) => return Err(error),
             }
@@ -208,14 +208,10 @@ impl Node {
                 ));
             }
         }
-        if let Some((baton, connection)) = outcome.stream {
-            if let Some(evicted) =
-                owner
-                    .streams
-                    .suspend(&baton, connection, self.options.transaction_idle_timeout)
-            {
-                replica.database.release_connection(evicted);
-            }
+        if let Some((stream_id, connection)) = outcome.stream {
+            owner
+                .streams
+                .suspend(stream_id, connection, self.options.transaction_idle_timeout);
             owner.stream_opened.notify_one();
         }
         log_slow_request(

@@ -29,8 +29,8 @@ pub(crate) struct Job {
 
 pub(crate) struct Outcome {
     pub body: Bytes,
-    /// The stream that the response's baton names.
-    pub stream: Option<(Baton, Connection)>,
+    /// A stream with state, and its identifier in the response's baton.
+    pub stream: Option<(RequestId, Connection)>,
     pub dependency_txid: Txid,
     pub has_committed: bool,
     pub is_expired: bool,
@@ -51,9 +51,7 @@ impl Job {
             Some(connection) => connection,
             None => database.acquire_connection()?,
         };
-        connection
-            .session
-            .set_last_insert_rowid(self.baton.last_insert_rowid);
+        connection.session.set_counters(self.baton.counters);
         let write_access = self
             .owner
             .as_ref()
@@ -66,16 +64,10 @@ impl Job {
             write_guard.take(),
         );
         let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
-        // After a write the connection is kept if there is room, for `changes()` in the next request.
-        let is_kept = session.has_stream_state() || has_committed;
+        let stream_id = session.has_stream_state().then(RequestId::generate);
         let baton = (!session.is_closed()).then(|| Baton {
-            last_insert_rowid: session.get_last_insert_rowid(),
-            stream: self
-                .owner
-                .as_ref()
-                .filter(|_| is_kept)
-                .map(|(owner, _)| (owner.epoch, RequestId::generate())),
-            has_state: session.has_stream_state(),
+            counters: session.get_counters(),
+            stream: (self.owner.as_ref().map(|(owner, _)| owner.epoch)).zip(stream_id),
         });
         let response = PipelineResponse {
             baton: baton.as_ref().map(Baton::encode),
@@ -94,8 +86,8 @@ impl Job {
             );
         }
 
-        let stream = match baton.filter(|baton| baton.stream.is_some() || baton.has_state) {
-            Some(baton) => Some((baton, connection)),
+        let stream = match stream_id {
+            Some(stream_id) => Some((stream_id, connection)),
             None => {
                 database.release_connection(connection);
                 None

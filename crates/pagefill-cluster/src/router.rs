@@ -343,17 +343,14 @@ impl Node {
             baton,
             access,
         };
-        if !baton.has_state
+        if baton.stream.is_none()
             && classify_requests(&request.requests) == Intent::ReadOnly
             && let Some(body) = self.route_read(tenant, &pipeline).await?
         {
             return Ok(body);
         }
         // A baton is the client's word, so its epoch may cause a lookup but never a takeover.
-        let stream_epoch = baton
-            .stream
-            .filter(|_| baton.has_state)
-            .map(|(epoch, _)| epoch);
+        let stream_epoch = baton.stream.map(|(epoch, _)| epoch);
         if stream_epoch > self.get_route(tenant).map(|route| route.position.epoch) {
             self.request_owner(tenant, 0, None, false).await?;
         }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use pagefill_format::{Epoch, RequestId};
+use pagefill_hrana::Counters;
 use pagefill_sqlite::Connection;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -13,16 +14,14 @@ use crate::{ErrorKind, RequestError, peers::encode_message};
 
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_STREAM_COUNT: usize = 256;
-const MAX_OPTIONAL_STREAM_COUNT: usize = 16;
 
 /// The default is a new stream.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Baton {
-    pub last_insert_rowid: i64,
-    /// The owner's epoch, and an identifier that is valid for one request.
+    pub counters: Counters,
+    /// The owner's epoch, and an identifier that is valid for one request. Absent if the stream has
+    /// no other state than `counters`, and so continues on any connection of any server.
     pub stream: Option<(Epoch, RequestId)>,
-    /// Without this, a stream that is gone continues on a new connection, on any server.
-    pub has_state: bool,
 }
 
 impl Baton {
@@ -47,7 +46,6 @@ pub(crate) fn report_expired_stream() -> RequestError {
 
 struct Stream {
     connection: Connection,
-    has_state: bool,
     expires_at: Instant,
 }
 
@@ -57,13 +55,11 @@ pub(crate) struct Streams(Mutex<BTreeMap<RequestId, Stream>>);
 impl Streams {
     /// Takes the connection of `baton`, if it has one.
     pub fn resume(&self, baton: &Baton) -> Result<Option<Connection>, RequestError> {
-        match baton
-            .stream
-            .and_then(|(_, stream_id)| self.0.lock().remove(&stream_id))
-        {
-            None if baton.has_state => Err(report_expired_stream()),
-            stream => Ok(stream.map(|stream| stream.connection)),
-        }
+        let Some((_, stream_id)) = baton.stream else {
+            return Ok(None);
+        };
+        let stream = self.0.lock().remove(&stream_id);
+        Ok(Some(stream.ok_or_else(report_expired_stream)?.connection))
     }
 
     pub fn check_capacity(&self) -> Result<(), RequestError> {
@@ -73,36 +69,23 @@ impl Streams {
             .ok_or_else(|| ErrorKind::Overloaded.with_message(message()))
     }
 
-    /// Keeps `connection` for the next request with `baton`. Returns a connection that is no longer kept.
+    /// Keeps `connection` for the request whose baton has `stream_id`.
     pub fn suspend(
         &self,
-        baton: &Baton,
+        stream_id: RequestId,
         connection: Connection,
         transaction_timeout: Duration,
-    ) -> Option<Connection> {
-        let Some((_, stream_id)) = baton.stream else {
-            return Some(connection);
-        };
+    ) {
         let timeout = if connection.session.is_in_transaction() {
             transaction_timeout
         } else {
             STREAM_IDLE_TIMEOUT
         };
-        let mut streams = self.0.lock();
-        streams.insert(
-            stream_id,
-            Stream {
-                connection,
-                has_state: baton.has_state,
-                expires_at: Instant::now() + timeout,
-            },
-        );
-        let optional = || streams.iter().filter(|(_, stream)| !stream.has_state);
-        let (oldest_id, _) = optional()
-            .min_by_key(|(_, stream)| stream.expires_at)
-            .filter(|_| optional().count() > MAX_OPTIONAL_STREAM_COUNT)?;
-        let oldest_id = *oldest_id;
-        streams.remove(&oldest_id).map(|stream| stream.connection)
+        let stream = Stream {
+            connection,
+            expires_at: Instant::now() + timeout,
+        };
+        self.0.lock().insert(stream_id, stream);
     }
 
     /// Removes the streams that have been idle too long. Dropping them rolls back.

@@ -3,6 +3,7 @@
 //! The crate is synchronous and knows nothing about transports, batons or storage: a [`Session`]
 //! wraps any [`rusqlite::Connection`].
 
+mod counters;
 mod cursor;
 mod error;
 mod intent;
@@ -17,6 +18,7 @@ mod statement;
 mod stored_sql;
 mod value;
 
+pub use counters::Counters;
 pub use error::Error;
 pub use intent::{Intent, classify_requests};
 pub use limits::Limits;

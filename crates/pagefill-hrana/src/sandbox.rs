@@ -6,7 +6,6 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
-use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 use serde::{Deserialize, Serialize};
@@ -47,8 +46,6 @@ pub(crate) struct Sandbox {
     /// Set by temporary objects and by settings that the session cannot restore.
     pub is_connection_modified: bool,
     pub may_reveal_file_size: bool,
-    /// Whether the session has started an INSERT, UPDATE or DELETE since it was last reset.
-    pub has_row_write: bool,
 }
 
 impl Sandbox {
@@ -81,18 +78,6 @@ impl Sandbox {
         )?;
         let shared = sandbox.clone();
         connection.commit_hook(Some(move || shared.lock().is_commit_denied))?;
-        // A pooled connection still holds the count of another stream's last write.
-        let shared = sandbox.clone();
-        let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
-        connection.create_scalar_function("changes", 0, flags, move |context| {
-            if !shared.lock().has_row_write {
-                let message =
-                    "changes() requires an earlier write in the same request or transaction";
-                return Err(rusqlite::Error::UserFunctionError(message.into()));
-            }
-            // SAFETY: the borrowed connection is used only during this call, on this thread.
-            Ok(unsafe { context.get_connection() }?.changes() as i64)
-        })?;
         Ok(sandbox)
     }
 

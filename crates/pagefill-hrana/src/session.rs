@@ -10,8 +10,8 @@ use crate::cursor::{SpoolReader, SpoolWriter};
 use crate::lexer::{StatementKind, classify_statement, split_statements};
 use crate::statement::{Executor, RowSink, get_single_statement};
 use crate::{
-    Access, Batch, BatchCond, BatchResult, Changes, Col, CursorEntry, Error, Limits, Stmt,
-    StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult, Value,
+    Access, Batch, BatchCond, BatchResult, Changes, Col, Counters, CursorEntry, Error, Limits,
+    Stmt, StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult, Value,
 };
 
 pub struct Session {
@@ -61,10 +61,10 @@ impl Session {
         stored: &StoredSql,
         should_stop: Arc<dyn Fn() -> bool + Send + Sync>,
     ) {
+        let counters = self.get_counters();
         let executor = &mut self.executor;
         executor.access = Access::ReadWrite;
         executor.sandbox.lock().should_stop = Some(should_stop.clone());
-        let last_insert_rowid = executor.connection.last_insert_rowid();
         let mut stored_sql = stored.clone();
         let mut has_written = false;
         let no_arguments = Stmt::default();
@@ -111,7 +111,7 @@ impl Session {
         sandbox.should_stop = None;
         sandbox.is_connection_modified |= !is_restored;
         drop(sandbox);
-        self.set_last_insert_rowid(last_insert_rowid);
+        self.set_counters(counters);
     }
 
     pub fn get_stored_sql(&self) -> StoredSql {
@@ -127,7 +127,7 @@ impl Session {
     }
 
     /// Returns whether a later request could tell this session from a new one, other than by
-    /// `last_insert_rowid()`, `changes()` or `total_changes()`. False once the stream is closed.
+    /// its [`Counters`]. False once the stream is closed.
     pub fn has_stream_state(&self) -> bool {
         !self.is_closed
             && (self.is_in_transaction()
@@ -141,15 +141,20 @@ impl Session {
                     != Ok(self.initial_foreign_keys))
     }
 
-    pub fn get_last_insert_rowid(&self) -> i64 {
-        self.executor.connection.last_insert_rowid()
+    pub fn get_counters(&self) -> Counters {
+        let executor = &self.executor;
+        executor
+            .counter_offsets
+            .lock()
+            .get_counters(&executor.connection)
     }
 
-    pub fn set_last_insert_rowid(&mut self, rowid: i64) {
-        // SAFETY: the handle is valid while the connection lives, and `&mut self` excludes other use.
-        unsafe {
-            rusqlite::ffi::sqlite3_set_last_insert_rowid(self.executor.connection.handle(), rowid)
-        }
+    pub fn set_counters(&mut self, counters: Counters) {
+        let executor = &self.executor;
+        executor
+            .counter_offsets
+            .lock()
+            .set_counters(&executor.connection, counters);
     }
 
     /// Returns whether the connection has ever prepared a statement whose result can depend on
@@ -163,8 +168,7 @@ impl Session {
     pub fn reset(&mut self) -> bool {
         let is_rolled_back = self.close_stream().is_ok();
         self.is_closed = false;
-        self.set_last_insert_rowid(0);
-        self.executor.sandbox.lock().has_row_write = false;
+        self.set_counters(Counters::default());
         let connection = &self.executor.connection;
         is_rolled_back
             && connection

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, Row, Statement};
 
+use crate::counters::CounterOffsets;
 use crate::lexer::{StatementKind, classify_statement, split_statements};
 use crate::pragma::PragmaKind;
 use crate::sandbox::{Activity, Sandbox};
@@ -26,6 +27,7 @@ pub(crate) trait RowSink {
 pub(crate) struct Executor {
     pub connection: Connection,
     pub sandbox: Arc<Mutex<Sandbox>>,
+    pub counter_offsets: Arc<Mutex<CounterOffsets>>,
     pub limits: Limits,
     pub access: Access,
     is_read_only_transaction: bool,
@@ -42,6 +44,7 @@ impl Executor {
         crate::math::register_math_functions(&connection)?;
         let sandbox = Sandbox::install(&mut connection, &limits)?;
         Ok(Self {
+            counter_offsets: CounterOffsets::install(&connection)?,
             connection,
             sandbox,
             limits,
@@ -73,18 +76,20 @@ impl Executor {
         {
             self.check_write_access()?;
         }
-        if kind == StatementKind::RowWrite {
-            self.sandbox.lock().has_row_write = true;
-        }
         let sql = rewrite_statement(sql, kind);
         let result =
             if sql.len() > MAX_CACHED_SQL_BYTES || matches!(kind, StatementKind::Pragma { .. }) {
-                let statement = self.connection.prepare(&sql).map_err(Error::from);
+                let statement = self.prepare_with_retry(|| self.connection.prepare(&sql));
                 statement.and_then(|mut statement| self.step_statement(&mut statement, stmt, sink))
             } else {
-                let statement = self.connection.prepare_cached(&sql).map_err(Error::from);
+                let statement = self.prepare_with_retry(|| self.connection.prepare_cached(&sql));
                 statement.and_then(|mut statement| self.step_statement(&mut statement, stmt, sink))
             };
+        let has_run = result
+            .as_ref()
+            .err()
+            .is_none_or(|error| error.code == "SQLITE_CONSTRAINT");
+        self.counter_offsets.lock().has_row_write |= has_run && kind == StatementKind::RowWrite;
         result.map_err(|error| self.add_error_cause(error))?;
         self.is_read_only_transaction |= kind == StatementKind::BeginReadOnly;
         Ok(Changes {
@@ -95,6 +100,23 @@ impl Executor {
             },
             last_insert_rowid: Some(self.connection.last_insert_rowid().to_string()),
         })
+    }
+
+    /// SQLite compiles against its cached schema, and checks it after some errors only. Others,
+    /// such as a wrong number of values, may be due to another connection's schema change.
+    fn prepare_with_retry<T>(&self, prepare: impl Fn() -> rusqlite::Result<T>) -> Result<T, Error> {
+        match prepare().map_err(Error::from) {
+            Err(error) if error.code == "SQLITE_ERROR" => {
+                self.refresh_schema()?;
+                Ok(prepare()?)
+            }
+            result => result,
+        }
+    }
+
+    fn refresh_schema(&self) -> rusqlite::Result<()> {
+        let sql = "SELECT 1 FROM main.sqlite_schema LIMIT 0";
+        self.connection.prepare_cached(sql)?.exists([]).map(drop)
     }
 
     fn step_statement(
@@ -150,11 +172,10 @@ impl Executor {
         let describe = || {
             // Preparing alone does not notice that another connection has changed the schema.
             if self.connection.is_autocommit() {
-                self.connection
-                    .prepare_cached("SELECT 1 FROM sqlite_schema LIMIT 0")?
-                    .exists([])?;
+                self.refresh_schema()?;
             }
-            let statement = self.connection.prepare(&rewrite_statement(sql, kind))?;
+            let sql = rewrite_statement(sql, kind);
+            let statement = self.prepare_with_retry(|| self.connection.prepare(&sql))?;
             let describe_parameter = |index| DescribeParam {
                 name: statement.parameter_name(index).map(str::to_owned),
             };

@@ -225,7 +225,7 @@ fn reset_succeeds_only_if_all_state_is_cleared() {
             (has_state, is_reusable),
             "{sql}"
         );
-        assert_eq!(session.get_last_insert_rowid(), 0);
+        assert_eq!(session.get_counters(), Counters::default());
         assert_eq!(query_text(&mut session, "PRAGMA foreign_keys"), "1");
     }
 }
@@ -292,15 +292,60 @@ fn new_session_reads_no_page_and_errors_include_the_io_cause() {
 }
 
 #[test]
-fn changes_never_reports_the_write_of_an_earlier_stream() {
+fn counters_on_pooled_connections_match_those_of_one_connection() {
+    const COUNTERS: &str = "SELECT concat_ws(' ', changes(), total_changes(), last_insert_rowid())";
+    let (database, reference) = (Database::new(), Database::new());
+    let reference = reference.connect();
+    let mut sessions = [database.open_session(), database.open_session()];
+    let mut counters = Counters::default();
+    for (index, sql) in [
+        "INSERT INTO t (name) VALUES ('c'), ('d'), ('e')",
+        "INSERT INTO t VALUES (100 + changes(), 'f')",
+        "INSERT INTO t VALUES (200 + changes(), 'g')",
+        "UPDATE t SET name = 'h' WHERE id < 0",
+        "UPDATE t SET name = 'i'",
+        "INSERT INTO t (name) VALUES ('invalid')",
+        "DELETE FROM t WHERE id < 3",
+        "INSERT INTO missing VALUES (1)",
+        "CREATE TABLE u (a)",
+        "CREATE TRIGGER r BEFORE INSERT ON u BEGIN
+            UPDATE t SET name = 'j'; INSERT INTO t VALUES (300 + changes(), 'k');
+         END",
+        "INSERT INTO u SELECT max(id) FROM t",
+        "INSERT INTO t (name) VALUES ('l')",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let session = &mut sessions[index % 2];
+        assert!(session.reset());
+        assert_eq!(query_text(session, COUNTERS), "0 0 0");
+        session.set_counters(counters);
+        let is_ok = reference.execute_batch(sql).is_ok();
+        assert_eq!(run_sql(session, sql).is_ok(), is_ok, "{sql}");
+        let expected: String = reference.query_one(COUNTERS, [], |row| row.get(0)).unwrap();
+        assert_eq!(query_text(session, COUNTERS), expected, "{sql}");
+        counters = session.get_counters();
+    }
+}
+
+#[test]
+fn statement_sees_the_schema_change_of_another_connection() {
     let database = Database::new();
     let mut session = database.open_session();
-    run_sql(&mut session, "DELETE FROM t").unwrap();
-    assert_eq!(query_text(&mut session, "SELECT changes()"), "2");
-    assert!(session.reset());
-    let error = run_sql(&mut session, "SELECT changes()").unwrap_err();
-    assert!(
-        error.message.contains("requires an earlier write"),
-        "{error}"
-    );
+    for (change, sql) in [
+        ("ALTER TABLE t ADD c", "INSERT INTO t VALUES (3, 'c', 1)"),
+        ("ALTER TABLE t ADD d", "INSERT INTO t (d) VALUES (1)"),
+        ("ALTER TABLE t DROP d", "ALTER TABLE t ADD d"),
+        (
+            "CREATE UNIQUE INDEX i ON t (c)",
+            "INSERT INTO t (c) VALUES (1) ON CONFLICT (c) DO NOTHING",
+        ),
+        ("DROP INDEX i", "CREATE INDEX i ON t (c)"),
+        ("ALTER TABLE t ADD e", "SELECT * FROM t ORDER BY 5"),
+    ] {
+        run_sql(&mut session, "SELECT * FROM t").unwrap();
+        database.connect().execute_batch(change).unwrap();
+        run_sql(&mut session, sql).expect(sql);
+    }
 }
