@@ -30,7 +30,8 @@ transaction. A full parser (`sqlite3-parser`) was not tried: the hint needs one 
   another connection's schema change. Columns are read after the first step, and `describe` first
   reads the schema table. The Python and Rust clients call `describe` before every query.
 - `changes()` on a pooled connection returned the count of another client's write. There is no
-  setter, so the function is replaced by one that fails until the stream has written.
+  setter, so the function is replaced by one that fails until the stream has written. That was
+  not enough; `specification-review.md` has the design that replaced it.
 - Plain `VACUUM` runs `ATTACH ''` through the authorizer, so denying all of ATTACH breaks it.
 - Setting `journal_mode` with the authorizer's IGNORE would return no row; it is rewritten to the
   query form, so a caller that reads the answer gets one.

@@ -212,9 +212,11 @@ impl Session {
             }
             StreamRequest::Describe(source) => {
                 let statement = get_single_statement(self.stored_sql.resolve(source)?)?;
-                StreamResponse::Describe {
-                    result: self.executor.describe_statement(statement)?,
-                }
+                check_response_size(self.response_bytes, self.executor.limits.max_response_size)?;
+                let result = self.executor.describe_statement(statement)?;
+                self.response_bytes +=
+                    estimate_column_bytes(&result.cols) + 32 * result.params.len() as u64;
+                StreamResponse::Describe { result }
             }
             StreamRequest::StoreSql { sql_id, sql } => {
                 self.stored_sql.insert(*sql_id, sql)?;
@@ -244,6 +246,8 @@ impl Session {
     }
 
     fn collect_result(&mut self, stmt: &Stmt) -> Result<StmtResult, Error> {
+        // Earlier statements can pass the limit with their column names alone.
+        check_response_size(self.response_bytes, self.executor.limits.max_response_size)?;
         let mut collector = RowCollector {
             result: StmtResult::default(),
             response_bytes: self.response_bytes,
@@ -347,6 +351,21 @@ fn validate_condition(condition: &BatchCond, step_index: usize) -> Result<(), Er
     }
 }
 
+fn estimate_column_bytes(cols: &[Col]) -> u64 {
+    cols.iter()
+        .map(|col| (32 + col.name.len() + col.decltype.as_ref().map_or(0, String::len)) as u64)
+        .sum()
+}
+
+fn check_response_size(response_bytes: u64, max_size: ByteSize) -> Result<(), Error> {
+    if response_bytes > max_size.as_u64() {
+        let message =
+            format!("the result exceeds max-response-size {max_size}; use LIMIT or a cursor");
+        return Err(Error::new("RESPONSE_TOO_LARGE", message));
+    }
+    Ok(())
+}
+
 struct RowCollector {
     result: StmtResult,
     response_bytes: u64,
@@ -355,19 +374,14 @@ struct RowCollector {
 
 impl RowSink for RowCollector {
     fn set_columns(&mut self, cols: Vec<Col>) -> Result<(), Error> {
+        self.response_bytes += estimate_column_bytes(&cols);
         self.result.cols = cols;
         Ok(())
     }
 
     fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error> {
         self.response_bytes += row.iter().map(Value::estimate_bytes).sum::<u64>();
-        if self.response_bytes > self.max_size.as_u64() {
-            let message = format!(
-                "the result exceeds max-response-size {}; use LIMIT or a cursor",
-                self.max_size
-            );
-            return Err(Error::new("RESPONSE_TOO_LARGE", message));
-        }
+        check_response_size(self.response_bytes, self.max_size)?;
         self.result.rows.push(row);
         Ok(())
     }

@@ -1,8 +1,10 @@
 //! Runs single statements inside the sandbox.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytesize::ByteSize;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, Row, Statement};
@@ -141,12 +143,12 @@ impl Executor {
         while let Some(row) = rows.next()? {
             let mut emit_row = || {
                 if !std::mem::replace(&mut has_columns, true) {
-                    sink.set_columns(get_columns(row.as_ref()))?;
+                    sink.set_columns(get_columns(row.as_ref())?)?;
                 }
                 if stmt.want_rows == Some(false) {
                     Ok(())
                 } else {
-                    sink.add_row(get_values(row)?)
+                    sink.add_row(get_values(row, self.limits.max_response_size)?)
                 }
             };
             if let Err(error) = emit_row() {
@@ -162,7 +164,7 @@ impl Executor {
         if has_columns {
             Ok(())
         } else {
-            sink.set_columns(get_columns(statement))
+            sink.set_columns(get_columns(statement)?)
         }
     }
 
@@ -183,7 +185,7 @@ impl Executor {
                 params: (1..=statement.parameter_count())
                     .map(describe_parameter)
                     .collect(),
-                cols: get_columns(&statement),
+                cols: get_columns(&statement)?,
                 is_explain: statement.is_explain() != 0,
                 is_readonly: statement.readonly()
                     && !matches!(
@@ -345,18 +347,36 @@ fn bind_arguments(statement: &mut Statement<'_>, stmt: &Stmt) -> Result<(), Erro
     }
 }
 
-fn get_columns(statement: &Statement<'_>) -> Vec<Col> {
-    statement
-        .columns()
-        .map(|column| Col {
-            name: column.name().to_owned(),
-            decltype: column.decl_type().map(str::to_owned),
-        })
-        .collect()
+/// `rusqlite` panics when SQLite cannot allocate a text or a column name. Unwinding any further
+/// would lose track of the commits of the request's earlier statements.
+fn catch_allocation_failure<T>(read: impl FnOnce() -> T) -> Result<T, Error> {
+    catch_unwind(AssertUnwindSafe(read)).map_err(|_| Error::new("SQLITE_NOMEM", "out of memory"))
 }
 
-fn get_values(row: &Row<'_>) -> Result<Vec<Value>, Error> {
+fn get_columns(statement: &Statement<'_>) -> Result<Vec<Col>, Error> {
+    catch_allocation_failure(|| {
+        statement
+            .columns()
+            .map(|column| Col {
+                name: column.name().to_owned(),
+                decltype: column.decl_type().map(str::to_owned),
+            })
+            .collect()
+    })
+}
+
+/// Stops at `max_size`, because one row can hold 2,000 values of max-value-size each.
+fn get_values(row: &Row<'_>, max_size: ByteSize) -> Result<Vec<Value>, Error> {
+    let mut row_bytes = 0;
     (0..row.as_ref().column_count())
-        .map(|index| row.get_ref(index)?.try_into())
+        .map(|index| {
+            let value = Value::try_from(catch_allocation_failure(|| row.get_ref(index))??)?;
+            row_bytes += value.estimate_bytes();
+            if row_bytes > max_size.as_u64() {
+                let message = format!("one row exceeds max-response-size {max_size}");
+                return Err(Error::new("RESPONSE_TOO_LARGE", message));
+            }
+            Ok(value)
+        })
         .collect()
 }

@@ -36,10 +36,12 @@ pub enum Value {
 }
 
 impl Value {
-    /// Estimates the length of the JSON encoding, escape sequences aside.
+    /// Estimates the length of the JSON encoding. A control character takes up to 6 bytes.
     pub(crate) fn estimate_bytes(&self) -> u64 {
         let payload_bytes = match self {
-            Self::Text { value } => value.len(),
+            Self::Text { value } => {
+                value.len() + 5 * value.bytes().filter(|byte| *byte < b' ').count()
+            }
             Self::Blob { value } => value.len() / 3 * 4,
             _ => 0,
         };

@@ -219,3 +219,20 @@ fn write_with_an_oversized_result_is_rolled_back() {
     );
     assert_eq!(query_text(&mut session, "SELECT count(*) FROM t"), "2");
 }
+
+#[test]
+fn response_limit_counts_escape_sequences_and_column_names() {
+    let database = Database::new();
+    let mut session = database.open_limited_session(Limits {
+        max_response_size: ByteSize::kb(10),
+        ..Limits::default()
+    });
+    run_sql(&mut session, "SELECT printf('%.5000c', 'x')").unwrap();
+    assert_eq!(
+        get_error_code(&mut session, "SELECT printf('%.5000c', char(1))"),
+        "RESPONSE_TOO_LARGE"
+    );
+    let request = create_request(&format!("SELECT 1 AS {} WHERE 0", "x".repeat(6000)));
+    let results = session.execute(&vec![request; 100], Access::ReadOnly);
+    assert!(serde_json::to_vec(&results).unwrap().len() < 30_000);
+}
