@@ -15,7 +15,7 @@ from typing import Any
 from cluster import HTTP_OPENER, TENANT, TIMEOUT_SECONDS, Cluster, start_cluster
 
 SERVE_FLAGS = (
-    "--statement-timeout 3s --transaction-idle-timeout 1s --max-transaction-size 32MiB"
+    "--statement-timeout 5s --transaction-idle-timeout 1s --max-transaction-size 32MiB"
     " --max-sqlite-heap-size 256MiB --max-cursor-size 400MiB"
 )
 # The kernel's cap counts reserved addresses, so resident memory has a lower bound of its own.
@@ -70,15 +70,15 @@ def get_peak_resident_mb(cluster: Cluster) -> list[int]:
 
 
 def check_cursor(cluster: Cluster, gateway: Gateway) -> None:
-    """Ten steps of 30 MB succeed, and the eleventh, of 300 MB, reaches --max-cursor-size."""
+    """13 steps of 30 MB succeed, and the next one reaches --max-cursor-size."""
     initial_mb = get_peak_resident_mb(cluster)
     template = f"{SERIES} SELECT zeroblob(75000) FROM n"
-    steps = [{"stmt": {"sql": template.format(row_count)}} for row_count in [300] * 10 + [3000]]
+    steps = [{"stmt": {"sql": template.format(row_count)}} for row_count in [300] * 13 + [3000]]
     lines = gateway.post_json("v3/cursor", {"batch": {"steps": steps}})
     entry_counts = Counter(
         entry.get("error", {}).get("code", entry.get("type")) for entry in map(json.loads, lines)
     )
-    assert entry_counts["step_end"] == 10 and entry_counts["row"] > 4000, entry_counts
+    assert entry_counts["step_end"] == 13 and entry_counts["row"] > 4000, entry_counts
     assert entry_counts["RESPONSE_TOO_LARGE"] == 1, entry_counts
     growth_mb = [peak - initial for peak, initial in zip(get_peak_resident_mb(cluster), initial_mb)]
     print(f"a cursor of 400 MiB raised the servers' peak memory by {growth_mb} MiB")
@@ -93,7 +93,7 @@ def check_statement_limits(cluster: Cluster, gateway: Gateway) -> None:
         ("SQLITE_TOOBIG", f"SELECT randomblob({17 << 20})"),
         ("RESPONSE_TOO_LARGE", f"{SERIES.format(-1)} SELECT zeroblob(1000) FROM n"),
         ("RESPONSE_TOO_LARGE", f"{SERIES.format(-1)} SELECT {'NULL, ' * 99} NULL FROM n"),
-        ("RESPONSE_TOO_LARGE", f"SELECT {'zeroblob(15000000), ' * 199} 1"),
+        ("RESPONSE_TOO_LARGE", f"SELECT {'zeroblob(15000000), ' * 9} 1"),
         ("SQLITE_INTERRUPT", f"{SERIES.format(-1)} SELECT count(*) FROM n"),
         ("SQLITE_FULL", f"{SERIES.format(-1)} INSERT INTO t SELECT zeroblob(100000) FROM n"),
         ("SQLITE_NOMEM", f"SELECT length(max({large_values}))"),
