@@ -5,7 +5,6 @@
 //! volume as one change. So readers never block the writer, and there is no WAL to capture.
 
 mod database;
-mod index_prefetch;
 mod live_file;
 mod miss;
 mod placeholder;

@@ -110,9 +110,6 @@ impl DatabaseFile for LiveFile {
                 }
             };
             self.dependency_txid = self.dependency_txid.max(txid);
-            if let Some(prefetch) = &mut self.misses.index_prefetch {
-                prefetch.observe_page(page_number, page);
-            }
             if page_number > 1 && self.hot_pages.len() < MAX_HOT_PAGES_PER_TRANSACTION {
                 self.hot_pages.push(page_number);
             }

@@ -34,7 +34,6 @@ pub(crate) struct MissResolver {
     unforeseen_count: u32,
     read_ahead_bytes: u64,
     scans: Vec<Scan>,
-    pub index_prefetch: Option<crate::index_prefetch::IndexPrefetch>,
     pub statistics: MissStatistics,
 }
 
@@ -59,7 +58,6 @@ impl MissResolver {
         workload: Option<Arc<Workload>>,
     ) -> Self {
         Self {
-            index_prefetch: (!run_ahead.is_enabled()).then(Default::default),
             volume,
             run_ahead,
             workload,
@@ -104,12 +102,6 @@ impl MissResolver {
     }
 
     fn find_misses(&mut self, page_number: PageNumber) -> Findings {
-        if let Some(prefetch) = &mut self.index_prefetch {
-            return Findings {
-                tree_pages: prefetch.list_related_pages(&self.volume, page_number),
-                ..Findings::default()
-            };
-        }
         let is_worth_trying = self.unforeseen_count == 0 || self.unforeseen_count.is_power_of_two();
         let findings = match self.workload.as_ref().filter(|_| is_worth_trying) {
             Some(workload) => self.run_ahead.speculate(workload, self.budget),

@@ -154,16 +154,13 @@ async fn serial_misses_follow_the_dependency_depth() {
         ),
     ];
     for (statements, max_wait_count) in cases {
-        let (with_run_ahead, page_count) = fixture.execute(statements, false).await;
-        let (without_run_ahead, other_page_count) = fixture.execute(statements, true).await;
+        let (with_run_ahead, _) = fixture.execute(statements, false).await;
+        let (without_run_ahead, _) = fixture.execute(statements, true).await;
         let wait_counts = [
             with_run_ahead.misses.wait_count,
             without_run_ahead.misses.wait_count,
         ];
-        println!(
-            "{wait_counts:?} {:?} {statements:?}",
-            [page_count, other_page_count]
-        );
+        println!("{wait_counts:?} {statements:?}");
         assert!(
             wait_counts[0] <= max_wait_count && wait_counts[0] <= wait_counts[1],
             "{statements:?}: {wait_counts:?}"
