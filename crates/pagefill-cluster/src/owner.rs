@@ -144,6 +144,11 @@ impl Owner {
                 tokio::time::timeout_at(end, node.peers.call(&standby, request)).await,
                 Ok(Ok(Reply::Done))
             );
+            if !is_granted {
+                // Reads are slow until a failed standby is replaced.
+                node.peers.start_ping(&standby, true);
+                owner.replication.update_due.notify_one();
+            }
             owner.short_lease.send_modify(|lease| {
                 if lease.grantor == Grantor::Standby(standby) {
                     lease.is_renewing = false;

@@ -25,7 +25,9 @@ use crate::{
     placement::Load,
 };
 
-/// The time between pings of a peer that something waits on, and before the first.
+/// A reply that takes longer than this starts the pings.
+const FIRST_PING_DELAY: Duration = Duration::from_millis(2);
+/// The time between pings of a peer that something waits on.
 const PING_INTERVAL: Duration = Duration::from_millis(5);
 const DOWN_PING_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_SILENCE_TICK: Duration = Duration::from_millis(2);
@@ -36,6 +38,7 @@ pub(crate) const FAILURE_SILENCE: Duration = Duration::from_millis(400);
 
 /// On a quiet network, the silence after which an owner is replaced for the sake of a write.
 const MIN_TAKEOVER_SILENCE: Duration = Duration::from_millis(60);
+const MIN_SUSPICION_SILENCE: Duration = Duration::from_millis(6);
 const MAX_JITTER: Duration = Duration::from_millis(250);
 const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
 
@@ -192,6 +195,12 @@ impl Peers {
         round_trip.mul_f64(0.5f64.powf(time.elapsed().div_duration_f64(JITTER_HALF_LIFE)))
     }
 
+    /// Returns the silence after which a request also goes to the next server. For a read that
+    /// costs only duplicate work, and a standby that is asked to take over waits for more itself.
+    pub fn get_suspicion_silence(&self) -> Duration {
+        MIN_SUSPICION_SILENCE + self.get_jitter().min(MIN_SUSPICION_SILENCE)
+    }
+
     /// Returns the silence that justifies a takeover. It grows when live peers have been slow to answer.
     pub fn get_takeover_silence(&self) -> Duration {
         MIN_TAKEOVER_SILENCE + 3 * self.get_jitter()
@@ -286,9 +295,10 @@ impl Peers {
             return std::future::pending().await;
         }
         let mut health = self.get_health(peer).subscribe();
+        let mut delay = FIRST_PING_DELAY;
         loop {
             let is_silent = tokio::time::timeout(
-                PING_INTERVAL,
+                std::mem::replace(&mut delay, PING_INTERVAL),
                 health.wait_for(|health| health.silence >= threshold),
             )
             .await

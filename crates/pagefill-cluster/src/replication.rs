@@ -43,7 +43,7 @@ pub(crate) struct PlannedMove {
 #[derive(Default)]
 pub(crate) struct Replication {
     records: Mutex<(Vec<(Position, Bytes)>, usize)>,
-    update_due: Notify,
+    pub update_due: Notify,
     /// The standby and its last reply.
     pub report: Mutex<Option<(NodeIdentity, StandbyReport)>>,
     pub planned_move: Mutex<Option<PlannedMove>>,

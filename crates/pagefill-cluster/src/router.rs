@@ -16,9 +16,6 @@ use crate::{
     streams::Baton,
 };
 
-/// After this much silence a request also goes to the next server. For a read that costs only
-/// duplicate work. A standby that is asked to take over waits for more silence itself.
-const SUSPICION_SILENCE: Duration = Duration::from_millis(12);
 /// Passing over a standby makes a third server open the tenant, so it takes more evidence.
 const STANDBY_SUSPICION_SILENCE: Duration = Duration::from_millis(100);
 const MAX_CANDIDATE_COUNT: usize = 8;
@@ -134,7 +131,11 @@ impl Node {
                             .wait_for_silence(peer, STANDBY_SUSPICION_SILENCE)
                             .await
                     }
-                    Some(peer) => self.peers.wait_for_silence(peer, SUSPICION_SILENCE).await,
+                    Some(peer) => {
+                        self.peers
+                            .wait_for_silence(peer, self.peers.get_suspicion_silence())
+                            .await
+                    }
                     None => sleep(FAILURE_SILENCE).await,
                 }
             };
@@ -226,7 +227,9 @@ impl Node {
         prefetch: Option<&Bytes>,
     ) {
         loop {
-            self.peers.wait_for_silence(owner, SUSPICION_SILENCE).await;
+            self.peers
+                .wait_for_silence(owner, self.peers.get_suspicion_silence())
+                .await;
             _ = self.request_owner(tenant, 0, prefetch, true).await;
             if self
                 .get_route(tenant)
@@ -265,8 +268,9 @@ impl Node {
                     .filter(|route| route.position.epoch >= min_epoch)?;
                 Some((route.get_owner()?.clone(), route))
             };
-            let is_suspected =
-                |owner: &NodeIdentity| self.peers.get_silence(owner) >= SUSPICION_SILENCE;
+            let is_suspected = |owner: &NodeIdentity| {
+                self.peers.get_silence(owner) >= self.peers.get_suspicion_silence()
+            };
             if (has_failed || find_target().is_none_or(|(owner, _)| is_suspected(&owner)))
                 && let Err(error) = self.request_owner(tenant, min_epoch, prefetch, false).await
             {

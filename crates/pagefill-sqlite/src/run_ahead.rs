@@ -234,15 +234,20 @@ impl Trace {
                 return Err(FileError::SpeculationEnded);
             }
             Some(location) => {
-                if self.fetches_siblings && !is_subtree {
-                    // A write that splits or merges this leaf needs its siblings, which are stored beside it.
+                let is_index = location
+                    .parent
+                    .parse()
+                    .is_some_and(|parent| !parent.is_table());
+                if (self.fetches_siblings || is_index) && !is_subtree {
+                    // A write may split or merge this leaf, and an index range may run past it.
+                    // The siblings are stored beside it, so they take no further request.
                     let siblings = location
                         .parent
                         .children
                         .iter()
                         .skip(location.child_index.saturating_sub(1))
                         .take(3);
-                    siblings.for_each(|sibling| self.record_miss(*sibling, true, 1));
+                    siblings.for_each(|sibling| self.record_miss(*sibling, true, 0));
                 }
                 write_tree_placeholder(&mut page[..self.usable_size], &location, &self.tracker)
                     .ok_or(FileError::SpeculationEnded)?;
