@@ -15,7 +15,7 @@ from typing import Any
 from cluster import HTTP_OPENER, TENANT, TIMEOUT_SECONDS, Cluster, start_cluster
 
 SERVE_FLAGS = (
-    "--statement-timeout 5s --transaction-idle-timeout 1s --max-transaction-size 32MiB"
+    "--statement-timeout 5s --transaction-idle-timeout 3s --max-transaction-size 32MiB"
     " --max-sqlite-heap-size 256MiB --max-cursor-size 400MiB"
 )
 # The kernel's cap counts reserved addresses, so resident memory has a lower bound of its own.
@@ -50,8 +50,13 @@ class Gateway:
         requests = [{"type": "execute", "stmt": {"sql": sql}}]
         return json.load(self.post_json("v3/pipeline", {"baton": baton, "requests": requests}))
 
-    def query_integer(self, sql: str, baton: str | None = None) -> int:
-        result = self.execute_sql(sql, baton)["results"][0]
+    def continue_stream(self, sql: str, baton: str | None = None) -> str:
+        response = self.execute_sql(sql, baton)
+        assert "baton" in response, f"{sql}: {response}"
+        return str(response["baton"])
+
+    def query_integer(self, sql: str) -> int:
+        result = self.execute_sql(sql)["results"][0]
         return int(result["response"]["result"]["rows"][0][0]["value"])
 
     def get_code(self, sql: str, baton: str | None = None) -> str:
@@ -103,8 +108,8 @@ def check_statement_limits(cluster: Cluster, gateway: Gateway) -> None:
 
 
 def check_idle_transaction(gateway: Gateway) -> None:
-    baton = gateway.execute_sql("BEGIN")["baton"]
-    baton = gateway.execute_sql("INSERT INTO t VALUES (1)", baton)["baton"]
+    baton = gateway.continue_stream("BEGIN")
+    baton = gateway.continue_stream("INSERT INTO t VALUES (1)", baton)
     # This write gets the lock once the idle transaction has been rolled back.
     gateway.expect_code("OK", "DELETE FROM t WHERE value = 2")
     gateway.expect_code("STREAM_EXPIRED", "COMMIT", baton)
@@ -117,12 +122,16 @@ def check_stream_limit(gateway: Gateway) -> None:
 
 
 def check_request_limit(gateway: Gateway) -> None:
-    """Queues more writes than a tenant admits behind a transaction that is kept alive."""
-    baton = gateway.execute_sql("BEGIN IMMEDIATE")["baton"]
+    """Queues more writes than a tenant admits behind a transaction that must still commit."""
+    baton = gateway.continue_stream("BEGIN IMMEDIATE")
     with ThreadPoolExecutor(1200) as pool:
-        futures = [pool.submit(gateway.get_code, "INSERT INTO t VALUES (2)") for _ in range(1200)]
+        futures = []
+        for index in range(1200):
+            futures.append(pool.submit(gateway.get_code, "INSERT INTO t VALUES (2)"))
+            if index % 50 == 49:
+                baton = gateway.continue_stream("SELECT 1", baton)
         while not any(future.done() for future in futures):
-            baton = gateway.execute_sql("SELECT 1", baton)["baton"]
+            baton = gateway.continue_stream("SELECT 1", baton)
             time.sleep(0.1)
         gateway.expect_code("OK", "COMMIT", baton)
         codes = Counter(future.result() for future in futures)

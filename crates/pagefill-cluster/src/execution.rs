@@ -404,7 +404,14 @@ impl Node {
                 Err(ErrorKind::OutcomeUnknown.with_message(cause))
             })?;
         }
-        let _permits = self.admit_request(&replica)?;
+        // An open stream may hold the write lock for which all admitted requests are waiting.
+        // Streams have a limit of their own, and one request each.
+        let _permits = if pipeline.baton.stream.is_some() {
+            replica.request_count.fetch_add(1, Relaxed);
+            None
+        } else {
+            Some(self.admit_request(&replica)?)
+        };
         Ok(self
             .execute_as_owner(&replica, &owner, &pipeline, attempt.request_id, arrived_at)
             .await?
