@@ -170,7 +170,11 @@ impl Owner {
         };
         records.sort_by_key(|(position, _)| *position);
         let (planned_move, manifest_revision) = (
-            self.replication.planned_move.lock().clone(),
+            self.replication
+                .planned_move
+                .lock()
+                .clone()
+                .filter(|planned| planned.target == standby),
             replica.log.lock_head().manifest.revision,
         );
         let (in_flight_count, is_owner_stalled) = {
@@ -241,9 +245,7 @@ impl Owner {
         link.last_update = Some((manifest_revision, Instant::now()));
         *self.replication.report.lock() = Some((standby.clone(), report));
         if planned_move.is_some_and(|planned| {
-            planned.target == standby
-                && report.is_ready
-                && report.missing_page_count <= planned.max_missing_page_count
+            report.is_ready && report.missing_page_count <= planned.max_missing_page_count
         }) && let Err(error) = self.hand_over(node, replica, &standby).await
         {
             tracing::warn!(tenant = %replica.tenant, %error, "abandoning a move");

@@ -133,13 +133,20 @@ impl Volume {
             } else {
                 None
             };
-            if is_dense {
-                BackgroundLimits::check_disk_space(self.file.get_parent_directory(), 0)?;
-            }
+            let check_space = move |volume: &Self| {
+                if is_dense {
+                    BackgroundLimits::check_disk_space(volume.file.get_parent_directory(), 0)
+                } else {
+                    Ok(())
+                }
+            };
+            check_space(self)?;
             let frames = layer.read_frames(range, 0, priority).await?;
             let (_install, volume) = (self.limits.installs.acquire().await, self.clone());
             run_blocking(move || {
                 frames.split()?.iter().try_for_each(|part| {
+                    // Many reads were in flight at the first check.
+                    check_space(&volume)?;
                     volume.stage_frames(layer.get_id(), part, |page_number| {
                         pages.contains(page_number)
                     })?;
