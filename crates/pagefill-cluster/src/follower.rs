@@ -160,6 +160,10 @@ impl Node {
             return Ok(Reply::Refused);
         }
         self.learn_route(tenant, update.route.clone());
+        // An idle owner that missed its succession would otherwise never act as the standby.
+        if let Some(sealed_epoch) = update.route.position.epoch.checked_sub(1) {
+            self.retire_epoch(tenant, sealed_epoch);
+        }
         let replica = self.open_replica(tenant, Priority::Commit).await?;
         // An owner from before this server's own epoch has nothing to tell it.
         if replica
