@@ -29,6 +29,10 @@ pub fn record_event(kind: &str, details: fmt::Arguments) {
     });
 }
 
+pub fn has_recorded(kind: &str) -> bool {
+    SUMMARY.with_borrow(|summary| summary.counts.contains_key(kind))
+}
+
 pub fn take_summary() -> Summary {
     SUMMARY.take()
 }

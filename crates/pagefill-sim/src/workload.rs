@@ -24,7 +24,7 @@ use crate::{
     cluster::Server,
     database::{PUT_ITEM, WRITE_PADDING, check_payload, generate_payload},
     random::{choose, draw_chance, draw_duration},
-    trace::record_event,
+    trace::{has_recorded, record_event},
 };
 
 /// Half of the transactions start in this many keys, so that they conflict.
@@ -251,10 +251,11 @@ impl Tenant {
             result => panic!("unexpected result: {result:?}"),
         };
         tracing::info!(?errors, "statement failed");
-        let is_transient = ["SQLITE_IOERR", "SQLITE_BUSY"]
-            .iter()
-            .any(|code| format!("{:?}", errors[0]).contains(code));
-        assert!(is_transient, "unexpected error: {errors:?}");
+        let code = &errors[0].code;
+        // SQLite writes temporary files, as for VACUUM, to the server's disk.
+        let is_disk_full = code == "SQLITE_FULL" && has_recorded("fault DiskFull");
+        let is_transient = code.starts_with("SQLITE_IOERR") || code.starts_with("SQLITE_BUSY");
+        assert!(is_transient || is_disk_full, "unexpected error: {errors:?}");
         Err(Failure::Statement)
     }
 
