@@ -1,0 +1,134 @@
+# Deterministic simulation
+
+## The problem
+
+The model check proves the protocol as written, and the fault harness runs real processes. Between
+them lies the code's own interleaving: a deposition between two awaits, a PUT that lands after its
+error, a power loss between two syncs. Real processes reach such a state rarely and cannot repeat it.
+The aim was to run the unmodified node, SQLite included, 100,000 times under a seed.
+
+## Decisions
+
+### One runtime for each server, with the C library replaced
+
+| Option | Why not, or why |
+|---|---|
+| One paused tokio runtime for all servers | Stable tokio cannot tell which server a task belongs to, so no server can be paused or killed. One clock for all. Not built. |
+| A paused runtime for each server, stepped every millisecond | tokio does not reveal its next timer. 60 s of 4 servers is 240,000 steps, estimated at 0.5 s, nearly all idle. Not built. |
+| madsim or turmoil | The first replaces tokio in every crate. The second also steps in fixed ticks. Not built. |
+| An ordinary runtime for each server, with `clock_gettime` and `epoll_wait` defined in the binary | Chosen. |
+
+An idle runtime calls `epoll_wait` with the time to its next timer. The replacement records that
+and ends the step, so the scheduler jumps from event to event. `clock_gettime` gives each server its
+own rate and wall clock, and covers `std::time::Instant` too, so no product code had to change its
+clock. A pause is a runtime that is not stepped. A kill is one that is never stepped again, and as
+with a real kill no destructor runs.
+
+`fsync`, `fdatasync` and `pwrite64` are replaced in the same way. A hook in `local_file.rs` was the
+first plan, but a hook reports what the code means to sync, and the system call what it does sync.
+
+### One operating system process for each seed
+
+Seeding `fastrand` is not enough. tokio's `watch` channel wakes its waiters in an order drawn from
+the runtime's generator, whose seed is a `RandomState` hash of a process-wide counter; setting it
+needs `tokio_unstable`. So `getrandom` is replaced, and each seed gets a fresh process. That also
+contains panics, deadlocks (a 120 s alarm) and leaks, and avoids unwinding through SQLite's frames.
+
+Two traps were closed in advance. The log subscriber creates hash maps, each of which advances the
+thread's hash keys, so the schedule runs on a new thread, and a test compares the digest with the
+log on and off. `available_parallelism` sizes a semaphore, so `sched_getaffinity` reports one core.
+151 seeds run twice gave equal digests.
+
+### Coroutines for blocking work
+
+SQLite's VFS blocks on a future in the middle of a C call. Each `run_blocking` job runs on a stackful
+coroutine, and `block_on` suspends it. `BlockingExecutor` is the only hook in the product. A job is
+delayed at random by up to 200 ms before it starts, after each wait and before it returns, which
+stands for a descheduled thread. Bug 6 below lies in the gap before a job starts.
+
+The limit: a job is atomic between its waits, because a switch while it holds a `parking_lot` lock
+would deadlock the one thread. Races inside a checkpoint are left to the volume's threaded tests.
+
+### A checker with no search
+
+Every write appends its id to a table, so the final database orders the writes and gives every past
+state. Each operation takes the earliest state that explains its result and follows everything
+that returned before it began. That is exact, and quadratic at worst. 40% of reads leave out the table
+of writes, because the output gate tracks dependencies by page and that table would make every read
+depend on the newest commit.
+
+### The schedule
+
+Each seed draws a few kinds of fault and repeats them. Traffic comes in bursts around the faults, as
+a 45 ms lease is tested only by requests within 45 ms of a takeover. Delays are log-uniform.
+
+The first version passed 2,000 seeds on code that had never run, and that was a warning. It compared
+only the final owner's file, so stale pages on any other disk went unseen, and it had no forks,
+deletions, large commits or disk errors. The audit now kills one owner after another and compares
+each file. With these additions the next 1,300 seeds failed 20 times.
+
+A schedule costs about 100 ms of CPU on a busy machine, twice the aim of 50 ms. The profile is flat
+(`memmove` leads with 4%), and 30% is system time, so the schedules were kept and the run is longer.
+
+## Bugs found
+
+| # | Bug | Rate | Fix |
+|---|---|---|---|
+| 1 | Index blocks in a layer's trailer were not verified when it was loaded. One body damaged in transit was kept, and misses, fill and compaction failed for good. | 1 in 1,300 | 3d1aa1b |
+| 2 | After a tenant was deleted and created again, a server with the old replica answered `TenantNotFound`. | 19 in 1,300 | 81320a9 |
+| 3 | **Data loss.** A deletion named no epoch. One that a partition had held for 10 s deleted the new tenant of that name. | 1 in 3,000 | 4f604dd |
+| 4 | Two servers that reached the bucket but not each other deposed each other every 0.2 to 0.6 s. Settling takes 2.2 s, so no write committed: 17 epochs in 7 s. Seen in a log; no check failed, as progress is required only after the faults. | common | 69a995c |
+| 5 | A stale owner of a deleted tenant acknowledged the deletion of the new one, and did not delete it. | 1 in 26,000 | 8d20d07 |
+| 6 | **Stale read.** A commit's PUT landed but reported an error, and a follower returned that commit. The owner confirmed its lease for a read, was deposed, discarded the commit, and only then took the read's snapshot. | 1 in 30,000 | f3bd264 |
+| 7 | **Corruption.** Two runs that started from one copy of a directory had the same sync counts, so a torn copy paired one's presence file with the other's pages. | 1 in 30,000 | 40db8ea |
+| 8 | The fix of 2 missed a replica whose opening was still in progress. | 1 in 30,000 | feff54a |
+| 9 | A server pinged itself for a drain, was paused for 13 s, and failed that ping as stuck. Nothing repeated it, so its router refused its own tenants for good. Found minutes after the change that exposed it. | 5 in about 13,000 | cb47932 |
+| 10 | An idle owner missed its succession, was then chosen as the standby, and never became ready. A planned move back to it stopped the new owner's fill for good. | see the long run | 3343842 |
+
+With the backoff of fix 4, writes with an unknown outcome fell from 329 to 67 in 1,500 schedules.
+
+A change to the code usually changes a seed's schedule, so "the seed passes now" proves nothing. Fixes 6 to 10
+were confirmed on the failing commit plus the fix alone. For 7 the first such run was worthless: the fix
+removed a random draw and the schedule diverged. With the draw kept, the same torn restart passed.
+The first guess for 7 was also wrong: that two volumes both counted from zero. They already
+started at random; it took a common ancestor.
+
+Two failures were not bugs. A `VACUUM` whose temporary file meets a full disk fails with
+`SQLITE_FULL`, which is now expected after that fault only. And a server whose wall clock is more than 24 h ahead takes a running import
+for an abandoned one and cancels it, with a clear error and no loss. The simulation retries an import
+only after that error, and only if a clock was that far ahead.
+
+## Planted bugs
+
+Each was planted alone, by a temporary patch, and seeds were run from 0. Without the patch these seeds
+passed. The harness is that of 81320a9 unless noted.
+
+| Planted bug | Seeds to the first failure | To the fifth | First report |
+|---|---|---|---|
+| No fence: a slot that holds other bytes does not depose | 5 | 40 | No progress; later seeds: lost write, corrupt database |
+| Acknowledgement before the upload | 1 | 7 | Lost write |
+| A read does not wait for the commits that it saw | 3 | 26 | Stale read; later: a state that never existed |
+| Retry without receipts | 13 | 48 | Duplicate write |
+| A deposed owner answers "not executed" after submitting | 79 | 112 | Duplicate write |
+| Read without a lease | 4 | 79 | Stale read |
+| Read without the short lease | 4 | 79 | Stale read |
+| Read without the long lease | none in 1,000; 741 at cb79011 | | Stale read |
+| A standby grants an epoch that it has sealed | 378 | 3 in 1,000 | Stale read |
+| No wait to settle earlier leases | 3 | 24 | Stale read |
+| A follower reads without a probe | 3 | 13 | Stale read |
+| Collected seal | 231; 389 at cb79011 | 1 in 1,000 | File differs from the restore; lost write |
+| No floor check on a free slot or a seal | 121 | 632 | A state that never existed |
+| The fill overwrites a write | 2 | 11 | File differs from the restore |
+| A checkpoint leaves a staged page to overwrite its write | 73 | 384 | File differs from the restore |
+| An old disk's changed pages are kept | 4 | 10 | Corrupt database |
+| Presence synced before its pages | 944; none in 1,000 at cb79011 | | File differs from the restore |
+| Pages never synced | 645; none in 1,000 at cb79011 | | File differs from the restore |
+
+The missing long lease escaped because no fault cut an owner off from its peers and the bucket at
+once while clients still reached it. cb79011 added that partition, aimed 40% of faults at the last
+writer of the log, and forces a collection during long faults. The lease bug was then caught, but
+the collected seal no sooner.
+
+The two sync bugs are rare by design: a lost page fails its checksum unless the checksum was lost with
+it, and losing the first sector of the checksums discards the whole file. Six of the 18 need more seeds
+than the 200 of `cargo test`, so a change to leases, collection or syncs calls for the long run.
