@@ -75,10 +75,10 @@ def run_traffic(cluster: Cluster, history_path: Path, row_count: int) -> None:
     cluster.stack.callback(client.kill)
     cluster.stack.callback(timer.cancel)
     assert client.stdin and client.stdout
-    for is_last_server in (False, False, True):
+    for fault_index in range(3):
         assert client.stdout.readline() == b"failover\n", "the client's writes have stopped"
-        owner = check_owner_is_filling(cluster)
-        if is_last_server:
+        owner = check_owner_is_filling(cluster) if fault_index > 0 else cluster.get_owner("a")
+        if len(cluster.addresses) == 1:
             cluster.kill_server(owner)
             cluster.start_server(owner)
             wait_for_status(cluster, lambda status: status["state"] == "complete")
