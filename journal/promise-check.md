@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-The check was written without the server code, from the brief, the design's invariants and the public interface. Product source was read only to diagnose failures and to aim tests. It lives in `crates/pagefill-faults`.
+The check was written without the server code, from the requirements, the design's invariants and the public interface. Product source was read only to diagnose failures and to aim tests. It lives in `crates/pagefill-faults`.
 
 ## What is promised, and what checks it
 
