@@ -149,6 +149,7 @@ define_differential_tests! {
     page_size_512_with_full_auto_vacuum_matches: 1, "PRAGMA page_size = 512; PRAGMA auto_vacuum = FULL";
     page_size_1024_with_utf16le_matches: 2, "PRAGMA page_size = 1024; PRAGMA encoding = 'UTF-16le'";
     page_size_2048_with_reserved_bytes_matches: 3, "PRAGMA page_size = 2048; PRAGMA auto_vacuum = FULL", reserved_byte_count = 32;
+    page_size_4096_matches: 9, "PRAGMA page_size = 4096";
     page_size_4096_from_wal_source_matches: 4, "PRAGMA page_size = 4096", has_wal = true;
     page_size_8192_with_incremental_vacuum_matches: 5, "PRAGMA page_size = 8192; PRAGMA auto_vacuum = INCREMENTAL";
     page_size_16384_with_utf16be_matches: 6, "PRAGMA page_size = 16384; PRAGMA encoding = 'UTF-16be'";
