@@ -7,12 +7,12 @@ use rayon::prelude::*;
 use roaring::RoaringBitmap;
 
 use crate::{
-    FormatError, LayerDescriptor, LayerId, LayerImage, LayerSummary, Layout, PageNumber, PageSize,
+    FormatError, LayerDescriptor, LayerId, LayerImage, LayerSummary, PageNumber, PageSize,
     PageSource, SEGMENT_BYTES, Subtree, Txid,
     btree::is_interior_page,
     envelope::Envelope,
     frame::{encode_frame, get_pages_per_frame},
-    layout::list_overflow_pages,
+    layout::{Layout, list_overflow_pages},
     page_index::{encode_index, pack_entry},
 };
 

@@ -163,7 +163,7 @@ pub fn list_tree_level(
 }
 
 #[derive(Debug, Default)]
-pub struct Layout {
+pub(crate) struct Layout {
     pub(crate) usable_size: usize,
     /// Header, schema, statistics, roots and all interior levels but the lowest.
     pub(crate) boot_pages: Vec<PageNumber>,

@@ -20,7 +20,7 @@ pub use error::FormatError;
 pub use layer::{
     LayerDescriptor, LayerId, LayerImage, LayerKind, LayerSummary, SEGMENT_BYTES, Subtree,
 };
-pub use layout::{Layout, PageSource, list_tree_level};
+pub use layout::{PageSource, list_tree_level};
 pub use log::{
     Commit, EpochEnd, HistoryMark, LogRecord, LogState, NodeIdentity, Ownership, Position, Receipt,
     RequestId, Seal, Successor,

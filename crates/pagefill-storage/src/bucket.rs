@@ -29,7 +29,7 @@ pub(crate) async fn retry_corrupt_read<T, F: Future<Output = Result<T, StorageEr
     read().await
 }
 
-pub(crate) fn blame_object(key: &str) -> impl Fn(FormatError) -> StorageError {
+pub(crate) fn report_corruption(key: &str) -> impl Fn(FormatError) -> StorageError {
     move |cause| StorageError::Corrupt {
         key: key.to_owned(),
         cause,
@@ -117,7 +117,7 @@ impl TenantBucket {
                 return Ok(None);
             };
             Ok(Some((
-                T::decode(&object.bytes).map_err(blame_object(key))?,
+                T::decode(&object.bytes).map_err(report_corruption(key))?,
                 object.version,
             )))
         })

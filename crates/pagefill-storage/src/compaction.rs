@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Layer, LayerStack, Log, LogHead, StorageError, get_unix_time_ms,
+    Layer, LayerStack, Log, StorageError, get_unix_time_ms,
     image::Image,
     retention::{add_restore_point, count_expired_points},
 };
@@ -82,7 +82,7 @@ fn choose_due_layers(layers: &[Arc<Layer>], first_free: usize) -> Option<usize> 
         return Some(0);
     }
     let mut candidates = first_free.max(1)..layers.len().saturating_sub(1);
-    let last_resort = candidates
+    let fallback = candidates
         .clone()
         .nth_back(TIER_RATIO as usize)
         .filter(|_| layers.len() > MAX_LAYER_COUNT);
@@ -90,7 +90,7 @@ fn choose_due_layers(layers: &[Arc<Layer>], first_free: usize) -> Option<usize> 
         let newer_page_count = count_pages(&layers[index + 1..]);
         newer_page_count >= (TIER_RATIO * layers[*index].pages.len()).max(MAX_ABSORBED_PAGE_COUNT)
     };
-    candidates.find(is_due).or(last_resort)
+    candidates.find(is_due).or(fallback)
 }
 
 /// Extends a merge that starts at `first` over small older layers, down to `first_free`.
@@ -141,12 +141,7 @@ impl Compactor {
     pub fn plan(self: &Arc<Self>, goal: CompactionGoal) -> Option<CompactionJob> {
         let mut running_jobs = self.running_jobs.lock();
         let head = self.log.lock_head();
-        let LogHead {
-            stack,
-            manifest,
-            state,
-            ..
-        } = &*head;
+        let (stack, manifest, state) = (&head.stack, &head.manifest, &head.state);
         // An owner that has released the tenant may fold its own seal into the manifest.
         let is_released = state.position.epoch == self.epoch + 1
             && state.ownership.is_none()
@@ -185,20 +180,14 @@ impl Compactor {
             CompactionGoal::Snapshot => 0,
         };
         let includes_tail = matches!(goal, CompactionGoal::DueTail | CompactionGoal::Tail);
-        let layers = stack.layers[first..if includes_tail {
-            stack.layers.len()
-        } else {
-            tail_start
-        }]
-            .to_vec();
+        let (end, last_txid) = match includes_tail {
+            true => (stack.layers.len(), state.txid),
+            false => (tail_start, manifest.state.txid),
+        };
+        let layers = stack.layers[first..end].to_vec();
         if !includes_tail && layers.len() < 2 {
             return None;
         }
-        let last_txid = if includes_tail {
-            state.txid
-        } else {
-            manifest.state.txid
-        };
         let output_id = LayerId::generate(LayerKind::Merge, self.epoch, last_txid);
         running_jobs.insert(output_id, includes_tail);
         Some(CompactionJob {
@@ -336,13 +325,8 @@ impl CompactionJob {
             Ok(())
         });
         let manifest = manifest.await?;
-        if manifest
-            .trailers
-            .iter()
-            .map(|(_, trailer)| trailer.len())
-            .sum::<usize>()
-            > MAX_MANIFEST_TRAILER_BYTES
-        {
+        let trailer_lengths = manifest.trailers.iter().map(|(_, trailer)| trailer.len());
+        if trailer_lengths.sum::<usize>() > MAX_MANIFEST_TRAILER_BYTES {
             self.move_trailers_to_boot_pack().await?;
         }
         Ok(())

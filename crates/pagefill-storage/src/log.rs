@@ -8,8 +8,9 @@
 //! - A slot that a later record proves to have held a commit never counts as the end of the log.
 //! - No lock is held across a request, so probes, seals and appends may run concurrently.
 
+mod head;
+
 use std::{
-    collections::VecDeque,
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
@@ -17,21 +18,23 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream::FuturesOrdered};
 use pagefill_format::{
-    BootPack, Epoch, LogRecord, LogState, Manifest, Position, Receipt, RequestId, Seal,
-    TenantLifecycle, Txid, envelope::Envelope,
+    BootPack, Epoch, LogRecord, Manifest, Position, Seal, TenantLifecycle, envelope::Envelope,
 };
 use pagefill_store::{CreateOutcome, Priority};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::watch, time::Instant};
 
-use crate::{Layer, LayerStack, StorageError, TenantBucket};
+pub use self::head::{LogHead, ReceiptLookup};
+use crate::{
+    Layer, LayerStack, StorageError, TenantBucket,
+    bucket::{report_corruption, retry_corrupt_read},
+};
 
 /// The least time between the commit of a manifest and the deletion of anything that it released.
 pub const COLLECTION_GRACE: Duration = Duration::from_secs(5);
 const MAX_WINDOW: u64 = 256;
 /// The least window of `open_current`, and so about the longest run of lost records that it detects.
 const MIN_AUDIT_WINDOW: u64 = 64;
-const MAX_RESPONSE_BYTES: usize = 256 << 10;
 
 /// A position, and its record unless the slot is free.
 type Slot = (Position, Option<LogRecord>);
@@ -39,86 +42,6 @@ type Slot = (Position, Option<LogRecord>);
 pub trait LogObserver: Send + Sync {
     /// Called after every change of the head, in order, with the head locked.
     fn observe_head(&self, head: &LogHead);
-}
-
-/// The newest known durable state.
-pub struct LogHead {
-    pub state: LogState,
-    pub stack: Arc<LayerStack>,
-    /// Without its trailers.
-    pub manifest: Arc<Manifest>,
-    /// When the latest request that returned the manifest was sent.
-    manifest_read_at: Instant,
-    /// Records past the head have shown that the log reaches at least this position.
-    proven_position: Position,
-    /// Whether the slots past the end of the log have been searched for such records.
-    is_end_checked: bool,
-    responses: VecDeque<(RequestId, Bytes)>,
-    response_bytes: usize,
-}
-
-pub enum ReceiptLookup {
-    /// Holds the response if it is still known.
-    Applied(Option<Bytes>),
-    NotApplied,
-    /// Receipts no longer reach back to the first attempt.
-    Unknown,
-}
-
-impl LogHead {
-    /// Finds out whether a request that was first sent after `min_txid` is in the log.
-    pub fn find_receipt(&self, request_id: RequestId, min_txid: Txid) -> ReceiptLookup {
-        if self.state.receipts.iter().any(|(id, _)| *id == request_id) {
-            let response = self.responses.iter().find(|(id, _)| *id == request_id);
-            ReceiptLookup::Applied(response.map(|(_, response)| response.clone()))
-        } else if self.state.receipt_floor_txid <= min_txid {
-            ReceiptLookup::NotApplied
-        } else {
-            ReceiptLookup::Unknown
-        }
-    }
-
-    /// Returns the number of records after the manifest's floor.
-    pub fn count_tail_records(&self) -> u64 {
-        let floor = self.manifest.state.position;
-        let sealed = self
-            .state
-            .history
-            .iter()
-            .rev()
-            .take_while(|end| end.seal_position >= floor);
-        sealed
-            .map(|end| end.seal_position.add_slots(1).slot)
-            .fold(self.state.position.slot, u64::saturating_add)
-            .saturating_sub(floor.slot)
-    }
-
-    fn can_trust_slot(&self, position: Position) -> bool {
-        self.manifest.state.position <= position
-            && self.manifest_read_at.elapsed() < COLLECTION_GRACE
-    }
-
-    fn is_commit_proven(&self, position: Position) -> bool {
-        self.proven_position.epoch == position.epoch && self.proven_position.slot > position.slot
-    }
-
-    fn keep_responses(&mut self, receipts: Vec<Receipt>) {
-        for Receipt {
-            request_id,
-            response,
-        } in receipts
-        {
-            self.response_bytes += response.as_ref().map_or(0, Bytes::len);
-            self.responses
-                .extend(response.map(|response| (request_id, response)));
-        }
-        while self.response_bytes > MAX_RESPONSE_BYTES {
-            self.response_bytes -= self
-                .responses
-                .pop_front()
-                .map_or(0, |(_, response)| response.len());
-        }
-    }
 }
 
 pub struct Log {
@@ -132,7 +55,11 @@ impl Log {
     /// Reads the manifest and boot pack in one round trip. The head is at the manifest's floor.
     pub async fn open(bucket: TenantBucket, priority: Priority) -> Result<Self, StorageError> {
         let (manifest_read_at, boot_key) = (Instant::now(), bucket.format_key("boot"));
-        let (manifest, boot_pack) = tokio::join!(biased; bucket.read_active_manifest(priority), bucket.read_object::<BootPack>(&boot_key, priority));
+        let (manifest, boot_pack) = tokio::join!(
+            biased;
+            bucket.read_active_manifest(priority),
+            bucket.read_object::<BootPack>(&boot_key, priority),
+        );
         let mut manifest = manifest?;
         let mut trailers = std::mem::take(&mut manifest.trailers);
         trailers.extend(
@@ -152,16 +79,7 @@ impl Log {
         )
         .await?;
         let position = watch::Sender::new(manifest.state.position);
-        let head = LogHead {
-            state: manifest.state.clone(),
-            stack: stack.into(),
-            manifest: manifest.into(),
-            manifest_read_at,
-            proven_position: Position::default(),
-            is_end_checked: false,
-            responses: VecDeque::new(),
-            response_bytes: 0,
-        };
+        let head = LogHead::new(manifest, manifest_read_at, stack);
         Ok(Self {
             bucket,
             head: head.into(),
@@ -445,7 +363,7 @@ impl Log {
         priority: Priority,
     ) -> Result<Option<LogRecord>, StorageError> {
         let key = self.bucket.format_record_key(position);
-        crate::bucket::retry_corrupt_read(|| async {
+        retry_corrupt_read(|| async {
             match self
                 .bucket
                 .store
@@ -455,7 +373,7 @@ impl Log {
                 CreateOutcome::Created => Ok(None),
                 CreateOutcome::Exists(other) => LogRecord::decode(&other)
                     .map(Some)
-                    .map_err(crate::bucket::blame_object(&key)),
+                    .map_err(report_corruption(&key)),
             }
         })
         .await
@@ -487,11 +405,12 @@ impl Log {
                 self.catch_up(window, Priority::Urgent).await?;
                 continue;
             }
+            let priority = Priority::Urgent.in_round_of(window as usize);
             let claim_slot = async |position| {
                 tokio::select! {
                     biased;
                     () = self.wait_past(position) => Ok(None),
-                    other = self.create_record(position, &bytes, Priority::Urgent.in_round_of(window as usize)) => {
+                    other = self.create_record(position, &bytes, priority) => {
                         other.map(|other| Some((position, other.or_else(|| Some(record.clone())))))
                     }
                 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use pagefill_format::{LogRecord, LogState, Manifest, PageSize, RestorePoint, TenantName, Txid};
+use pagefill_format::{LogRecord, LogState, PageSize, Position, RestorePoint, TenantName, Txid};
 use pagefill_store::{Priority, Store, StoreError};
 
 use crate::{
@@ -122,7 +122,7 @@ impl RestorePlan {
                 if target <= txid => {}
             (result, _) => result?,
         }
-        let (manifest, end, stack): (std::sync::Arc<Manifest>, _, _) = {
+        let (manifest, end, stack) = {
             let head = log.lock_head();
             (
                 head.manifest.clone(),
@@ -179,6 +179,15 @@ impl RestorePlan {
         })
     }
 
+    /// Returns whether a seal at `position` is one that a stale successor created in the slot of a collected commit.
+    fn is_stale_seal(&self, position: Position) -> bool {
+        let history = &self.end.history;
+        let is_history_known = history
+            .front()
+            .is_none_or(|end| end.seal_position.epoch <= position.epoch);
+        is_history_known && history.iter().all(|end| end.seal_position != position)
+    }
+
     /// Writes the commits between the restore point and the target over `image`, and returns the last txid.
     pub async fn replay(&self, image: &mut Image) -> Result<Txid, StorageError> {
         let mut apply = async |batch: &LayerStack| match batch.layers.is_empty() {
@@ -188,16 +197,10 @@ impl RestorePlan {
         if let Some(tail) = &self.tail {
             return apply(tail).await.map(|()| self.end.txid);
         }
-        let RestorePoint {
-            position,
-            txid,
-            timestamp_ms,
-            ..
-        } = self.point;
         let mut state = LogState {
-            position,
-            txid,
-            timestamp_ms,
+            position: self.point.position,
+            txid: self.point.txid,
+            timestamp_ms: self.point.timestamp_ms,
             ..LogState::default()
         };
         let mut batch = LayerStack {
@@ -221,18 +224,7 @@ impl RestorePlan {
                     .transpose()?
                     .flatten()
                     .ok_or(StoreError::NotFound { key: key.clone() })?;
-                let is_first_seal =
-                    |end: &pagefill_format::EpochEnd| end.seal_position == state.position;
-                let is_history_known = self
-                    .end
-                    .history
-                    .front()
-                    .is_none_or(|end| end.seal_position.epoch <= start.epoch);
-                if matches!(record, LogRecord::Seal(_))
-                    && is_history_known
-                    && !self.end.history.iter().any(is_first_seal)
-                {
-                    // A stale successor created this seal in the slot of a collected commit.
+                if matches!(record, LogRecord::Seal(_)) && self.is_stale_seal(state.position) {
                     return Err(StoreError::NotFound { key }.into());
                 }
                 let previous = (state.txid, state.timestamp_ms);
@@ -250,9 +242,8 @@ impl RestorePlan {
                     state.txid = previous.0;
                     break 'log;
                 }
-                if let LogRecord::Commit(pagefill_format::Commit {
-                    layer: Some(image), ..
-                }) = record
+                if let LogRecord::Commit(commit) = record
+                    && let Some(image) = commit.layer
                 {
                     batch_bytes += image.trailer.len() as u64;
                     batch

@@ -43,7 +43,6 @@ impl Baseline {
             clock_at_origin: clock,
             log_latency: ASSUMED_LATENCY.ln(),
             sample_count: 0.0,
-
             batch: (0.0, 0.0),
         }
     }

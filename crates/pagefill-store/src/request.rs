@@ -150,7 +150,7 @@ impl Request {
         if let Some(permit) = self.permit.lock().take() {
             return Ok(permit);
         }
-        // A retry has had its turn. As a flow of its own, it starts at the front of the queue.
+        // A retry has already waited in the queue. As a flow of its own, it starts at the front of the queue.
         let flow = if is_retry {
             fastrand::u64(..)
         } else {
@@ -269,7 +269,8 @@ impl Request {
         };
         let mut attempts = FuturesUnordered::from_iter([start_attempt(permit)]);
         if self.priority == Priority::Urgent {
-            let permit = self.acquire_duplicate(|b| b.take_immediate_duplicate(self.flow));
+            let permit =
+                self.acquire_duplicate(|budgets| budgets.take_immediate_duplicate(self.flow));
             attempts.extend(permit.map(start_attempt));
         }
         let transfer_time = Duration::from_secs_f64(self.size as f64 / MINIMUM_STREAM_BYTES_PER_S);

@@ -26,7 +26,7 @@ use crate::{
 /// The most keys that S3 accepts in one `DeleteObjects` request.
 const DELETE_BATCH_SIZE: usize = 1000;
 /// A background read goes to the back of its tenant's queue after this many bytes.
-const TURN_BYTES: u64 = 4 << 20;
+const QUANTUM_BYTES: u64 = 4 << 20;
 
 /// An object's entity tag. On S3, equal contents have equal versions.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,7 +75,10 @@ impl std::fmt::Debug for Store {
 impl Store {
     /// Validates `options` and builds the S3 clients. It sends no request.
     pub fn connect(options: &StoreOptions, tuning: Tuning) -> Result<Self, StoreError> {
-        if let Some(rate) = tuning.fill_mb_per_s.filter(|r| r.is_nan() || *r <= 0.0) {
+        if let Some(rate) = tuning
+            .fill_mb_per_s
+            .filter(|rate| rate.is_nan() || *rate <= 0.0)
+        {
             return Err(StoreError::Configuration(format!(
                 "--fill-mb-per-s must be positive, but is {rate}"
             )));
@@ -294,20 +297,20 @@ async fn read_range(request: Arc<Request>, range: Range<u64>) -> Result<Bytes, S
 async fn read_in_parts(request: Arc<Request>, range: Range<u64>) -> Result<Bytes, StoreError> {
     let mut reads = FuturesOrdered::new();
     let mut parts = Vec::new();
-    for mut start in range.clone().step_by(TURN_BYTES as usize) {
-        let end = range.end.min(start.saturating_add(TURN_BYTES));
+    for mut start in range.clone().step_by(QUANTUM_BYTES as usize) {
+        let end = range.end.min(start.saturating_add(QUANTUM_BYTES));
         let waiter = request.enqueue(end - start);
         while start < end {
             tokio::select! {
-                           biased;
-                           Some(part) = reads.next() => parts.push(part?),
-                           permit = request.acquire_permit(&waiter, end - start, true) => {
-            let permit = permit?;
-                               let part = start..start + permit.size;
-                               start = part.end;
-                               reads.push_back(read_range(request.create_part(permit), part));
-                           }
-                       }
+                biased;
+                Some(part) = reads.next() => parts.push(part?),
+                permit = request.acquire_permit(&waiter, end - start, true) => {
+                    let permit = permit?;
+                    let part = start..start + permit.size;
+                    start = part.end;
+                    reads.push_back(read_range(request.create_part(permit), part));
+                }
+            }
         }
     }
     while let Some(part) = reads.next().await {

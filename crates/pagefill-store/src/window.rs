@@ -121,11 +121,8 @@ impl Window {
 
     /// Applies the sample of a request of `size` bytes. Unless `is_in_use`, the window cannot grow.
     pub fn record_inflation(&mut self, size: f64, inflation: f64, is_in_use: bool) {
-        if (self
-            .threshold_bytes
-            .take_if(|bytes| self.bytes >= 0.7 * *bytes))
-        .is_some()
-        {
+        let is_near = |threshold: &mut f64| self.bytes >= 0.7 * *threshold;
+        if self.threshold_bytes.take_if(is_near).is_some() {
             self.is_saturated = true;
             self.ramp_share = self.ramp_share.min(0.125);
         }

@@ -373,12 +373,12 @@ impl Owner {
 
     /// Returns whether the record is durable.
     pub async fn append_record(&self, (position, record): (Position, LogRecord)) -> bool {
-        let rival = self
+        let conflicting_record = self
             .log
             .create_record(position, &record.encode(), PRIORITY)
             .await
             .unwrap();
-        rival.is_none() && self.log.apply(position, record).unwrap()
+        conflicting_record.is_none() && self.log.apply(position, record).unwrap()
     }
 
     pub async fn commit(&mut self, write: &Write, txid_count: u64) {

@@ -1,22 +1,22 @@
-//! Reads pages of one layer by ranged requests, located through its page index.
+//! Opens one layer from its trailer, and reads its frames by ranged requests.
+
+mod index;
 
 use std::{
     collections::{BTreeMap, HashMap},
     fs::File,
     ops::Range,
-    os::unix::fs::FileExt,
-    path::Path,
     sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
 use pagefill_format::{
     FormatError, LayerDescriptor, LayerId, LayerImage, LayerKind, LayerSummary, PageNumber,
-    PageSize, SEGMENT_BYTES,
+    PageSize, SEGMENT_BYTES, Subtree,
     envelope::Envelope,
     frame::{Frame, measure_whole_frames},
-    page_index::{BLOCK_BYTES, ENTRIES_PER_BLOCK, IndexBlock, get_index_length},
+    page_index::{BLOCK_BYTES, IndexBlock, get_index_length},
 };
 use pagefill_store::Priority;
 use parking_lot::Mutex;
@@ -24,19 +24,9 @@ use roaring::RoaringBitmap;
 
 use crate::{
     FrameRun, StorageError, TenantBucket,
-    bucket::{blame_object, retry_corrupt_read},
-    image::create_unlinked_file,
+    bucket::{report_corruption, retry_corrupt_read},
     reads::coalesce_ranges,
-    run_blocking,
 };
-
-const MAX_CACHED_BLOCK_COUNT: usize = 128;
-const INDEX_READ_BYTES: u64 = 256 * BLOCK_BYTES;
-const INDEX_READ_CONCURRENCY: usize = 16;
-/// A batch is located without yielding, so it is kept to a few milliseconds.
-const PAGES_PER_PLANNING_BATCH: usize = 1 << 14;
-/// The size of a bulk read: small enough that it never holds a link for long.
-const BULK_READ_BYTES: u64 = 1 << 20;
 
 /// Where the pages below one lowest interior page are stored.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +64,24 @@ fn verify_blocks(layer_id: LayerId, first_number: u64, bytes: &[u8]) -> Result<(
     (first_number..)
         .zip(bytes.chunks(BLOCK_BYTES as usize))
         .try_for_each(|(number, block)| IndexBlock::parse(layer_id, number, block).map(drop))
+}
+
+/// Returns the extent of each subtree, sorted by root, and the offset at which the last one ends.
+fn locate_subtrees(subtrees: &[Subtree]) -> (Vec<SubtreeExtent>, u64) {
+    let mut extents = Vec::with_capacity(subtrees.len());
+    let mut end = 0u64;
+    for subtree in subtrees {
+        let (start, leaf_end) = (end, end.saturating_add(subtree.leaf_length));
+        end = leaf_end.saturating_add(subtree.overflow_length);
+        extents.push(SubtreeExtent {
+            root: subtree.root,
+            start,
+            leaf_end,
+            end,
+        });
+    }
+    extents.sort_unstable_by_key(|extent| extent.root);
+    (extents, end)
 }
 
 async fn read_segments(
@@ -147,7 +155,7 @@ impl Layer {
         );
         Self::parse(bucket, page_size, image)
             .map(Arc::new)
-            .map_err(blame_object(&key))
+            .map_err(report_corruption(&key))
     }
 
     fn parse(
@@ -186,20 +194,7 @@ impl Layer {
             );
         }
 
-        let mut subtrees = Vec::with_capacity(summary.subtrees.len());
-        let mut end = 0u64;
-        for subtree in &summary.subtrees {
-            let (start, leaf_end) = (end, end.saturating_add(subtree.leaf_length));
-            end = leaf_end.saturating_add(subtree.overflow_length);
-            subtrees.push(SubtreeExtent {
-                root: subtree.root,
-                start,
-                leaf_end,
-                end,
-            });
-        }
-        subtrees.sort_unstable_by_key(|subtree| subtree.root);
-
+        let (subtrees, end) = locate_subtrees(&summary.subtrees);
         let is_consistent = trailer.len() as u64 == descriptor.length - descriptor.trailer_offset
             && summary.nonce == descriptor.id.nonce
             && end <= summary.index_offset
@@ -250,7 +245,7 @@ impl Layer {
             .bucket
             .format_segment_key(id, range.start / SEGMENT_BYTES);
         let mismatch = || {
-            blame_object(&key)(FormatError::malformed(
+            report_corruption(&key)(FormatError::malformed(
                 "layer trailer",
                 "it differs from its copy",
             ))
@@ -381,192 +376,5 @@ impl Layer {
             .read_verified(range.start..end, priority, verify)
             .await?;
         Ok(self.to_frame_run(bytes.slice(..measure(&bytes))))
-    }
-
-    fn get_block_range(&self, block_number: u64) -> Range<u64> {
-        let start = self.index_range.start + block_number * BLOCK_BYTES;
-        start..(start + BLOCK_BYTES).min(self.index_range.end)
-    }
-
-    /// Reads whole index blocks, and returns each with its number.
-    async fn read_blocks(
-        &self,
-        range: Range<u64>,
-        priority: Priority,
-    ) -> Result<Vec<(u64, Bytes)>, StorageError> {
-        let first_block_number = (range.start - self.index_range.start) / BLOCK_BYTES;
-        let verify = |bytes: &[u8]| verify_blocks(self.get_id(), first_block_number, bytes);
-        let bytes = self.read_verified(range, priority, verify).await?;
-        Ok((first_block_number..)
-            .zip(
-                bytes
-                    .chunks(BLOCK_BYTES as usize)
-                    .map(Bytes::copy_from_slice),
-            )
-            .collect())
-    }
-
-    fn get_local_block(&self, block_number: u64) -> Option<Bytes> {
-        let range = self.get_block_range(block_number);
-        let read_from_file = || {
-            let mut block = vec![0; (range.end - range.start) as usize];
-            self.index_file
-                .get()?
-                .read_exact_at(&mut block, block_number * BLOCK_BYTES)
-                .ok()?;
-            IndexBlock::parse(self.get_id(), block_number, &block)
-                .is_ok()
-                .then(|| block.into())
-        };
-        let read_from_cache = || self.cached_blocks.lock().get(&block_number).cloned();
-        self.get_trailer_bytes(&range)
-            .or_else(read_from_file)
-            .or_else(read_from_cache)
-    }
-
-    /// Returns whether `locate_pages` needs no request.
-    pub fn is_index_local(&self) -> bool {
-        self.index_range.start >= self.descriptor.trailer_offset || self.index_file.get().is_some()
-    }
-
-    /// Returns the disk space that the index occupies.
-    pub fn get_index_file_length(&self) -> u64 {
-        self.index_file
-            .get()
-            .map_or(0, |_| self.index_range.end - self.index_range.start)
-    }
-
-    /// Copies the index to an unlinked file in `directory`, so that later lookups need no request.
-    pub async fn download_index(
-        &self,
-        directory: &Path,
-        priority: Priority,
-    ) -> Result<(), StorageError> {
-        if self.is_index_local() {
-            return Ok(());
-        }
-        let file = Arc::new(create_unlinked_file(directory).await?);
-        let copy_blocks = async |start: u64| {
-            let range = start..(start + INDEX_READ_BYTES).min(self.index_range.end);
-            let (blocks, file) = (self.read_blocks(range, priority).await?, file.clone());
-            let write = move || {
-                blocks
-                    .iter()
-                    .try_for_each(|(number, block)| file.write_all_at(block, number * BLOCK_BYTES))
-            };
-            run_blocking(write)
-                .await
-                .map_err(StorageError::for_path(directory))
-        };
-        let starts = self.index_range.clone().step_by(INDEX_READ_BYTES as usize);
-        stream::iter(starts)
-            .map(Ok)
-            .try_for_each_concurrent(INDEX_READ_CONCURRENCY, copy_blocks)
-            .await?;
-        if let Some(file) = Arc::into_inner(file) {
-            self.index_file.get_or_init(|| file);
-        }
-        self.cached_blocks.lock().clear();
-        Ok(())
-    }
-
-    /// Returns the frames that hold `pages`, which must be in this layer and ascending.
-    /// The index blocks that are not local are read in one round of requests.
-    pub async fn locate_pages(
-        &self,
-        pages: &[PageNumber],
-        priority: Priority,
-    ) -> Result<Vec<Range<u64>>, StorageError> {
-        let mut frames = Vec::with_capacity(pages.len());
-        let mut ranks = Vec::with_capacity(pages.len());
-        let mut cursor: Option<(PageNumber, u64)> = None;
-        for &page_number in pages {
-            let rank = match cursor {
-                Some((previous, rank)) if previous + 1 == page_number => rank + 1,
-                _ => self.pages.rank(page_number) - 1,
-            };
-            cursor = Some((page_number, rank));
-            match self.boot_frames.get(&page_number) {
-                Some(frame) => frames.push(frame.clone()),
-                None => ranks.push(rank),
-            }
-        }
-        let group_ranks =
-            || ranks.chunk_by(|left, right| left / ENTRIES_PER_BLOCK == right / ENTRIES_PER_BLOCK);
-        let mut blocks = BTreeMap::new();
-        let mut remote_ranges = Vec::new();
-        for block_number in group_ranks().map(|ranks| ranks[0] / ENTRIES_PER_BLOCK) {
-            match self.get_local_block(block_number) {
-                Some(block) => blocks.extend([(block_number, block)]),
-                None => remote_ranges.push(self.get_block_range(block_number)),
-            }
-        }
-        let reads = coalesce_ranges(remote_ranges, 16 * BLOCK_BYTES, INDEX_READ_BYTES);
-        for (block_number, block) in try_join_all(
-            reads
-                .into_iter()
-                .map(|range| self.read_blocks(range, priority)),
-        )
-        .await?
-        .concat()
-        {
-            let mut cached_blocks = self.cached_blocks.lock();
-            if cached_blocks.len() >= MAX_CACHED_BLOCK_COUNT {
-                cached_blocks.clear();
-            }
-            cached_blocks.insert(block_number, block.clone());
-            blocks.insert(block_number, block);
-        }
-        for ranks in group_ranks() {
-            let block_number = ranks[0] / ENTRIES_PER_BLOCK;
-            let block = IndexBlock::parse(self.get_id(), block_number, &blocks[&block_number])?;
-            for rank in ranks {
-                frames.push(block.get_frame_range(*rank, self.index_range.start)?);
-            }
-        }
-        Ok(frames)
-    }
-
-    /// Returns reads of about `BULK_READ_BYTES` or less that cover `pages`, in storage order.
-    pub async fn plan_bulk_reads(
-        &self,
-        pages: &RoaringBitmap,
-        priority: Priority,
-    ) -> Result<Vec<Range<u64>>, StorageError> {
-        let mut page_numbers = pages.iter();
-        let batches = std::iter::from_fn(move || {
-            Some(
-                page_numbers
-                    .by_ref()
-                    .take(PAGES_PER_PLANNING_BATCH)
-                    .collect::<Vec<_>>(),
-            )
-            .filter(|batch| !batch.is_empty())
-        });
-        let locate_batch =
-            |batch: Vec<PageNumber>| async move { self.locate_pages(&batch, priority).await };
-        let concurrency = if self.is_index_local() {
-            1
-        } else {
-            4 * INDEX_READ_CONCURRENCY
-        };
-        let mut located = stream::iter(batches)
-            .map(locate_batch)
-            .buffer_unordered(concurrency)
-            .boxed();
-        let mut reads = BTreeMap::<_, Range<u64>>::new();
-        while let Some(frames) = located.try_next().await? {
-            for frame in frames {
-                // The index lies between the other frames and the boot frames, so no read spans both.
-                let key = (
-                    frame.start >= self.index_range.end,
-                    frame.start / BULK_READ_BYTES,
-                );
-                let read = reads.entry(key).or_insert(frame.clone());
-                *read = read.start.min(frame.start)..read.end.max(frame.end);
-            }
-            tokio::task::yield_now().await;
-        }
-        Ok(reads.into_values().collect())
     }
 }
