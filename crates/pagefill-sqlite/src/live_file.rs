@@ -92,15 +92,11 @@ impl DatabaseFile for LiveFile {
 
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
         // SQLite reads the header once without a lock, to learn the page size.
-        let unlocked = self
-            .transaction
-            .is_none()
-            .then(|| Transaction::begin(&self.volume));
-        let transaction = self
-            .transaction
-            .as_ref()
-            .or(unlocked.as_ref())
-            .expect("one of the two exists");
+        let mut unlocked = None;
+        let transaction = match &self.transaction {
+            Some(transaction) => transaction,
+            None => unlocked.insert(Transaction::begin(&self.volume)),
+        };
         transaction.read(offset, buffer, |snapshot, page_number, page| {
             self.misses.observe_read(page_number);
             let txid = loop {

@@ -30,8 +30,8 @@ pub(crate) struct MissResolver {
     run_ahead: Arc<RunAhead>,
     workload: Option<Arc<Workload>>,
     budget: Budget,
-    /// Misses in a row that run-ahead did not foresee. It is tried again at each power of two.
-    unforeseen_count: u32,
+    /// Misses in a row that run-ahead did not predict. It is tried again at each power of two.
+    unpredicted_count: u32,
     read_ahead_bytes: u64,
     scans: Vec<Scan>,
     pub statistics: MissStatistics,
@@ -62,7 +62,7 @@ impl MissResolver {
             run_ahead,
             workload,
             budget: Budget::INITIAL,
-            unforeseen_count: 0,
+            unpredicted_count: 0,
             read_ahead_bytes: 0,
             scans: Vec::new(),
             statistics: MissStatistics::default(),
@@ -102,18 +102,19 @@ impl MissResolver {
     }
 
     fn find_misses(&mut self, page_number: PageNumber) -> Findings {
-        let is_worth_trying = self.unforeseen_count == 0 || self.unforeseen_count.is_power_of_two();
-        let findings = match self.workload.as_ref().filter(|_| is_worth_trying) {
+        let should_speculate =
+            self.unpredicted_count == 0 || self.unpredicted_count.is_power_of_two();
+        let findings = match self.workload.as_ref().filter(|_| should_speculate) {
             Some(workload) => self.run_ahead.speculate(workload, self.budget),
             None => Findings::default(),
         };
         self.budget = self.budget.grow(&findings);
-        let is_foreseen = findings.tree_pages.contains(&page_number)
+        let is_predicted = findings.tree_pages.contains(&page_number)
             || findings.other_pages.contains(&page_number);
-        self.unforeseen_count = if is_foreseen {
+        self.unpredicted_count = if is_predicted {
             0
         } else {
-            self.unforeseen_count + 1
+            self.unpredicted_count + 1
         };
         findings
     }
@@ -148,7 +149,7 @@ impl MissResolver {
                 return Ok(());
             }
         }
-        // What nothing foresaw is probably an overflow chain or a scan, and both continue in storage order.
+        // An unpredicted miss is probably an overflow chain or a scan, and both continue in storage order.
         if !is_tree_page && self.run_ahead.is_enabled() {
             self.read_ahead_bytes =
                 (self.read_ahead_bytes * 4).clamp(MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES);
@@ -159,7 +160,7 @@ impl MissResolver {
             } else {
                 self.read_ahead_bytes
             },
-            read_behind_bytes: if self.unforeseen_count > 2 {
+            read_behind_bytes: if self.unpredicted_count > 2 {
                 self.read_ahead_bytes
             } else {
                 0

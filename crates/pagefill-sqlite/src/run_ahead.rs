@@ -1,6 +1,6 @@
 //! Run-ahead: finds many of a request's misses at once, where SQLite alone finds one at a time.
 //!
-//! The request runs on a throwaway connection whose file answers each miss with a placeholder. The
+//! The request runs on a separate connection whose file answers each miss with a placeholder. The
 //! only thing that leaves that connection is `Findings`, which holds page numbers and no contents.
 
 use std::{
@@ -57,16 +57,20 @@ impl Budget {
 
     /// Each round starts the request again, so geometric growth keeps the total work linear.
     pub fn grow(self, findings: &Findings) -> Self {
+        let (cost_factor, step_factor) = match findings {
+            Findings {
+                is_over_miss_budget: true,
+                ..
+            } => (8, 3),
+            Findings {
+                is_over_step_budget: true,
+                ..
+            } => (1, 3),
+            _ => (1, 1),
+        };
         Self {
-            miss_cost: (self.miss_cost * if findings.is_over_miss_budget { 8 } else { 1 })
-                .min(Self::MAXIMUM.miss_cost),
-            step_count: (self.step_count
-                * if findings.is_over_miss_budget || findings.is_over_step_budget {
-                    3
-                } else {
-                    1
-                })
-            .min(Self::MAXIMUM.step_count),
+            miss_cost: (self.miss_cost * cost_factor).min(Self::MAXIMUM.miss_cost),
+            step_count: (self.step_count * step_factor).min(Self::MAXIMUM.step_count),
         }
     }
 }
@@ -176,12 +180,10 @@ impl Trace {
 
     fn record_miss(&mut self, page_number: PageNumber, is_tree_page: bool, cost: usize) {
         if self.missed_pages.insert(page_number) {
-            if is_tree_page {
-                &mut self.findings.tree_pages
-            } else {
-                &mut self.findings.other_pages
+            match is_tree_page {
+                true => self.findings.tree_pages.push(page_number),
+                false => self.findings.other_pages.push(page_number),
             }
-            .push(page_number);
             self.remaining_cost = self.remaining_cost.saturating_sub(cost);
             self.findings.is_over_miss_budget = self.remaining_cost == 0;
         }
@@ -280,15 +282,11 @@ impl DatabaseFile for SpeculativeFile {
             buffer.fill(0xff);
             return Ok(true);
         }
-        let unlocked = self
-            .transaction
-            .is_none()
-            .then(|| Transaction::begin(&self.volume));
-        let transaction = self
-            .transaction
-            .as_ref()
-            .or(unlocked.as_ref())
-            .expect("one of the two exists");
+        let mut unlocked = None;
+        let transaction = match &self.transaction {
+            Some(transaction) => transaction,
+            None => unlocked.insert(Transaction::begin(&self.volume)),
+        };
         transaction.read(offset, buffer, |snapshot, page_number, page| {
             self.trace
                 .read_page(&self.volume, snapshot, page_number, page)
@@ -348,7 +346,7 @@ impl RunAhead {
         std::mem::take(&mut *self.idle_speculators.lock());
     }
 
-    /// Runs `workload` against the pages at hand, and returns the pages that it would have to wait for.
+    /// Runs `workload` against the local pages, and returns the pages that it would have to wait for.
     pub fn speculate(&self, workload: &Workload, budget: Budget) -> Findings {
         if !self.is_enabled() {
             return Findings::default();

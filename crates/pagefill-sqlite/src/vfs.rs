@@ -122,10 +122,9 @@ unsafe extern "C" fn open_file(
                     },
                     file,
                 });
-                output_flags
-                    .as_mut()
-                    .into_iter()
-                    .for_each(|output_flags| *output_flags = flags);
+                if let Some(output_flags) = output_flags.as_mut() {
+                    *output_flags = flags;
+                }
                 ffi::SQLITE_OK
             }
             // Only temporary files have no name, so no SQL can reach a path on the server.

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use pagefill_format::PageNumber;
 use pagefill_storage::{StorageError, run_blocking};
 use parking_lot::MutexGuard;
@@ -27,6 +28,16 @@ impl Volume {
         let result = result.map_err(StorageError::for_path(&self.file.get_path()));
         *self.disk_error.lock() = result.as_ref().err().map(ToString::to_string);
         Ok(result?)
+    }
+
+    /// Resizes the file to `page_count` pages and writes `pages`. The caller holds the file lock.
+    fn write_pages(
+        &self,
+        page_count: u32,
+        pages: &[(PageNumber, Bytes)],
+    ) -> Result<(), VolumeError> {
+        let result = self.file.resize(page_count);
+        self.record_disk_result(result.and_then(|()| self.file.write_pages(pages)))
     }
 
     /// Takes the file lock, and sets the incomplete marker before a file with holes can be changed.
@@ -84,11 +95,7 @@ impl Volume {
             .into_iter()
             .take_while(|(page_number, _)| *page_number <= page_count)
             .collect();
-        self.record_disk_result(
-            self.file
-                .resize(page_count)
-                .and_then(|()| self.file.write_pages(&pages)),
-        )?;
+        self.write_pages(page_count, &pages)?;
 
         let mut state = self.state.write();
         if state.generation == generation {
@@ -118,11 +125,7 @@ impl Volume {
                 return Ok(());
             };
             next_page_number = last_page_number + 1;
-            self.record_disk_result(
-                self.file
-                    .resize(page_count)
-                    .and_then(|()| self.file.write_pages(&pages)),
-            )?;
+            self.write_pages(page_count, &pages)?;
 
             let mut state = self.state.write();
             if state.generation == generation {
@@ -232,7 +235,10 @@ impl Volume {
 
     pub(crate) async fn run_disk_maintenance(self: Arc<Self>) {
         let log_failure = |result: Result<(), VolumeError>| {
-            result.inspect_err(|error| tracing::warn!(tenant = %self.log.bucket.tenant, %error, "disk write failed")).is_err()
+            if let Err(error) = &result {
+                tracing::warn!(tenant = %self.log.bucket.tenant, %error, "disk write failed");
+            }
+            result.is_err()
         };
         let run_checkpoints = async {
             loop {

@@ -12,7 +12,7 @@ use pagefill_store::Priority;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
-use crate::{Volume, VolumeError};
+use crate::{Volume, VolumeError, state::State};
 
 /// A missing lowest interior page is read together with its leaves, up to this size.
 const MAX_DESCENT_BYTES: u64 = 2 << 20;
@@ -61,12 +61,23 @@ pub struct FetchOptions {
     pub read_behind_bytes: u64,
 }
 
+/// Fails if there is a page that no layer holds.
+pub(crate) fn check_unassigned_pages(pages: &RoaringBitmap) -> Result<(), VolumeError> {
+    match pages.min() {
+        Some(page_number) => Err(VolumeError::Fetch {
+            page_number,
+            cause: "no layer of the backup holds it".into(),
+        }),
+        None => Ok(()),
+    }
+}
+
 impl Volume {
     pub(crate) fn get_base_stack(&self) -> Arc<LayerStack> {
         self.state.read().base.stack.clone()
     }
 
-    pub(crate) fn has_staging_room(&self, state: &crate::state::State) -> bool {
+    pub(crate) fn has_staging_capacity(&self, state: &State) -> bool {
         self.page_size.to_byte_count(state.staged.len() as u64) <= MAX_STAGED_BYTES
     }
 
@@ -81,7 +92,7 @@ impl Volume {
         let pages = frames.decode(|page_number| {
             is_requested(page_number) && self.state.read().accepts_page(layer_id, page_number)
         })?;
-        if !self.has_staging_room(&self.state.read()) {
+        if !self.has_staging_capacity(&self.state.read()) {
             self.flush_staged_pages()?;
         }
         let mut state = self.state.write();
@@ -144,7 +155,7 @@ impl Volume {
     }
 
     /// Starts reading the subtree of `root` in every layer that has part of it. That takes no index,
-    /// and brings the leaf that the query wants next.
+    /// and brings the leaf that the query reads next.
     fn start_descent(
         self: &Arc<Self>,
         stack: &LayerStack,
@@ -179,16 +190,11 @@ impl Volume {
                     .ok()?;
                 let is_duplicated = MAX_DESCENT_BYTES_IN_FLIGHT - budget.available_permits()
                     <= MAX_DUPLICATED_DESCENT_BYTES;
-                let read = self.start_read(
-                    layer,
-                    range.clone(),
-                    0,
-                    if is_duplicated {
-                        Priority::Urgent
-                    } else {
-                        Priority::Commit
-                    },
-                );
+                let priority = match is_duplicated {
+                    true => Priority::Urgent,
+                    false => Priority::Commit,
+                };
+                let read = self.start_read(layer, range.clone(), 0, priority);
                 tokio::spawn(read.clone().map(move |_| drop(permit)));
                 Some(read)
             });
@@ -221,12 +227,7 @@ impl Volume {
             }
         }
         let (assignments, unassigned_pages) = stack.assign_pages(indexed_pages);
-        if let Some(page_number) = unassigned_pages.min() {
-            return Err(VolumeError::Fetch {
-                page_number,
-                cause: "no layer of the backup holds it".into(),
-            });
-        }
+        check_unassigned_pages(&unassigned_pages)?;
         let fetch_from_layer = |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
             let frames = layer
                 .locate_pages(&pages.iter().collect::<Vec<_>>(), priority)
@@ -244,7 +245,8 @@ impl Volume {
                 .collect();
             try_join_all(reads).await
         };
-        tokio::try_join!(biased; try_join_all(descents), try_join_all(assignments.into_iter().map(fetch_from_layer))).map(drop)
+        let indexed_reads = try_join_all(assignments.into_iter().map(fetch_from_layer));
+        tokio::try_join!(biased; try_join_all(descents), indexed_reads).map(drop)
     }
 
     /// Returns once no page of `pages` needs a fetch, whoever fetches it.

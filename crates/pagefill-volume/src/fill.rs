@@ -14,9 +14,10 @@ use pagefill_store::Priority;
 use roaring::{MultiOps, RoaringBitmap};
 use tokio::sync::Semaphore;
 
-use crate::{Volume, VolumeError};
-
-use crate::fetch::MAX_DESCENT_BYTES_IN_FLIGHT;
+use crate::{
+    Volume, VolumeError,
+    fetch::{MAX_DESCENT_BYTES_IN_FLIGHT, check_unassigned_pages},
+};
 
 const READS_PER_VOLUME: usize = 128;
 const READS_PER_SERVER: usize = 192;
@@ -82,7 +83,7 @@ impl Volume {
             / self.page_size.get() as u64
     }
 
-    /// Gives the hot set what the skeleton leaves of the budget, less some room for new commits.
+    /// Gives the hot set what the skeleton leaves of the budget, less a reserve for new commits.
     pub(crate) fn resize_hot_set(&self) {
         let stack = self.get_base_stack();
         let budget = self.get_standby_page_budget(&stack);
@@ -98,10 +99,9 @@ impl Volume {
         pages: RoaringBitmap,
         is_dense: bool,
     ) -> Result<(), VolumeError> {
-        let priority = if is_dense {
-            Priority::Fill
-        } else {
-            Priority::Upkeep
+        let (priority, concurrency) = match is_dense {
+            true => (Priority::Fill, READS_PER_VOLUME),
+            false => (Priority::Upkeep, READS_PER_VOLUME / 4),
         };
         let absent_pages = (pages & stack.list_pages()) - &self.state.read().present;
         let (assignments, unassigned_pages) = stack.assign_pages(absent_pages);
@@ -122,11 +122,7 @@ impl Volume {
                     .map(move |range| Ok((layer.clone(), pages.clone(), range))),
             ))
         };
-        let copy_range = |(layer, pages, range): (
-            Arc<Layer>,
-            Arc<RoaringBitmap>,
-            std::ops::Range<u64>,
-        )| async move {
+        let copy_range = |(layer, pages, range): (Arc<Layer>, Arc<RoaringBitmap>, _)| async move {
             // Sparse reads are not counted, or a standby's upkeep would queue behind every fill.
             let _read = if is_dense {
                 self.limits.reads.acquire().await.ok()
@@ -160,22 +156,9 @@ impl Volume {
             .try_flatten()
             .boxed();
         reads
-            .try_for_each_concurrent(
-                if is_dense {
-                    READS_PER_VOLUME
-                } else {
-                    READS_PER_VOLUME / 4
-                },
-                copy_range,
-            )
+            .try_for_each_concurrent(concurrency, copy_range)
             .await?;
-        match unassigned_pages.min() {
-            Some(page_number) => Err(VolumeError::Fetch {
-                page_number,
-                cause: "no layer of the backup holds it".into(),
-            }),
-            None => Ok(()),
-        }
+        check_unassigned_pages(&unassigned_pages)
     }
 
     /// Returns the pages that every standby keeps: interior pages, schema, and what an insert allocates first.

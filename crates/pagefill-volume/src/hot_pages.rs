@@ -111,7 +111,7 @@ impl Volume {
                 .filter(is_same_version);
             if contents.len() == self.page_size.get()
                 && layer_id.is_some_and(|id| state.accepts_page(id, page_number))
-                && self.has_staging_room(&state)
+                && self.has_staging_capacity(&state)
             {
                 state.staged.insert(page_number, contents);
             }

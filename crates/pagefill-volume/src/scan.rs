@@ -6,7 +6,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use futures::future::join_all;
 use pagefill_format::{PageNumber, PageSource, btree::BtreePage, list_tree_level};
-use pagefill_storage::Layer;
+use pagefill_storage::{Layer, SubtreeExtent};
 use pagefill_store::Priority;
 
 use crate::{
@@ -131,6 +131,13 @@ impl Scan {
         }
     }
 
+    fn get_read_end(&self, extent: SubtreeExtent) -> u64 {
+        match self.includes_overflow {
+            true => extent.end,
+            false => extent.leaf_end,
+        }
+    }
+
     /// Requests the rest of the window once a third of it is free, so that reads stay large.
     fn request_window(&mut self) {
         let stack = self.volume.get_base_stack();
@@ -140,14 +147,14 @@ impl Scan {
         let window = self.subtree_roots[self.current_index..]
             .iter()
             .take(WINDOW_GROWTH * (self.current_index + 1));
-        let window_length = window
-            .take_while(|root| {
-                let is_within_limit = window_bytes < max_window_bytes;
-                let extent = stack.layers.iter().find_map(|layer| layer.find_subtree(**root));
-                window_bytes += extent.map_or(0, |extent| if self.includes_overflow { extent.end } else { extent.leaf_end } - extent.start);
-                is_within_limit
-            })
-            .count();
+        let is_within_limit = |root: &&PageNumber| {
+            let has_capacity = window_bytes < max_window_bytes;
+            let mut layers = stack.layers.iter();
+            let extent = layers.find_map(|layer| layer.find_subtree(**root));
+            window_bytes += extent.map_or(0, |extent| self.get_read_end(extent) - extent.start);
+            has_capacity
+        };
+        let window_length = window.take_while(is_within_limit).count();
         let end = self.current_index + window_length;
         let is_last_window = end == self.subtree_roots.len();
         if self.requested_count >= end
@@ -168,11 +175,7 @@ impl Scan {
                 } else {
                     extent.start
                 };
-                let end = if self.includes_overflow {
-                    extent.end
-                } else {
-                    extent.leaf_end
-                };
+                let end = self.get_read_end(extent);
                 // A larger extent is left to the miss path, which reads it in pieces.
                 ranges.extend(
                     (start < end && end - start <= MAX_WINDOW_BYTES / 4).then_some(start..end),

@@ -138,7 +138,8 @@ impl Snapshot {
             if !std::mem::replace(&mut has_failed, true) {
                 continue;
             }
-            tracing::warn!(tenant = %self.volume.log.bucket.tenant, page_number, "a local page is damaged and will be fetched again");
+            let tenant = &self.volume.log.bucket.tenant;
+            tracing::warn!(%tenant, page_number, "a local page is damaged and will be fetched again");
             metrics::counter!("pagefill_damaged_local_pages_total").increment(1);
             self.volume.state.write().present.remove(page_number);
             self.volume.pages_lost.notify_one();

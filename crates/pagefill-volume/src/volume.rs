@@ -94,15 +94,10 @@ impl Volume {
             base.stack.get_page_count(),
             presence.is_some(),
         );
-        let present = presence.map_or_else(
-            Default::default,
-            |Presence {
-                 mut pages, mark, ..
-             }| {
-                drop_changed_pages(&mut pages, &base.stack, mark.txid);
-                pages
-            },
-        );
+        let present = presence.map_or_else(Default::default, |mut presence| {
+            drop_changed_pages(&mut presence.pages, &base.stack, presence.mark.txid);
+            presence.pages
+        });
         let mut file = LocalFile::new(directory, &tenant, page_size);
         if keeps_pages {
             let open = move || {
@@ -161,8 +156,12 @@ impl Volume {
             let _locks = (volume.sync_lock.lock(), volume.file_lock.lock());
             let was_open = !volume.closing.is_cancelled();
             volume.closing.cancel();
-            if was_open && !keeps_files && let Err(error) = volume.file.delete() {
-                tracing::warn!(directory = %volume.file.directory.display(), %error, "cannot delete a volume");
+            if was_open
+                && !keeps_files
+                && let Err(error) = volume.file.delete()
+            {
+                let directory = volume.file.directory.display();
+                tracing::warn!(%directory, %error, "cannot delete a volume");
             }
         })
         .await;
@@ -189,7 +188,7 @@ impl Volume {
             .any(|layer| layer.find_subtree(page_number).is_some())
     }
 
-    pub fn get_head_txid(&self) -> Txid {
+    fn get_head_txid(&self) -> Txid {
         self.state.read().get_head().0
     }
 
