@@ -59,7 +59,7 @@ impl Node {
             .map(drop)
     }
 
-    async fn ask_for_status(
+    async fn request_status(
         &self,
         tenant: &TenantName,
         route: Option<Route>,
@@ -85,7 +85,7 @@ impl Node {
         &self,
         tenant: &TenantName,
     ) -> Result<TenantStatus, RequestError> {
-        if let Some(status) = self.ask_for_status(tenant, self.get_route(tenant)).await {
+        if let Some(status) = self.request_status(tenant, self.get_route(tenant)).await {
             return Ok(status);
         }
         let log =
@@ -101,7 +101,7 @@ impl Node {
         };
         self.learn_route(tenant, route.clone());
         Ok(self
-            .ask_for_status(tenant, Some(route))
+            .request_status(tenant, Some(route))
             .await
             .unwrap_or(status))
     }
@@ -136,24 +136,21 @@ impl Node {
 
     pub async fn list_nodes(&self) -> Result<Vec<NodeStatus>, RequestError> {
         let describe_node = async |member: &NodeIdentity| {
-            let (state, load, failover_count, recent_failovers) =
-                match self.peers.call_live(member, Request::DescribeNode).await {
-                    Ok(Reply::Node {
-                        load,
-                        failover_count,
-                        recent_failovers,
-                    }) => (
-                        if load.is_draining {
-                            NodeState::Draining
-                        } else {
-                            NodeState::Up
-                        },
-                        load,
-                        failover_count,
-                        recent_failovers,
-                    ),
-                    _ => (NodeState::Unreachable, Default::default(), 0, Vec::new()),
-                };
+            let reply = self.peers.call_live(member, Request::DescribeNode).await;
+            let (state, load, failover_count, recent_failovers) = match reply {
+                Ok(Reply::Node {
+                    load,
+                    failover_count,
+                    recent_failovers,
+                }) => {
+                    let state = match load.is_draining {
+                        true => NodeState::Draining,
+                        false => NodeState::Up,
+                    };
+                    (state, load, failover_count, recent_failovers)
+                }
+                _ => (NodeState::Unreachable, Default::default(), 0, Vec::new()),
+            };
             NodeStatus {
                 id: member.id.clone(),
                 rack: member.rack.clone(),
@@ -196,7 +193,7 @@ impl Node {
     }
 
     /// Hands a tenant to its standby or another server. With none left, the tenant is closed.
-    async fn give_up_tenant(
+    async fn release_tenant(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         owner: &Owner,
@@ -224,11 +221,11 @@ impl Node {
             for replica in self.list_replicas() {
                 drop(replica.takeover_lock.lock().await);
             }
-            let give_up = |(replica, owner): (Arc<Replica>, Arc<Owner>)| async move {
-                self.give_up_tenant(&replica, &owner).await
+            let release = |(replica, owner): (Arc<Replica>, Arc<Owner>)| async move {
+                self.release_tenant(&replica, &owner).await
             };
             let results: Vec<_> = stream::iter(self.list_owners())
-                .map(give_up)
+                .map(release)
                 .buffer_unordered(HANDOVER_CONCURRENCY)
                 .collect()
                 .await;
@@ -279,18 +276,11 @@ impl Node {
             if owner.confirm_ownership(self, &replica).await.is_err() {
                 return Ok(Reply::Refused);
             }
+            let compact = |goal| owner.compact(self, &replica, goal);
             match operation {
                 Operation::Checkpoint => replica.volume.checkpoint_fully(READER_TIMEOUT).await?,
-                Operation::Compact => {
-                    owner
-                        .compact(self, &replica, CompactionGoal::ChangeFiles)
-                        .await?
-                }
-                Operation::Snapshot => {
-                    owner
-                        .compact(self, &replica, CompactionGoal::Snapshot)
-                        .await?
-                }
+                Operation::Compact => compact(CompactionGoal::ChangeFiles).await?,
+                Operation::Snapshot => compact(CompactionGoal::Snapshot).await?,
                 Operation::Gc => _ = owner.collect_garbage().await?,
                 Operation::PauseFill => owner.pause_fill().await,
                 Operation::ResumeFill => _ = owner.is_fill_paused.send_replace(false),
@@ -337,9 +327,9 @@ impl Node {
             return Ok(Reply::Refused);
         }
         drop(takeover);
-        let is_gone = finish_deletion(&bucket).await?;
+        let is_deleted = finish_deletion(&bucket).await?;
         self.close_replica(&replica, false).await;
-        if !is_gone {
+        if !is_deleted {
             // This server owned an earlier tenant of that name.
             return Ok(Reply::Refused);
         }

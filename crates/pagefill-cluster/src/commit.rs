@@ -132,7 +132,7 @@ impl Owner {
         Err(ErrorKind::Unavailable.with_message(format!("the write was refused: {cause}")))
     }
 
-    /// Calls `attempt` until it succeeds. A commit that is submitted cannot be taken back.
+    /// Calls `attempt` until it succeeds. A commit that is submitted cannot be cancelled.
     async fn retry_forever<T, F: Future<Output = Result<T, StorageError>>>(
         &self,
         attempt: impl Fn() -> F,
@@ -206,30 +206,23 @@ impl Owner {
         position: Position,
         group: Group,
     ) {
-        let (
-            log,
-            Group {
-                changes,
-                receipts,
-                standby,
-            },
-        ) = (&replica.log, group);
-        let layer = self.encode_layer(&replica, &changes).await;
+        let (log, standby) = (&replica.log, group.standby);
+        let layer = self.encode_layer(&replica, &group.changes).await;
         let record = LogRecord::Commit(Commit {
             timestamp_ms: get_unix_time_ms(),
             durable_slot_count: log.count_durable_slots(self.epoch),
             layer,
-            receipts,
+            receipts: group.receipts,
             standby: standby.clone(),
         });
         let bytes = record.encode();
-        let rival = self
+        let conflicting_record = self
             .retry_forever(|| log.create_record(position, &bytes, Priority::Commit))
             .await;
         if let Some(slot) = position.slot.checked_sub(1) {
             log.wait_past(Position { slot, ..position }).await;
         }
-        if rival.is_some() || log.apply(position, record).is_err() {
+        if conflicting_record.is_some() || log.apply(position, record).is_err() {
             return replica.depose(self.epoch);
         }
         metrics::counter!("pagefill_log_bytes_total").increment(bytes.len() as u64);
@@ -259,19 +252,13 @@ impl Owner {
         )
         .await;
         self.is_settled.send_replace(true);
-        let mut next_start = Instant::now();
+        let (epoch, mut next_start) = (self.epoch, Instant::now());
         for slot in 0u64.. {
             while self.commits.lock().group.is_none() {
                 self.commit_due.notified().await;
             }
             if let Some(slot) = slot.checked_sub(MAX_IN_FLIGHT_COUNT) {
-                replica
-                    .log
-                    .wait_past(Position {
-                        epoch: self.epoch,
-                        slot,
-                    })
-                    .await;
+                replica.log.wait_past(Position { epoch, slot }).await;
             }
             if next_start > Instant::now() {
                 sleep_until(next_start).await;
@@ -279,13 +266,13 @@ impl Owner {
             next_start = Instant::now() + GROUP_INTERVAL;
             let mut queue = self.commits.lock();
             let group = queue.group.take().unwrap_or_default();
-            if !group
-                .changes
-                .iter()
-                .map(|change| change.txid)
-                .eq((txid + 1..).take(group.changes.len()))
-            {
-                tracing::error!(tenant = %replica.tenant, txid, "a committed change was never submitted; giving up ownership");
+            let txids = group.changes.iter().map(|change| change.txid);
+            if !txids.eq((txid + 1..).take(group.changes.len())) {
+                tracing::error!(
+                    tenant = %replica.tenant,
+                    txid,
+                    "a committed change was never submitted; giving up ownership"
+                );
                 drop(queue);
                 return replica.depose(self.epoch);
             }
@@ -297,10 +284,7 @@ impl Owner {
             queue
                 .stall_deadlines
                 .push_back(Instant::now() + STALL_THRESHOLD + allowance);
-            let position = Position {
-                epoch: self.epoch,
-                slot,
-            };
+            let position = Position { epoch, slot };
             self.spawn(self.clone().append_group(replica.clone(), position, group));
         }
     }

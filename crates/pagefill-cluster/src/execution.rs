@@ -1,14 +1,11 @@
 //! Executes a pipeline on this server, and holds its response at the output gate.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use pagefill_format::{Epoch, RequestId, TenantName};
+use pagefill_format::{Epoch, RequestId, TenantName, Txid};
 use pagefill_hrana::{Access, Intent, StreamRequest, classify_requests};
-use pagefill_sqlite::{Connection, MissStatistics, Workload};
+use pagefill_sqlite::{Connection, Workload};
 use pagefill_storage::{ReceiptLookup, StorageError};
 use pagefill_store::Priority;
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
@@ -20,14 +17,13 @@ use crate::{
     message::{Attempt, Pipeline, Reply, Route},
     owner::{DURABILITY_TIMEOUT, GateError, Owner},
     replica::Replica,
+    request_log::log_slow_request,
     streams::report_expired_stream,
     takeover::TakeoverCause,
 };
 
 /// A read is run again when the volume or its owner changes under it.
 const MAX_READ_ATTEMPT_COUNT: usize = 4;
-const SLOW_REQUEST_LOG_INTERVAL: Duration = Duration::from_secs(5);
-const SLOW_REQUEST_THRESHOLD: Duration = Duration::from_millis(200);
 
 fn parse_workload(
     requests: &[u8],
@@ -45,44 +41,24 @@ fn parse_workload(
     }))
 }
 
-/// Logs where the time of a slow request went, and at debug level that of every request.
-fn log_slow_request(
+/// Waits until `txid` is durable. `has_committed` says whether the request itself committed.
+async fn wait_for_dependency(
     replica: &Replica,
-    role: &str,
-    [arrived_at, started_at, executed_at]: [Instant; 3],
-    misses: MissStatistics,
-) {
-    if misses.wait_count > 0 {
-        metrics::histogram!("pagefill_page_wait_seconds").record(misses.wait_time);
-    }
-    let is_due = || {
-        let mut last_log = replica.last_slow_request_log.lock();
-        let is_due = last_log.is_none_or(|time| time.elapsed() >= SLOW_REQUEST_LOG_INTERVAL);
-        *last_log = if is_due {
-            Some(Instant::now())
-        } else {
-            *last_log
+    owner: &Owner,
+    txid: Txid,
+    has_committed: bool,
+) -> Result<(), GateError> {
+    let timeout = DURABILITY_TIMEOUT + get_upload_allowance(replica.volume.get_change_bytes());
+    let durability = owner.wait_until_durable(txid, timeout);
+    durability.await.unwrap_or_else(|| {
+        let (kind, consequence) = match has_committed {
+            true => (ErrorKind::OutcomeUnknown, "it may still be applied"),
+            false => (ErrorKind::Unavailable, "the result depends on it"),
         };
-        is_due
-    };
-    if tracing::enabled!(tracing::Level::DEBUG)
-        || (arrived_at.elapsed() >= SLOW_REQUEST_THRESHOLD && is_due())
-    {
-        let to_ms = |duration: Duration| duration.as_micros() as f64 / 1000.0;
-        tracing::info!(
-            tenant = %replica.tenant,
-            role,
-            total_ms = to_ms(arrived_at.elapsed()),
-            before_sql_ms = to_ms(started_at - arrived_at),
-            sql_ms = to_ms((executed_at - started_at).saturating_sub(misses.wait_time + misses.run_ahead_time)),
-            run_ahead_ms = to_ms(misses.run_ahead_time),
-            page_wait_count = misses.wait_count,
-            page_wait_ms = to_ms(misses.wait_time),
-            gate_ms = to_ms(executed_at.elapsed()),
-            missing_page_count = replica.volume.count_missing_pages(),
-            "slow request"
-        );
-    }
+        Err(GateError::Failed(kind.with_message(format!(
+            "the object store has not confirmed a commit in {timeout:.0?}; {consequence}"
+        ))))
+    })
 }
 
 impl Node {
@@ -130,7 +106,7 @@ impl Node {
                 .is_some_and(Connection::holds_write_lock);
         if needs_write_lock {
             owner.check_write_backlog(&replica.volume)?;
-            // Writers fetch their pages side by side, and only then take turns.
+            // Writers fetch their pages concurrently, and only then queue for the write lock.
             replica.database.prefetch(&workload).await;
         }
         let (is_read_only, started_at) = (workload.intent == Intent::ReadOnly, Instant::now());
@@ -182,31 +158,11 @@ impl Node {
                 (Err(GateError::Failed(error)), _) => return Err(error),
             }
         }
-        let limit = DURABILITY_TIMEOUT + get_upload_allowance(replica.volume.get_change_bytes());
-        let report_timeout = |kind: ErrorKind, consequence: &str| {
-            kind.with_message(format!(
-                "the object store has not confirmed a commit in {limit:.0?}; {consequence}"
-            ))
-        };
-        let durability = owner
-            .wait_until_durable(outcome.dependency_txid, limit)
-            .await;
-        match (durability, outcome.has_committed) {
-            (Some(Ok(())), _) => {}
-            (Some(Err(_)), true) => return Ok(Some(Reply::Interrupted)),
-            (Some(Err(_)), false) => return Ok(None),
-            (None, true) => {
-                return Err(report_timeout(
-                    ErrorKind::OutcomeUnknown,
-                    "it may still be applied",
-                ));
-            }
-            (None, false) => {
-                return Err(report_timeout(
-                    ErrorKind::Unavailable,
-                    "the result depends on it",
-                ));
-            }
+        let has_committed = outcome.has_committed;
+        match wait_for_dependency(replica, owner, outcome.dependency_txid, has_committed).await {
+            Ok(()) => {}
+            Err(GateError::Deposed) => return Ok(has_committed.then_some(Reply::Interrupted)),
+            Err(GateError::Failed(error)) => return Err(error),
         }
         if let Some((stream_id, connection)) = outcome.stream {
             owner
@@ -236,7 +192,7 @@ impl Node {
         let workload = parse_workload(&pipeline.requests, None)?;
         {
             let mut follower = replica.follower.lock();
-            (follower.is_owner_wanted, follower.last_use) = (true, Instant::now());
+            (follower.is_owner_needed, follower.last_use) = (true, Instant::now());
         }
         replica.follower_wakeup.notify_one();
         self.overlap_prefetch(replica, Some(&workload), replica.probe_log())
@@ -306,15 +262,20 @@ impl Node {
         tokio::select! { biased; output = step => output, never = prefetch => never }
     }
 
-    /// Returns a route that the sender lacks, unless this server owns the tenant.
-    fn find_better_route(&self, tenant: &TenantName, known_route: Option<&Route>) -> Option<Route> {
-        let route = self
-            .get_route(tenant)
-            .filter(|route| route.supersedes(known_route))?;
-        route
-            .get_owner()
-            .is_some_and(|owner| *owner != self.identity)
-            .then_some(route)
+    /// Returns a redirect or a refusal if this server is not the owner and should not open the tenant.
+    fn find_redirect(&self, tenant: &TenantName, known_route: Option<&Route>) -> Option<Reply> {
+        if self.find_owner(tenant).is_some() {
+            return None;
+        }
+        self.get_route(tenant)
+            .filter(|route| route.supersedes(known_route))
+            .filter(|route| {
+                route
+                    .get_owner()
+                    .is_some_and(|owner| *owner != self.identity)
+            })
+            .map(Reply::Route)
+            .or_else(|| self.is_draining().then_some(Reply::Refused))
     }
 
     pub(crate) async fn handle_read(
@@ -325,13 +286,8 @@ impl Node {
     ) -> Result<Reply, RequestError> {
         let arrived_at = Instant::now();
         for _ in 0..MAX_READ_ATTEMPT_COUNT {
-            if self.find_owner(tenant).is_none() {
-                if let Some(route) = self.find_better_route(tenant, known_route.as_ref()) {
-                    return Ok(Reply::Route(route));
-                }
-                if self.is_draining() {
-                    return Ok(Reply::Refused);
-                }
+            if let Some(reply) = self.find_redirect(tenant, known_route.as_ref()) {
+                return Ok(reply);
             }
             let replica = self.open_replica(tenant, Priority::Urgent).await?;
             let _permits = self.admit_request(&replica)?;
@@ -425,13 +381,8 @@ impl Node {
         prefetch: Option<Bytes>,
         known_route: Option<Route>,
     ) -> Result<Reply, RequestError> {
-        if self.find_owner(tenant).is_none() {
-            if let Some(route) = self.find_better_route(tenant, known_route.as_ref()) {
-                return Ok(Reply::Route(route));
-            }
-            if self.is_draining() {
-                return Ok(Reply::Refused);
-            }
+        if let Some(reply) = self.find_redirect(tenant, known_route.as_ref()) {
+            return Ok(reply);
         }
         let open = || self.open_replica(tenant, Priority::Urgent);
         let acquire = async |replica: Arc<Replica>| {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use pagefill_format::{LogRecord, NodeIdentity, TenantName, envelope::Envelope};
+use pagefill_storage::StorageError;
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -23,7 +24,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_FAILURE_SILENCE: Duration = Duration::from_millis(1500);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica with no role is closed after this long without a request.
-const STRAY_TIMEOUT: Duration = Duration::from_secs(20);
+const IDLE_REPLICA_TIMEOUT: Duration = Duration::from_secs(20);
 /// A former owner keeps its whole file this long, in case the tenant is passed back.
 const RETURN_PERIOD: Duration = Duration::from_secs(90);
 
@@ -31,7 +32,7 @@ pub(crate) struct FollowerState {
     /// Whether the replica has ever been at the end of the log.
     pub has_caught_up: bool,
     /// Set by a request that this replica answered without an owner.
-    pub is_owner_wanted: bool,
+    pub is_owner_needed: bool,
     pub last_use: Instant,
     deposed_at: Option<Instant>,
     /// The owner's last update, without its records, and when it came.
@@ -43,7 +44,7 @@ impl FollowerState {
     pub fn new() -> Self {
         Self {
             has_caught_up: false,
-            is_owner_wanted: false,
+            is_owner_needed: false,
             last_use: Instant::now(),
             deposed_at: None,
             update: None,
@@ -51,7 +52,7 @@ impl FollowerState {
         }
     }
 
-    pub fn note_deposition(&mut self) {
+    pub fn record_deposition(&mut self) {
         *self = Self {
             deposed_at: Some(Instant::now()),
             ..Self::new()
@@ -62,7 +63,7 @@ impl FollowerState {
         self.deposed_at.is_some_and(|time| time.elapsed() < age)
     }
 
-    fn may_get_tenant_back(&self) -> bool {
+    fn may_regain_ownership(&self) -> bool {
         self.was_deposed_within(RETURN_PERIOD)
     }
 
@@ -88,9 +89,9 @@ impl Replica {
                 .map(|(update, time)| (update.route.position, update.manifest_revision, *time));
             (follower.has_caught_up, update)
         };
-        let last_news = update.map_or(*last_probe, |(_, _, time)| time.max(*last_probe));
+        let last_update_at = update.map_or(*last_probe, |(_, _, time)| time.max(*last_probe));
         let is_behind = update.is_some_and(|(position, ..)| position > self.log.get_position());
-        if !has_caught_up || is_behind || last_news.elapsed() > 3 * HEARTBEAT_INTERVAL {
+        if !has_caught_up || is_behind || last_update_at.elapsed() > 3 * HEARTBEAT_INTERVAL {
             self.probe_log().await?;
             *last_probe = Instant::now();
             self.upkeep_due.notify_one();
@@ -109,7 +110,7 @@ impl Replica {
             let (is_move_planned, may_trim) = {
                 let follower = self.follower.lock();
                 let may_trim = follower.test_update(|update| update.is_owner_complete)
-                    || !follower.may_get_tenant_back();
+                    || !follower.may_regain_ownership();
                 (
                     follower.test_update(|update| update.is_move_planned),
                     may_trim,
@@ -129,7 +130,11 @@ impl Replica {
                 };
                 match (is_move_planned, may_trim) {
                     (true, _) => {
-                        tokio::select! { biased; result = self.volume.fill() => result, () = is_move_cancelled => Ok(()) }
+                        tokio::select! {
+                            biased;
+                            result = self.volume.fill() => result,
+                            () = is_move_cancelled => Ok(()),
+                        }
                     }
                     (false, true) => self.volume.trim_to_standby_budget().await,
                     (false, false) => Ok(()),
@@ -138,7 +143,7 @@ impl Replica {
             match upkeep.await {
                 Ok(()) => {
                     _ = timeout(RETURN_PERIOD, self.upkeep_due.notified()).await;
-                    // Meanwhile more news collects, and a checkpoint moves the volume onto it.
+                    // Meanwhile more updates arrive, and a checkpoint moves the volume onto them.
                     sleep(UPKEEP_INTERVAL).await;
                 }
                 Err(error) => {
@@ -176,21 +181,17 @@ impl Node {
             .follower
             .lock()
             .test_update(|last| last.is_owner_complete == update.is_owner_complete);
-        let has_news = !update.records.is_empty()
+        let is_upkeep_due = !update.records.is_empty()
             || update.hot_pages.is_some()
             || update.is_move_planned
             || !is_completeness_known;
         for (position, bytes) in std::mem::take(&mut update.records) {
-            replica.log.apply(
-                position,
-                LogRecord::decode(&bytes).map_err(pagefill_storage::StorageError::from)?,
-            )?;
+            let record = LogRecord::decode(&bytes).map_err(StorageError::from)?;
+            replica.log.apply(position, record)?;
         }
-        update
-            .hot_pages
-            .take()
-            .into_iter()
-            .for_each(|batch| replica.volume.accept_hot_pages(batch));
+        if let Some(batch) = update.hot_pages.take() {
+            replica.volume.accept_hot_pages(batch);
+        }
         let is_current = replica.log.get_position() >= update.route.position;
         let needs_bucket =
             !is_current || update.manifest_revision > replica.log.lock_head().manifest.revision;
@@ -212,7 +213,7 @@ impl Node {
         (follower.update, follower.last_use) = (Some((update, Instant::now())), Instant::now());
         let is_ready = follower.is_ready;
         drop(follower);
-        if has_news {
+        if is_upkeep_due {
             replica.upkeep_due.notify_one();
         }
         Ok(Reply::Standby(StandbyReport {
@@ -227,7 +228,7 @@ impl Node {
         &self,
         replica: &Arc<Replica>,
         owner: &NodeIdentity,
-        is_owner_wanted: bool,
+        is_owner_needed: bool,
     ) -> Option<TakeoverCause> {
         let epoch = replica.log.get_position().epoch;
         // A takeover that has begun must finish, as the owner gets no more leases.
@@ -235,7 +236,7 @@ impl Node {
             return Some(TakeoverCause::Succession { epoch });
         }
         let is_known_alive =
-            !is_owner_wanted && self.peers.has_answered_within(owner, CHECK_INTERVAL);
+            !is_owner_needed && self.peers.has_answered_within(owner, CHECK_INTERVAL);
         if !is_known_alive
             && self
                 .peers
@@ -264,7 +265,7 @@ impl Node {
         None
     }
 
-    /// Follows the log, stands by or takes over as the log's ownership calls for, and closes a stray replica.
+    /// Follows the log, stands by or takes over as the log's ownership calls for, and closes an unused replica.
     pub(crate) async fn run_follower(self: Arc<Self>, replica: Arc<Replica>) {
         let mut upkeep = None;
         let mut last_probe = Instant::now();
@@ -277,16 +278,16 @@ impl Node {
             let result = replica.follow_bucket(&mut last_probe).await;
             let route = replica.get_route();
             let is_standby = route.get_standby() == Some(&self.identity);
-            let (is_owner_wanted, is_stray) = {
+            let (is_owner_needed, is_unused) = {
                 let mut follower = replica.follower.lock();
-                let is_idle =
-                    follower.last_use.elapsed() > STRAY_TIMEOUT && !follower.may_get_tenant_back();
+                let is_idle = follower.last_use.elapsed() > IDLE_REPLICA_TIMEOUT
+                    && !follower.may_regain_ownership();
                 (
-                    std::mem::take(&mut follower.is_owner_wanted),
+                    std::mem::take(&mut follower.is_owner_needed),
                     is_idle && !is_standby && route.get_owner() != Some(&self.identity),
                 )
             };
-            if replica.is_deleted() || (is_stray && result.is_ok()) {
+            if replica.is_deleted() || (is_unused && result.is_ok()) {
                 let node = self.clone();
                 return drop(self.spawn(async move { node.close_replica(&replica, false).await }));
             }
@@ -297,9 +298,9 @@ impl Node {
             });
             let cause = match route.get_owner() {
                 Some(owner) if is_standby => {
-                    self.watch_owner(&replica, owner, is_owner_wanted).await
+                    self.watch_owner(&replica, owner, is_owner_needed).await
                 }
-                owner => (is_owner_wanted || owner == Some(&self.identity))
+                owner => (is_owner_needed || owner == Some(&self.identity))
                     .then_some(TakeoverCause::Demand { min_epoch: 0 }),
             };
             let result = match cause.filter(|_| result.is_ok() && !self.is_draining()) {

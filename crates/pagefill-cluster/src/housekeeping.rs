@@ -1,4 +1,4 @@
-//! A server's own housekeeping: its load, moves off it when it is overloaded, and leftovers.
+//! A server's own housekeeping: its load, moves off it when it is overloaded, and unused files and objects.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -122,7 +122,8 @@ impl Node {
                 choose_move(self.measure_load(), &tenant_loads, &peer_loads)
             {
                 let (replica, owner) = &owned[tenant_index];
-                tracing::info!(tenant = %replica.tenant, target = peers[peer_index].id, "moving a tenant to balance load");
+                let (tenant, target) = (&replica.tenant, &peers[peer_index].id);
+                tracing::info!(%tenant, target, "moving a tenant to balance load");
                 owner.replication.plan_move(peers[peer_index].clone(), 0);
             }
         }

@@ -1,4 +1,4 @@
-//! Runs pipelines on blocking threads: readers side by side, and a tenant's writers back to back.
+//! Runs pipelines on blocking threads: readers concurrently, and a tenant's writers in batches.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -135,7 +135,9 @@ impl Owner {
             let error = tokio::select! {
                 biased;
                 outcome = &mut outcome => return outcome.map_err(report_panic)?,
-                () = self.deposed.cancelled() => ErrorKind::Unavailable.with_message("the owner was deposed"),
+                () = self.deposed.cancelled() => {
+                    ErrorKind::Unavailable.with_message("the owner was deposed")
+                }
                 write_guard = self.write_access.lock() => match write_guard {
                     Ok(write_guard) => {
                         let owner = self.clone();

@@ -22,6 +22,7 @@ mod peers;
 pub mod placement;
 mod replica;
 mod replication;
+mod request_log;
 mod router;
 mod status;
 mod streams;

@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefill_storage::{CompactionGoal, CompactionJob, StorageError, run_blocking};
+use pagefill_store::Priority;
 use pagefill_volume::BackgroundLimits;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
     Node, RequestError,
@@ -14,9 +15,9 @@ use crate::{
     replica::Replica,
 };
 
-const TICK: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const STREAM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// After a takeover, the first requests have the links to themselves for this long.
+/// After a takeover, the fill leaves the links to the first requests for this long.
 const FILL_DELAY: Duration = Duration::from_millis(300);
 const WORKING_SET_DELAY: Duration = Duration::from_millis(100);
 const WORKING_SET_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,7 +26,7 @@ const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 const RETURN_PERIOD: Duration = Duration::from_secs(80);
 /// A tail that has not reached its threshold is compacted after this long without a commit.
 const IDLE_TAIL_TIMEOUT: Duration = Duration::from_secs(120);
-/// Larger merges take turns on a server.
+/// A larger merge needs one of the server's `large_compactions` permits.
 const MAX_SMALL_JOB_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Default)]
@@ -57,7 +58,8 @@ impl Owner {
                     .await;
                 let page_count = u64::from(replica.log.lock_head().stack.get_page_count());
                 let max_missing_page_count = replica.volume.count_missing_pages() / 2;
-                if matches!(reply, Ok(Reply::PageCount(count)) if page_count.saturating_sub(count) < max_missing_page_count)
+                if let Ok(Reply::PageCount(count)) = reply
+                    && page_count.saturating_sub(count) < max_missing_page_count
                 {
                     self.replication
                         .plan_move(predecessor.clone(), max_missing_page_count);
@@ -75,7 +77,7 @@ impl Owner {
         while self.replication.planned_move.lock().is_none() {
             let (missing_page_count, started_at) =
                 (replica.volume.count_missing_pages(), Instant::now());
-            if timeout(TICK, is_paused.wait_for(|is_paused| *is_paused))
+            if timeout(POLL_INTERVAL, is_paused.wait_for(|is_paused| *is_paused))
                 .await
                 .is_ok()
             {
@@ -113,10 +115,10 @@ impl Owner {
         sleep(WORKING_SET_DELAY).await;
         while let Err(error) = replica.volume.maintain_working_set().await {
             self.fill.lock().error = Some(error.to_string());
-            sleep(TICK).await;
+            sleep(POLL_INTERVAL).await;
         }
         self.has_working_set.send_replace(true);
-        tokio::time::sleep_until(self.started_at + FILL_DELAY).await;
+        sleep_until(self.started_at + FILL_DELAY).await;
         while !replica.volume.is_complete()
             && !self.offer_return(node, replica).await
             && self.started_at.elapsed() < PREDECESSOR_TIMEOUT
@@ -126,7 +128,7 @@ impl Owner {
         let mut is_paused = self.is_fill_paused.subscribe();
         loop {
             // Compaction makes new layers, whose indexes a paused tenant needs as well.
-            while timeout(TICK, is_paused.wait_for(|is_paused| !*is_paused))
+            while timeout(POLL_INTERVAL, is_paused.wait_for(|is_paused| !*is_paused))
                 .await
                 .is_err()
             {
@@ -146,12 +148,13 @@ impl Owner {
             };
             match result {
                 Some(Ok(())) => {
-                    tracing::info!(tenant = %replica.tenant, seconds = self.started_at.elapsed().as_secs_f64(), "the file is complete");
+                    let seconds = self.started_at.elapsed().as_secs_f64();
+                    tracing::info!(tenant = %replica.tenant, seconds, "the file is complete");
                     replica.volume.wait_for_page_loss().await;
                 }
                 Some(Err(error)) => {
                     tracing::warn!(tenant = %replica.tenant, %error, "the fill is waiting");
-                    sleep(TICK).await;
+                    sleep(POLL_INTERVAL).await;
                 }
                 None => sleep(FILL_DELAY).await,
             }
@@ -174,7 +177,7 @@ impl Owner {
         replica: &Replica,
         job: CompactionJob,
     ) -> Result<(), RequestError> {
-        let _turn = if job.get_scratch_bytes() > MAX_SMALL_JOB_BYTES {
+        let _permit = if job.get_scratch_bytes() > MAX_SMALL_JOB_BYTES {
             node.large_compactions.acquire().await.ok()
         } else {
             None
@@ -185,10 +188,7 @@ impl Owner {
             tracing::warn!(tenant = %replica.tenant, %error, "compaction failed");
             metrics::counter!("pagefill_compaction_failures_total").increment(1);
             if matches!(error, StorageError::Superseded(_)) || error.is_object_missing() {
-                replica
-                    .log
-                    .refresh_manifest(pagefill_store::Priority::Commit)
-                    .await?;
+                replica.log.refresh_manifest(Priority::Commit).await?;
             }
         }
         Ok(result?)
@@ -202,10 +202,7 @@ impl Owner {
         goal: CompactionGoal,
     ) -> Result<(), RequestError> {
         // A new owner may not have seen its predecessor's last compaction.
-        replica
-            .log
-            .refresh_manifest(pagefill_store::Priority::Commit)
-            .await?;
+        replica.log.refresh_manifest(Priority::Commit).await?;
         for goal in [CompactionGoal::Tail, goal] {
             let job = loop {
                 let was_idle = self.compactor.is_idle();
@@ -225,7 +222,7 @@ impl Owner {
 
     async fn run_compaction(self: &Arc<Self>, node: &Arc<Node>, replica: &Arc<Replica>) {
         // Jitter spreads the compactions of the tenants of a lost rack.
-        sleep(TICK.mul_f64(0.5 + fastrand::f64())).await;
+        sleep(POLL_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
         let mut last_commit = (replica.log.get_position(), Instant::now());
         let mut snapshot_due_at = Instant::now() + node.options.snapshot_interval;
         loop {
@@ -250,15 +247,15 @@ impl Owner {
                 let (owner, node, replica) = (self.clone(), node.clone(), replica.clone());
                 self.spawn(async move { _ = owner.run_job(&node, &replica, job).await });
             }
-            let next_round = Instant::now() + TICK;
-            if let Some(job) = plan(if last_commit.1.elapsed() > IDLE_TAIL_TIMEOUT {
-                CompactionGoal::Tail
-            } else {
-                CompactionGoal::DueTail
-            }) {
+            let next_round = Instant::now() + POLL_INTERVAL;
+            let tail_goal = match last_commit.1.elapsed() > IDLE_TAIL_TIMEOUT {
+                true => CompactionGoal::Tail,
+                false => CompactionGoal::DueTail,
+            };
+            if let Some(job) = plan(tail_goal) {
                 _ = self.run_job(node, replica, job).await;
             }
-            tokio::time::sleep_until(next_round).await;
+            sleep_until(next_round).await;
         }
     }
 

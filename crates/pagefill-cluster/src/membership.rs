@@ -1,4 +1,4 @@
-//! Servers find each other in the bucket. Each record is all key, so one listing reads them all.
+//! Servers find each other in the bucket. A record is encoded in its key, so one listing reads them all.
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,7 +18,7 @@ const FORMAT_VERSION: &str = "1";
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// A joining or leaving server tells this many members at once. The rest find out from the bucket.
 const NOTIFIED_MEMBER_COUNT: usize = 32;
-const EXPULSION_DELAY: Duration = Duration::from_secs(15 * 60);
+const MEMBER_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 fn format_key(identity: &NodeIdentity) -> String {
     format!(
@@ -140,11 +140,11 @@ impl Node {
         if !self.read_members().await?.contains(&self.identity) && !self.is_draining() {
             return self.join_cluster().await;
         }
-        self.peers.forget_idle_peers(4 * EXPULSION_DELAY);
+        self.peers.forget_idle_peers(4 * MEMBER_EXPIRY_TIMEOUT);
         // One random member is checked in each round. If it is alive after all, it registers again.
         for peer in self.sample_peers(1) {
             if self.peers.probe(&peer, FAILURE_SILENCE).await.is_none()
-                && self.peers.get_failure_duration(&peer) > EXPULSION_DELAY
+                && self.peers.get_failure_duration(&peer) > MEMBER_EXPIRY_TIMEOUT
             {
                 self.store
                     .delete(&[format_key(&peer)], Priority::Upkeep)

@@ -36,11 +36,11 @@ use crate::{
 const MAX_REQUEST_COUNT: usize = 8192;
 /// A query that waits for a page occupies a thread. The runtime needs this many blocking threads, and some more.
 const MAX_SQL_THREAD_COUNT: usize = 768;
-/// A server whose workers have not measured its load for this long is stuck, and fails its pings.
+/// A server whose workers have not measured its load for this long is stalled, and fails its pings.
 const MAX_LOAD_AGE: Duration = Duration::from_secs(10);
 const MAX_LARGE_COMPACTION_COUNT: usize = 2;
 /// After the handovers, peers have this long to learn the new routes from this server.
-const SHUTDOWN_LINGER: Duration = Duration::from_millis(200);
+const SHUTDOWN_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -171,7 +171,11 @@ impl Node {
 
     /// Checks the store, registers this server and starts its background work.
     pub async fn join(self: &Arc<Self>) -> Result<(), StartError> {
-        let (check, ()) = tokio::join!(biased; self.store.check_conditional_writes(), self.store.warm_connections());
+        let (check, ()) = tokio::join!(
+            biased;
+            self.store.check_conditional_writes(),
+            self.store.warm_connections(),
+        );
         check?;
         tokio::try_join!(biased; self.renew_long_lease(), self.join_cluster())?;
         self.spawn(self.clone().run_long_lease());
@@ -190,7 +194,7 @@ impl Node {
         if let Err(error) = self.leave_cluster().await {
             tracing::warn!(%error, "cannot remove this server's membership record");
         }
-        tokio::time::sleep(SHUTDOWN_LINGER).await;
+        tokio::time::sleep(SHUTDOWN_DELAY).await;
         join_all(
             self.list_replicas()
                 .iter()
@@ -270,8 +274,8 @@ impl Node {
         match request {
             Request::Ping => {
                 let (load, measured_at) = *self.load.lock();
-                let is_stuck = measured_at.is_some_and(|time| time.elapsed() > MAX_LOAD_AGE);
-                return Ok(if is_stuck {
+                let is_stalled = measured_at.is_some_and(|time| time.elapsed() > MAX_LOAD_AGE);
+                return Ok(if is_stalled {
                     Reply::Refused
                 } else {
                     Reply::Load(Load {

@@ -24,7 +24,13 @@ pub enum Mechanism {
 #[command(next_help_heading = "Cluster options")]
 pub struct NodeOptions {
     /// Address for other servers
-    #[arg(long, env = "PAGEFILL_PEER_LISTEN", default_value = "127.0.0.1:8081", value_name = "ADDR", value_parser = resolve_address)]
+    #[arg(
+        long,
+        env = "PAGEFILL_PEER_LISTEN",
+        default_value = "127.0.0.1:8081",
+        value_name = "ADDR",
+        value_parser = resolve_address
+    )]
     pub peer_listen: SocketAddr,
 
     /// HOST or HOST:PORT at which other servers reach --peer-listen [default: its address]
@@ -40,7 +46,13 @@ pub struct NodeOptions {
     pub node_id: String,
 
     /// Failure domain of this server; a tenant's standby is in another one
-    #[arg(long, env = "PAGEFILL_RACK", default_value = "default", value_name = "NAME", value_parser = parse_label)]
+    #[arg(
+        long,
+        env = "PAGEFILL_RACK",
+        default_value = "default",
+        value_name = "NAME",
+        value_parser = parse_label
+    )]
     pub rack: String,
 
     /// Cap on this server's background fill [default: whatever the links have spare]
@@ -48,19 +60,43 @@ pub struct NodeOptions {
     pub fill_mb_per_s: Option<f64>,
 
     /// How far back restore points are kept
-    #[arg(long, env = "PAGEFILL_RETENTION", default_value = "24h", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(
+        long,
+        env = "PAGEFILL_RETENTION",
+        default_value = "24h",
+        value_name = "DURATION",
+        value_parser = humantime::parse_duration
+    )]
     pub retention: Duration,
 
     /// Longest time between snapshots of a tenant that changes; heavy changes cause one sooner
-    #[arg(long, env = "PAGEFILL_SNAPSHOT_INTERVAL", default_value = "7d", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(
+        long,
+        env = "PAGEFILL_SNAPSHOT_INTERVAL",
+        default_value = "7d",
+        value_name = "DURATION",
+        value_parser = humantime::parse_duration
+    )]
     pub snapshot_interval: Duration,
 
     /// Time between moves of a tenant off an overloaded server; 0s turns them off
-    #[arg(long, env = "PAGEFILL_REBALANCE_INTERVAL", default_value = "2m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(
+        long,
+        env = "PAGEFILL_REBALANCE_INTERVAL",
+        default_value = "2m",
+        value_name = "DURATION",
+        value_parser = humantime::parse_duration
+    )]
     pub rebalance_interval: Duration,
 
     /// Time after which an idle interactive transaction is rolled back
-    #[arg(long, env = "PAGEFILL_TRANSACTION_IDLE_TIMEOUT", default_value = "5s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(
+        long,
+        env = "PAGEFILL_TRANSACTION_IDLE_TIMEOUT",
+        default_value = "5s",
+        value_name = "DURATION",
+        value_parser = humantime::parse_duration
+    )]
     pub transaction_idle_timeout: Duration,
 
     /// Most page data that one transaction may change; it is held in memory until it is durable

@@ -105,7 +105,7 @@ impl Replica {
         };
         owner.deposed.cancel();
         self.volume.discard_undurable_changes();
-        self.follower.lock().note_deposition();
+        self.follower.lock().record_deposition();
         self.follower_wakeup.notify_one();
         tracing::info!(tenant = %self.tenant, epoch = owner.epoch, "no longer the owner");
     }

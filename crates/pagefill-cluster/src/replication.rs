@@ -219,9 +219,10 @@ impl Owner {
             is_owner_complete: replica.volume.is_complete(),
             is_owner_stalled,
         };
+        let request = TenantRequest::Follow(update).address(&replica.tenant);
         let reply = tokio::select! {
             biased;
-            reply = node.peers.call(&standby, TenantRequest::Follow(update).address(&replica.tenant)) => reply.ok(),
+            reply = node.peers.call(&standby, request) => reply.ok(),
             () = node.peers.wait_for_failure(&standby, STANDBY_FAILURE_SILENCE) => None,
         };
         let Some(Reply::Standby(report)) = reply else {
@@ -244,10 +245,10 @@ impl Owner {
         };
         link.last_update = Some((manifest_revision, Instant::now()));
         *self.replication.report.lock() = Some((standby.clone(), report));
-        if planned_move.is_some_and(|planned| {
+        let is_move_due = planned_move.is_some_and(|planned| {
             report.is_ready && report.missing_page_count <= planned.max_missing_page_count
-        }) && let Err(error) = self.hand_over(node, replica, &standby).await
-        {
+        });
+        if is_move_due && let Err(error) = self.hand_over(node, replica, &standby).await {
             tracing::warn!(tenant = %replica.tenant, %error, "abandoning a move");
             *self.replication.planned_move.lock() = None;
         }
@@ -293,15 +294,11 @@ impl Owner {
             let is_busy = link.standby.is_some()
                 && (replica.volume.has_unreported_hot_pages()
                     || !self.replication.is_standby_ready());
-            _ = timeout(
-                if is_busy {
-                    HOT_PAGE_INTERVAL
-                } else {
-                    UPDATE_INTERVAL
-                },
-                self.replication.update_due.notified(),
-            )
-            .await;
+            let interval = match is_busy {
+                true => HOT_PAGE_INTERVAL,
+                false => UPDATE_INTERVAL,
+            };
+            _ = timeout(interval, self.replication.update_due.notified()).await;
         }
     }
 }

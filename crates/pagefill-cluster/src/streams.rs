@@ -41,7 +41,10 @@ impl Baton {
 }
 
 pub(crate) fn report_expired_stream() -> RequestError {
-    ErrorKind::StreamExpired.with_message("the stream has expired, through idleness or a change of server; any open transaction was rolled back")
+    ErrorKind::StreamExpired.with_message(
+        "the stream has expired, through idleness or a change of server; \
+         any open transaction was rolled back",
+    )
 }
 
 struct Stream {

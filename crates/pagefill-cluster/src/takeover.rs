@@ -38,11 +38,11 @@ pub(crate) enum TakeoverCause {
 impl Node {
     /// Returns whether the owner of `route` has failed, and no better successor than this server is alive.
     async fn should_succeed(&self, replica: &Replica, route: &Route) -> bool {
-        let is_rival = route
+        let is_third_server = route
             .get_owner()
             .is_some_and(|owner| *owner != self.identity)
             && route.get_standby() != Some(&self.identity);
-        if is_rival && replica.follower.lock().was_deposed_within(RETAKE_BACKOFF) {
+        if is_third_server && replica.follower.lock().was_deposed_within(RETAKE_BACKOFF) {
             return false;
         }
         let is_alive =
@@ -203,7 +203,15 @@ impl Node {
             .filter(|owner| **owner != self.identity)
             .map(|owner| owner.id.clone());
         let missing_page_count = replica.volume.count_missing_pages();
-        tracing::info!(%tenant, epoch = previous.position.epoch + 1, previous_owner, ?cause, takeover_ms, missing_page_count, "now the owner");
+        tracing::info!(
+            %tenant,
+            epoch = previous.position.epoch + 1,
+            previous_owner,
+            ?cause,
+            takeover_ms,
+            missing_page_count,
+            "now the owner"
+        );
         if let (Some(previous_owner), TakeoverCause::Demand { .. }) = (previous_owner, cause) {
             metrics::histogram!("pagefill_failover_seconds").record(duration);
             let (count, recent) = &mut *self.failovers.lock();

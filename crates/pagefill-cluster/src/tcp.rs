@@ -97,7 +97,10 @@ async fn exchange_frames(
         }
         Ok(())
     };
-    tokio::select! { result = sink.send_all(&mut outgoing) => result, result = receive_frames => result }
+    tokio::select! {
+        result = sink.send_all(&mut outgoing) => result,
+        result = receive_frames => result,
+    }
 }
 
 async fn run_link(
@@ -141,7 +144,11 @@ async fn run_link(
     };
     match result.await {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-            tracing::warn!(address, %error, "a peer was rejected; check that both servers have the same key file");
+            tracing::warn!(
+                address,
+                %error,
+                "a peer was rejected; check that both servers have the same key file"
+            );
         }
         result => tracing::debug!(address, ?result, "a peer connection ended"),
     }
@@ -200,14 +207,6 @@ impl TcpTransport {
         })
     }
 
-    fn get_runtime(&self, lane: Lane, data_runtime: Handle) -> Handle {
-        if lane == Lane::Control {
-            self.control_runtime.clone()
-        } else {
-            data_runtime
-        }
-    }
-
     pub fn serve(self: Arc<Self>, listener: TcpListener, node: Arc<Node>) -> io::Result<()> {
         let (listener, data_runtime, control_runtime) = (
             listener.into_std()?,
@@ -227,14 +226,10 @@ impl TcpTransport {
         data_runtime: Handle,
     ) -> io::Result<()> {
         let is_control = timeout(CONNECT_TIMEOUT, stream.read_u8()).await?? == Lane::Control as u8;
-        let runtime = self.get_runtime(
-            if is_control {
-                Lane::Control
-            } else {
-                Lane::Data
-            },
-            data_runtime,
-        );
+        let runtime = match is_control {
+            true => self.control_runtime.clone(),
+            false => data_runtime,
+        };
         runtime
             .spawn(self.serve_connection(stream.into_std()?, node))
             .await?
@@ -301,7 +296,11 @@ impl Transport for TcpTransport {
             let key = (address.to_owned(), lane);
             if links.get(&key).is_none_or(|link| link.calls.is_closed()) {
                 let (calls, receiver) = mpsc::unbounded_channel();
-                let task = self.get_runtime(lane, Handle::current()).spawn(run_link(
+                let runtime = match lane {
+                    Lane::Control => self.control_runtime.clone(),
+                    Lane::Data => Handle::current(),
+                };
+                let task = runtime.spawn(run_link(
                     self.connector.clone(),
                     address.to_owned(),
                     lane,
