@@ -17,7 +17,7 @@ use crate::tenant::Tenant;
 
 const TEMPLATE_BUCKET: &str = "bench-templates";
 const DESCRIPTION_BUCKET: &str = "bench-descriptions";
-const MEDIAN_TENANT_BYTES: f64 = 1e9;
+const MEDIAN_TENANT_BYTES: u64 = 1_000_000_000;
 /// The standard deviation of the natural logarithm of tenant sizes.
 const TENANT_SIZE_SIGMA: f64 = 1.2;
 /// A compaction follows each of these shares of the aging writes, which leaves change files of
@@ -232,12 +232,21 @@ async fn age_backup(server: &Server, tenant: &str, template: &Template) -> Resul
 /// The hottest tenant has the smallest template and the second one the largest, so that every
 /// fleet includes both.
 pub fn describe_tenant(rank: usize, templates: &[Template]) -> Tenant {
+    describe_tenant_with_median(rank, templates, MEDIAN_TENANT_BYTES)
+}
+
+/// Like [`describe_tenant`], for a size distribution whose median is `median_bytes`.
+pub fn describe_tenant_with_median(
+    rank: usize,
+    templates: &[Template],
+    median_bytes: u64,
+) -> Tenant {
     let mut random = fastrand::Rng::with_seed(rank as u64);
     let normal = (-2.0 * (1.0 - random.f64()).ln()).sqrt() * (TAU * random.f64()).cos();
     let log_size = match rank {
         0 => 0.0,
         1 => (u64::MAX as f64).ln(),
-        _ => MEDIAN_TENANT_BYTES.ln() + TENANT_SIZE_SIGMA * normal,
+        _ => (median_bytes as f64).ln() + TENANT_SIZE_SIGMA * normal,
     };
     let mut candidates = templates.to_vec();
     random.shuffle(&mut candidates);

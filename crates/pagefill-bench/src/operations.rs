@@ -60,6 +60,7 @@ pub struct Servers {
     /// Clients for timed requests.
     pub clients: Arc<[HranaClient]>,
     setup_clients: Vec<(HranaClient, AdminClient)>,
+    max_concurrency: usize,
 }
 
 impl Servers {
@@ -87,7 +88,16 @@ impl Servers {
         Ok(Self {
             clients: clients.into(),
             setup_clients,
+            max_concurrency: STORE_CONCURRENCY,
         })
+    }
+
+    /// Limits the untimed requests in flight to `max_concurrency`.
+    pub fn with_max_concurrency(self, max_concurrency: usize) -> Self {
+        Self {
+            max_concurrency,
+            ..self
+        }
     }
 
     fn select_setup_clients(&self) -> &(HranaClient, AdminClient) {
@@ -103,7 +113,7 @@ impl Servers {
         items: I,
         operation: impl Fn(I::Item) -> F,
     ) -> Result<Vec<T>> {
-        let limit = (SERVER_CONCURRENCY * self.clients.len()).min(STORE_CONCURRENCY);
+        let limit = (SERVER_CONCURRENCY * self.clients.len()).min(self.max_concurrency);
         let operation = &operation;
         run_with_limit(limit, items, |item| retry_step(move || operation(item))).await
     }

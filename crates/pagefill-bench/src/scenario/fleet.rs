@@ -1,26 +1,30 @@
 //! Steps for a store and servers that run on other machines. The operator injects the fault.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use futures::future::join_all;
-use pagefill_testkit::{StoreClient, StoreLocation, build_http_client};
+use pagefill_testkit::{StoreClient, StoreLocation, TenantStatus, build_http_client};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::fault_load::{FaultLoad, LoadOptions};
-use crate::catalog::{Catalog, describe_tenant};
+use crate::catalog::{Catalog, describe_tenant_with_median};
 use crate::dataset::Template;
 use crate::environment::Options;
 use crate::operations::Servers;
 use crate::report::Report;
-use crate::tenant::{Tenant, get_unix_microseconds};
+use crate::tenant::{RequestKind, Tenant, get_unix_microseconds};
 use crate::tokens::Tokens;
+use crate::traffic::{PlannedRequest, generate_arrivals, run_schedule};
 
 const PLAN_KEY: &str = "fleet.json";
+/// Untimed requests in flight, over all clients.
+const FLEET_CONCURRENCY: usize = 2048;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Arguments {
@@ -53,6 +57,9 @@ enum Step {
     Prepare {
         #[arg(long, default_value_t = 40_000)]
         tenants: usize,
+        /// Median of the log-normal tenant sizes, before they are rounded to the templates
+        #[arg(long, default_value = "1GB")]
+        median_size: ByteSize,
     },
     /// Opens every tenant and waits for the standbys
     Open {
@@ -78,6 +85,12 @@ enum Step {
         /// Holds the first requests back to allow for clock error; they are still timed from --fault-at
         #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
         first_request_delay: Duration,
+        /// Cold rowid reads per second on surviving, mostly missing tenants, which measure miss latency
+        #[arg(long, default_value_t = 200.0)]
+        miss_rate: f64,
+        /// Afterwards, pause the fill of the lost tenants, to save disk space
+        #[arg(long)]
+        pause_fill: bool,
         #[command(flatten)]
         load: LoadOptions,
     },
@@ -88,6 +101,7 @@ enum Step {
 struct Plan {
     templates: Vec<Template>,
     tenant_count: usize,
+    median_bytes: u64,
 }
 
 struct Node {
@@ -122,7 +136,10 @@ fn read_nodes(path: Option<&Path>) -> Result<Vec<Node>> {
 impl Arguments {
     fn list_own_tenants(&self, plan: &Plan) -> Vec<Arc<Tenant>> {
         let ranks = (self.client_index..plan.tenant_count).step_by(self.client_count);
-        let describe = |rank| describe_tenant(rank, &plan.templates).accept_earlier_writes();
+        let describe = |rank| {
+            describe_tenant_with_median(rank, &plan.templates, plan.median_bytes)
+                .accept_earlier_writes()
+        };
         ranks.map(describe).map(Arc::new).collect()
     }
 
@@ -161,13 +178,17 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
         };
         let urls = nodes.iter().map(|node| node.url.clone());
         anyhow::Ok((
-            Servers::new(urls, options.request_timeout, &tokens)?,
+            Servers::new(urls, options.request_timeout, &tokens)?
+                .with_max_concurrency(FLEET_CONCURRENCY.div_ceil(arguments.client_count)),
             tenants,
         ))
     };
     let mut report = Report::default();
     match &arguments.step {
-        Step::Prepare { tenants } => {
+        Step::Prepare {
+            tenants,
+            median_size,
+        } => {
             let specs = options.get_template_specs(&["200MB", "500MB", "1GB", "2GB"])?;
             let templates = catalog.prepare_templates(
                 &specs,
@@ -177,6 +198,7 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
             let plan = Plan {
                 templates: templates.await?,
                 tenant_count: *tenants,
+                median_bytes: median_size.as_u64(),
             };
             let tenants = arguments.list_own_tenants(&plan);
             catalog.create_tenants(&tenants).await?;
@@ -219,6 +241,8 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
             fault_at,
             lost_rack,
             first_request_delay,
+            miss_rate,
+            pause_fill,
             load,
         } => {
             let time_left = Duration::from_millis(*fault_at)
@@ -239,15 +263,23 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                 "--fault-at {fault_at} leaves no time for reading the owners and for --warm-up {:?}",
                 load.warm_up
             );
+            let lost_node_ids: HashSet<_> = lost_nodes.iter().map(|node| node.id.clone()).collect();
+            let (mut lost_tenants, mut sparse_tenants) = (Vec::new(), Vec::new());
+            for (tenant, status) in tenants.iter().zip(&statuses) {
+                if (status.owner.as_ref()).is_some_and(|owner| lost_node_ids.contains(owner)) {
+                    lost_tenants.push(tenant.clone());
+                } else if is_mostly_missing(status) {
+                    sparse_tenants.push(tenant.clone());
+                }
+            }
+            let miss_rate = miss_rate / arguments.client_count as f64;
+            let misses = measure_misses(&survivors, &sparse_tenants, miss_rate, fault_time, load);
             let fault_load = FaultLoad {
                 options: load,
                 tenants: &tenants,
                 statuses,
                 survivors: &survivors,
-                lost_node_ids: lost_nodes
-                    .iter()
-                    .map(|node| node.id.clone())
-                    .collect::<HashSet<_>>(),
+                lost_node_ids,
                 store: &StoreClient::new(endpoint),
                 is_store_reporter: arguments.client_index == 0,
                 client_count: arguments.client_count,
@@ -261,7 +293,8 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                 }
                 Ok(())
             };
-            let (result, last_answers) = tokio::join!(
+            let (miss_report, result, last_answers) = tokio::join!(
+                misses,
                 fault_load.run(delay),
                 join_all(
                     lost_nodes
@@ -270,6 +303,19 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                 )
             );
             report = result?;
+            report.merge(miss_report);
+            if *pause_fill {
+                survivors.run_action(&lost_tenants, "fill/pause").await?;
+            }
+            let racks: HashMap<_, _> = other_nodes
+                .iter()
+                .map(|node| (&node.id, &node.rack))
+                .collect();
+            for status in survivors.get_statuses(&lost_tenants).await? {
+                let rack = status.owner.as_ref().and_then(|owner| racks.get(owner));
+                let rack = rack.map_or("no surviving rack", |rack| rack);
+                report.add_count(&format!("lost tenants now in {rack}"), 1);
+            }
             for offset_ms in last_answers.into_iter().flatten() {
                 report.add_value(
                     "last answer of a lost server, ms after --fault-at",
@@ -284,6 +330,40 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
         }
     }
     Ok(report)
+}
+
+/// Returns whether a uniformly drawn row of the tenant is a miss at least 4 times in 5.
+fn is_mostly_missing(status: &TenantStatus) -> bool {
+    (status.missing_page_count).is_some_and(|count| count * 5 > status.page_count * 4)
+}
+
+/// Sends `rate` cold rowid reads per second to `tenants` for the whole of `load`.
+async fn measure_misses(
+    servers: &Servers,
+    tenants: &[Arc<Tenant>],
+    rate: f64,
+    fault_time: Instant,
+    load: &LoadOptions,
+) -> Report {
+    let schedule = generate_arrivals(fault_time - load.warm_up, rate)
+        .take_while(|time| *time < fault_time + load.duration)
+        .map_while(|time| {
+            let tenant = fastrand::choice(tenants)?;
+            Some(PlannedRequest::with_cold_key(
+                time,
+                tenant,
+                RequestKind::RowidRead,
+            ))
+        });
+    let mut report = Report::default();
+    for (request, sample) in run_schedule(schedule.collect(), servers.clients.clone()).await {
+        let name = match request.send_time.checked_duration_since(fault_time) {
+            None => "misses, before the fault".to_owned(),
+            Some(elapsed) => format!("misses, second {:03}", elapsed.as_secs()),
+        };
+        report.add_samples(&name, [sample]);
+    }
+    report
 }
 
 /// Returns when the last health check that `node` answered was sent, in ms after `fault_time`.
