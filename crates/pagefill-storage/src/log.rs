@@ -33,6 +33,8 @@ use crate::{
 /// The least time between the commit of a manifest and the deletion of anything that it released.
 pub const COLLECTION_GRACE: Duration = Duration::from_secs(5);
 const MAX_WINDOW: u64 = 256;
+/// A seal reduces the window of `catch_up` to no less than this.
+const MIN_EPOCH_WINDOW: u64 = 4;
 /// The least window of `open_current`, and so about the longest run of lost records that it detects.
 const MIN_AUDIT_WINDOW: u64 = 64;
 
@@ -332,7 +334,12 @@ impl Log {
             let last_position = start.add_slots(window - 1);
             match end.filter(|(position, _)| !is_exhaustive || *position < last_position) {
                 None => window *= 4,
-                Some((position, Some(seal))) => _ = self.apply(position, seal)?,
+                Some((position, Some(seal))) => {
+                    // `window` estimates the whole tail, so the next epoch gets only the remainder.
+                    let remainder = window - (position.slot - start.slot + 1);
+                    window = remainder.max(window.min(MIN_EPOCH_WINDOW));
+                    self.apply(position, seal)?;
+                }
                 Some((position, None)) => {
                     if has_next_epoch {
                         self.record_proof(start.get_next_epoch());
