@@ -201,9 +201,14 @@ impl Peers {
         MIN_SUSPICION_SILENCE + self.get_jitter().min(MIN_SUSPICION_SILENCE)
     }
 
-    /// Returns the silence that justifies a takeover. It grows when live peers have been slow to answer.
+    /// Returns the addition to a silence threshold. It grows when live peers have been slow to answer.
+    pub fn get_jitter_margin(&self) -> Duration {
+        3 * self.get_jitter()
+    }
+
+    /// Returns the silence that justifies a takeover.
     pub fn get_takeover_silence(&self) -> Duration {
-        MIN_TAKEOVER_SILENCE + 3 * self.get_jitter()
+        MIN_TAKEOVER_SILENCE + self.get_jitter_margin()
     }
 
     /// Returns for how long every ping of `peer` has failed.

@@ -16,8 +16,9 @@ use crate::{
     streams::Baton,
 };
 
-/// Passing over a standby makes a third server open the tenant, so it takes more evidence.
-const STANDBY_SUSPICION_SILENCE: Duration = Duration::from_millis(100);
+/// Passing over a standby or a later candidate makes another server open the tenant. That adds load
+/// to a cluster that may only be slow, so it takes this much silence plus the ping jitter margin.
+const FALLBACK_SUSPICION_SILENCE: Duration = Duration::from_millis(100);
 const MAX_CANDIDATE_COUNT: usize = 8;
 const ROUTING_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -107,10 +108,11 @@ impl Node {
         request: Request,
     ) -> Result<Option<Reply>, RequestError> {
         let mut calls = FuturesUnordered::new();
-        let mut latest = None::<NodeIdentity>;
+        let (mut latest, mut candidate_count) = (None::<NodeIdentity>, 0);
         loop {
             if latest.is_none() {
                 latest = candidates.next();
+                candidate_count += 1;
                 match latest.clone() {
                     // Requests would only pile up behind a ping that has long gone unanswered.
                     Some(peer)
@@ -126,10 +128,12 @@ impl Node {
             }
             let suspect_latest = async {
                 match &latest {
-                    Some(peer) if route.is_some_and(|route| route.get_standby() == Some(peer)) => {
-                        self.peers
-                            .wait_for_silence(peer, STANDBY_SUSPICION_SILENCE)
-                            .await
+                    Some(peer)
+                        if candidate_count > 1
+                            || route.is_some_and(|route| route.get_standby() == Some(peer)) =>
+                    {
+                        let threshold = FALLBACK_SUSPICION_SILENCE + self.peers.get_jitter_margin();
+                        self.peers.wait_for_silence(peer, threshold).await
                     }
                     Some(peer) => {
                         self.peers
