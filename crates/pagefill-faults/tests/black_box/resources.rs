@@ -74,7 +74,9 @@ async fn full_disk_is_visible_loses_nothing_and_recovers() -> Result<()> {
     scenario.finish().await
 }
 
-async fn check_memory_growth(fill_mb_per_s: &str, fork_count: u64) -> Result<()> {
+#[tokio::test(flavor = "multi_thread")]
+async fn memory_of_an_open_tenant_does_not_follow_its_page_count() -> Result<()> {
+    const FORK_COUNT: u64 = 48;
     const WARM_UP_COUNT: usize = 16;
     const MAX_BYTES_PER_PAGE: u64 = 8;
     let setup = format!(
@@ -82,11 +84,11 @@ async fn check_memory_growth(fill_mb_per_s: &str, fork_count: u64) -> Result<()>
         build_item_table(1000),
         build_series(256)
     );
-    let mut scenario = Scenario::start(build_options(1, fill_mb_per_s), &setup).await?;
+    let mut scenario = Scenario::start(build_options(1, "1"), &setup).await?;
     scenario.pause_fill().await?;
     let mut resident_bytes = Vec::new();
 
-    for index in 0..WARM_UP_COUNT + fork_count as usize {
+    for index in 0..WARM_UP_COUNT + FORK_COUNT as usize {
         let fork = format!("fork-{index}");
         scenario
             .deployment
@@ -105,22 +107,11 @@ async fn check_memory_growth(fill_mb_per_s: &str, fork_count: u64) -> Result<()>
         resident_bytes[resident_bytes.len() - 1].saturating_sub(resident_bytes[WARM_UP_COUNT - 1]);
     let page_count = scenario.get_status().await?.page_count;
     ensure!(
-        growth < fork_count * page_count * MAX_BYTES_PER_PAGE,
-        "{fork_count} tenants of {page_count} pages took {growth} bytes"
+        growth < FORK_COUNT * page_count * MAX_BYTES_PER_PAGE,
+        "{FORK_COUNT} tenants of {page_count} pages took {growth} bytes"
     );
     scenario.deployment.directory.disable_cleanup(false);
     Ok(())
-}
-
-/// The fill is so slow that the buffers of its reads do not count as growth.
-#[tokio::test(flavor = "multi_thread")]
-async fn memory_of_an_open_tenant_does_not_follow_its_page_count() -> Result<()> {
-    check_memory_growth("0.0001", 48).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn memory_of_a_filling_tenant_does_not_follow_its_page_count() -> Result<()> {
-    check_memory_growth("1", 16).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
