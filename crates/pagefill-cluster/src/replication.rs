@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use pagefill_format::{NodeIdentity, Position};
 use pagefill_storage::run_blocking;
+use pagefill_volume::HotPageBatch;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -158,6 +159,27 @@ impl Owner {
         }
     }
 
+    /// Returns the next batch of hot pages, if one is due.
+    async fn take_hot_pages(
+        &self,
+        replica: &Replica,
+        link: &mut StandbyLink,
+    ) -> Option<HotPageBatch> {
+        if link.last_update.is_none() {
+            replica.volume.reset_hot_page_reports();
+        }
+        // Hot pages wait for a standby that has caught up and can check them.
+        let is_batch_due =
+            link.last_batch.elapsed() >= HOT_PAGE_INTERVAL && self.replication.is_standby_ready();
+        if !(is_batch_due && replica.volume.has_unreported_hot_pages()) {
+            return None;
+        }
+        let volume = replica.volume.clone();
+        let batch = run_blocking(move || volume.take_hot_page_batch()).await;
+        link.last_batch = Instant::now();
+        Some(batch)
+    }
+
     async fn update_standby(
         &self,
         node: &Arc<Node>,
@@ -181,20 +203,7 @@ impl Owner {
             let commits = self.commits.lock();
             (commits.count_in_flight(), commits.is_stalled())
         };
-        if link.last_update.is_none() {
-            replica.volume.reset_hot_page_reports();
-        }
-        // Hot pages wait for a standby that has caught up and can check them.
-        let is_batch_due =
-            link.last_batch.elapsed() >= HOT_PAGE_INTERVAL && self.replication.is_standby_ready();
-        let mut hot_pages = None;
-        if is_batch_due && replica.volume.has_unreported_hot_pages() {
-            let volume = replica.volume.clone();
-            (hot_pages, link.last_batch) = (
-                Some(run_blocking(move || volume.take_hot_page_batch()).await),
-                Instant::now(),
-            );
-        }
+        let hot_pages = self.take_hot_pages(replica, link).await;
         let is_ready = self.replication.is_standby_ready();
         let is_current = node.peers.get_silence(&standby).is_zero()
             && link.last_update.is_some_and(|(revision, time)| {

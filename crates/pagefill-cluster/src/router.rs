@@ -143,7 +143,11 @@ impl Node {
                     None => sleep(FAILURE_SILENCE).await,
                 }
             };
-            let finished = tokio::select! { biased; Some(finished) = calls.next() => Some(finished), () = suspect_latest => None };
+            let finished = tokio::select! {
+                biased;
+                Some(finished) = calls.next() => Some(finished),
+                () = suspect_latest => None,
+            };
             match finished {
                 Some((Ok(Reply::Failed(error)), _)) => return Err(error),
                 Some((Ok(Reply::Refused) | Err(_), peer)) => {

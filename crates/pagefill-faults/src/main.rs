@@ -26,7 +26,11 @@ struct WorkloadArguments {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Preloaded rows of each tenant, about 450 bytes each
-    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(i64).range(1..1 << 30))]
+    #[arg(
+        long,
+        default_value_t = 20_000,
+        value_parser = clap::value_parser!(i64).range(1..1 << 30)
+    )]
     row_count: i64,
 }
 

@@ -130,12 +130,15 @@ impl Network {
             (socket.local_address, socket.remote_address) == (local_address, remote_address)
         })?;
         let process_ids = self.process_ids.lock().clone();
-        process_ids.into_iter().find_map(|(server_index, process_id)| {
-            let mut descriptors = Process::new(process_id as i32).ok()?.fd().ok()?.flatten();
-            descriptors
-                .any(|descriptor| matches!(descriptor.target, FDTarget::Socket(inode) if inode == socket.inode))
-                .then_some(Endpoint::Server(server_index))
-        })
+        let is_socket = |target| matches!(target, FDTarget::Socket(inode) if inode == socket.inode);
+        process_ids
+            .into_iter()
+            .find_map(|(server_index, process_id)| {
+                let mut descriptors = Process::new(process_id as i32).ok()?.fd().ok()?.flatten();
+                descriptors
+                    .any(|descriptor| is_socket(descriptor.target))
+                    .then_some(Endpoint::Server(server_index))
+            })
     }
 }
 

@@ -9,7 +9,12 @@ use clap::Parser;
 #[group(id = "sql_limits")]
 pub struct Limits {
     /// Longest time that one SQL statement may run
-    #[arg(long, env = "PAGEFILL_STATEMENT_TIMEOUT", default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(
+        long,
+        env = "PAGEFILL_STATEMENT_TIMEOUT",
+        default_value = "30s",
+        value_parser = humantime::parse_duration
+    )]
     pub statement_timeout: Duration,
     /// Largest result of one pipeline request
     #[arg(long, env = "PAGEFILL_MAX_RESPONSE_SIZE", default_value = "32MiB")]

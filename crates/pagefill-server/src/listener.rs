@@ -30,7 +30,7 @@ const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 /// How long an idle connection stays open after shutdown begins. A request that is already on its
 /// way then gets a response with `Connection: close` instead of a reset.
-const SHUTDOWN_LINGER: Duration = Duration::from_millis(250);
+const SHUTDOWN_DELAY: Duration = Duration::from_millis(250);
 
 pub struct Listener {
     socket: TcpListener,
@@ -156,13 +156,13 @@ async fn serve_http(
             .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
             .with_upgrades()
     );
-    let linger = async {
+    let shutdown_delay = async {
         shutdown.cancelled().await;
-        sleep(SHUTDOWN_LINGER).await;
+        sleep(SHUTDOWN_DELAY).await;
     };
     tokio::select! {
         result = connection.as_mut() => return Ok(result?),
-        () = linger => connection.as_mut().graceful_shutdown(),
+        () = shutdown_delay => connection.as_mut().graceful_shutdown(),
     }
     Ok(connection.await?)
 }

@@ -28,7 +28,8 @@ pub(crate) async fn record_request(request: Request, next: Next) -> Response {
     let (path, duration_ms) = (uri.path(), duration.as_millis() as u64);
     match response.extensions().get::<ApiError>() {
         Some(error) if error.status.is_server_error() => {
-            tracing::warn!(%method, path, status, duration_ms, error = error.message, "request failed");
+            let error = &error.message;
+            tracing::warn!(%method, path, status, duration_ms, error, "request failed");
         }
         _ => tracing::debug!(%method, path, status, duration_ms, "request served"),
     }

@@ -21,7 +21,11 @@ pub struct StoreOptions {
     pub store_endpoint: Option<String>,
 
     /// Use the machine's role (instance metadata, ECS task or web identity) if no access key is set
-    #[arg(long, env = "PAGEFILL_STORE_INSTANCE_CREDENTIALS", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(
+        long,
+        env = "PAGEFILL_STORE_INSTANCE_CREDENTIALS",
+        value_parser = clap::builder::BoolishValueParser::new()
+    )]
     pub store_instance_credentials: bool,
 
     /// Access key id and secret access key, for programs that do not use the environment.

@@ -55,7 +55,7 @@ async fn conditional_writes_recognize_their_own_object() {
             let outcome = store.create(&key, "one".into(), priority).await;
             assert_eq!(outcome, Ok(CreateOutcome::Created), "{kind:?}");
             inject_faults();
-            let outcome = store.create(&key, "rival".into(), priority).await;
+            let outcome = store.create(&key, "other".into(), priority).await;
             assert_eq!(outcome, Ok(CreateOutcome::Exists("one".into())), "{kind:?}");
 
             let first = store.get(&key, Commit).await.unwrap().unwrap().version;

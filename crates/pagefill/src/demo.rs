@@ -35,7 +35,12 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Args)]
 pub struct DemoArgs {
     /// Number of tenants
-    #[arg(long, default_value_t = 9, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=100))]
+    #[arg(
+        long,
+        default_value_t = 9,
+        value_name = "COUNT",
+        value_parser = clap::value_parser!(u16).range(1..=100)
+    )]
     tenants: u16,
 
     /// Size of each tenant, such as `200MB` or `1 GiB`

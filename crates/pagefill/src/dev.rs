@@ -16,7 +16,13 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Args)]
 pub struct DevArgs {
     /// Number of servers
-    #[arg(long, env = "PAGEFILL_SERVERS", default_value_t = 3, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    #[arg(
+        long,
+        env = "PAGEFILL_SERVERS",
+        default_value_t = 3,
+        value_name = "COUNT",
+        value_parser = clap::value_parser!(u16).range(1..=1000)
+    )]
     servers: u16,
 
     /// Directory for the bucket, the servers' data and the logs; tenants survive a restart

@@ -29,7 +29,13 @@ pub struct ServeArgs {
     store: StoreOptions,
 
     /// Address for SQL clients, the admin API and the status page
-    #[arg(long, env = "PAGEFILL_LISTEN", default_value = "127.0.0.1:8080", value_name = "ADDR", value_parser = resolve_address)]
+    #[arg(
+        long,
+        env = "PAGEFILL_LISTEN",
+        default_value = "127.0.0.1:8080",
+        value_name = "ADDR",
+        value_parser = resolve_address
+    )]
     listen: SocketAddr,
 
     /// Time that handing over tenants and finishing requests may take after SIGTERM
@@ -160,7 +166,9 @@ impl ServeArgs {
         tokio::select! {
             result = shut_down => result?,
             () = signals.receive() => bail!("shutdown interrupted by a second signal"),
-            () = tokio::time::sleep(*timeout) => bail!("shutdown exceeded --shutdown-timeout {timeout}"),
+            () = tokio::time::sleep(*timeout) => {
+                bail!("shutdown exceeded --shutdown-timeout {timeout}")
+            }
         }
         tracing::info!("shut down");
         Ok(())

@@ -148,8 +148,12 @@ impl Connection {
         loop {
             let message = tokio::select! {
                 message = source.next() => message,
-                () = self.state.shutdown.cancelled() => return (close_code::AWAY, "the server is shutting down".into()),
-                () = &mut hello_timeout, if !self.has_hello => return (close_code::POLICY, "no hello message was received".into()),
+                () = self.state.shutdown.cancelled() => {
+                    return (close_code::AWAY, "the server is shutting down".into());
+                }
+                () = &mut hello_timeout, if !self.has_hello => {
+                    return (close_code::POLICY, "no hello message was received".into());
+                }
             };
             let text = match message {
                 Some(Ok(Message::Text(text))) => text,

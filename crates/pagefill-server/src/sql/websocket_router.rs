@@ -98,54 +98,23 @@ impl Router {
         mut request: Request,
         request_bytes: &mut usize,
     ) -> Result<Route, Error> {
-        let mut inline_sql = |source: &mut SqlSource| {
-            if source.sql_id.is_some() {
-                let sql = self.stored_sql.resolve(source)?;
-                *request_bytes += sql.len();
-                if *request_bytes > MAX_REQUEST_BYTES {
-                    let message = format!(
-                        "with its stored SQL, the request exceeds {MAX_REQUEST_BYTES} bytes"
-                    );
-                    return Err(Error::new("REQUEST_TOO_LARGE", message));
-                }
-                *source = sql.into();
-            }
-            Ok(())
-        };
-        match &mut request {
-            Request::Execute {
-                stmt: Stmt { source, .. },
-                ..
-            }
-            | Request::Sequence { source, .. }
-            | Request::Describe { source, .. } => inline_sql(source)?,
-            Request::Batch { batch, .. } | Request::OpenCursor { batch, .. } => {
-                batch
-                    .steps
-                    .iter_mut()
-                    .try_for_each(|step| inline_sql(&mut step.stmt.source))?;
-            }
-            _ => {}
-        }
+        self.inline_stored_sql(&mut request, request_bytes)?;
+        let pipeline = Operation::Pipeline;
         let (stream_id, operation) = match request {
-            Request::Execute { stream_id, stmt } => (
-                stream_id,
-                Operation::Pipeline(StreamRequest::Execute { stmt }),
-            ),
-            Request::Batch { stream_id, batch } => (
-                stream_id,
-                Operation::Pipeline(StreamRequest::Batch { batch }),
-            ),
-            Request::Sequence { stream_id, source } => (
-                stream_id,
-                Operation::Pipeline(StreamRequest::Sequence(source)),
-            ),
-            Request::Describe { stream_id, source } => (
-                stream_id,
-                Operation::Pipeline(StreamRequest::Describe(source)),
-            ),
+            Request::Execute { stream_id, stmt } => {
+                (stream_id, pipeline(StreamRequest::Execute { stmt }))
+            }
+            Request::Batch { stream_id, batch } => {
+                (stream_id, pipeline(StreamRequest::Batch { batch }))
+            }
+            Request::Sequence { stream_id, source } => {
+                (stream_id, pipeline(StreamRequest::Sequence(source)))
+            }
+            Request::Describe { stream_id, source } => {
+                (stream_id, pipeline(StreamRequest::Describe(source)))
+            }
             Request::GetAutocommit { stream_id } => {
-                (stream_id, Operation::Pipeline(StreamRequest::GetAutocommit))
+                (stream_id, pipeline(StreamRequest::GetAutocommit))
             }
             Request::OpenStream { stream_id } => {
                 self.open_stream(stream_id)?;
@@ -155,9 +124,7 @@ impl Router {
                 self.cursor_streams
                     .retain(|_, cursor_stream_id| *cursor_stream_id != stream_id);
                 return Ok(match self.streams.remove(&stream_id) {
-                    Some(stream) => {
-                        Route::Stream(stream, Operation::Pipeline(StreamRequest::Close))
-                    }
+                    Some(stream) => Route::Stream(stream, pipeline(StreamRequest::Close)),
                     None => Route::Response("close_stream"),
                 });
             }
@@ -174,19 +141,7 @@ impl Router {
                 cursor_id,
                 batch,
             } => {
-                if self
-                    .cursor_streams
-                    .iter()
-                    .any(|(&cursor, &stream)| cursor == cursor_id || stream == stream_id)
-                {
-                    let message = format!(
-                        "cursor_id {cursor_id} is in use, or stream {stream_id} already has a cursor"
-                    );
-                    return Err(Error::new("CURSOR_IN_USE", message));
-                }
-                if self.streams.contains_key(&stream_id) {
-                    self.cursor_streams.insert(cursor_id, stream_id);
-                }
+                self.open_cursor(stream_id, cursor_id)?;
                 (stream_id, Operation::OpenCursor(batch))
             }
             Request::FetchCursor {
@@ -213,6 +168,61 @@ impl Router {
                 format!("stream {stream_id} is not open"),
             )),
         }
+    }
+
+    /// Replaces each `sql_id` in `request` with its SQL, whose length is added to `request_bytes`.
+    fn inline_stored_sql(
+        &self,
+        request: &mut Request,
+        request_bytes: &mut usize,
+    ) -> Result<(), Error> {
+        let mut inline_sql = |source: &mut SqlSource| {
+            if source.sql_id.is_some() {
+                let sql = self.stored_sql.resolve(source)?;
+                *request_bytes += sql.len();
+                if *request_bytes > MAX_REQUEST_BYTES {
+                    let message = format!(
+                        "with its stored SQL, the request exceeds {MAX_REQUEST_BYTES} bytes"
+                    );
+                    return Err(Error::new("REQUEST_TOO_LARGE", message));
+                }
+                *source = sql.into();
+            }
+            Ok(())
+        };
+        match request {
+            Request::Execute {
+                stmt: Stmt { source, .. },
+                ..
+            }
+            | Request::Sequence { source, .. }
+            | Request::Describe { source, .. } => inline_sql(source)?,
+            Request::Batch { batch, .. } | Request::OpenCursor { batch, .. } => {
+                batch
+                    .steps
+                    .iter_mut()
+                    .try_for_each(|step| inline_sql(&mut step.stmt.source))?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn open_cursor(&mut self, stream_id: i32, cursor_id: i32) -> Result<(), Error> {
+        if self
+            .cursor_streams
+            .iter()
+            .any(|(&cursor, &stream)| cursor == cursor_id || stream == stream_id)
+        {
+            let message = format!(
+                "cursor_id {cursor_id} is in use, or stream {stream_id} already has a cursor"
+            );
+            return Err(Error::new("CURSOR_IN_USE", message));
+        }
+        if self.streams.contains_key(&stream_id) {
+            self.cursor_streams.insert(cursor_id, stream_id);
+        }
+        Ok(())
     }
 
     fn open_stream(&mut self, stream_id: i32) -> Result<(), Error> {
