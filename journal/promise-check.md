@@ -53,7 +53,7 @@ Two runs of the same statements do not give the same file: SQLite does not write
 
 ## Results
 
-All runs used a development build on a 32-core machine that other work kept at a load average of 30 to 130, a stand-in with 5-30 ms of latency unless noted, four servers and three tenants a cluster, no retention, and a fill capped at 1 MB/s. No history had a violation. Seed 402 stopped at a refused `drain` (below), so its history was not judged or counted.
+All runs used a development build on a shared 32-core machine at a load average of 30 to 130, a stand-in with 5-30 ms of latency unless noted, four servers and three tenants a cluster, no retention, and a fill capped at 1 MB/s. No history had a violation. Seed 402 stopped at a refused `drain` (below), so its history was not judged or counted.
 
 | Run | Faults | Acknowledged writes | Acknowledged reads | Indeterminate writes | Restores checked | Longest recovery | Duration |
 |---|---|---|---|---|---|---|---|
@@ -103,3 +103,14 @@ The misses had one cause: the servers depose an old owner in several ways, and a
 - Memory for each tenant was first measured over 16 forks with the fill at 1 MB/s. It failed in 2 of 5 runs, on swings of 50 to 100 MB: one fill read of zero pages decodes to tens of megabytes. The limit of 8 bytes a page is unchanged, but the test now uses 48 forks and a negligible fill rate, and measures 2.5 bytes. Separate measurements gave 0.36, 1.2 and 1.7 MB a tenant at 8,000, 530,000 and 1,600,000 pages.
 - The reference for a WAL source committed a journal mode change that the servers never make, so its change counter was one ahead.
 - The throttling test read the stand-in's counter of rate-limited requests, which does not count injected 503s.
+
+### Independent review of those corrections
+
+Only the memory test has both versions in the history. The other three were corrected before their first commit, so each was judged by what the present test can detect.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| Fill progress across a kill | As strict | Pausing first only keeps the tenant incomplete, which the test asserts. A round gains at least 500 pages and may lose 250. With the presence file deleted before each start, it fails in round 1: 9,531 missing pages became 10,114 |
+| Memory for each tenant | **Weaker; tightened** | The swings were a product defect, the unbounded decoding of one read, and the correction removed the workload that showed it. Reads now decode in 4 MiB parts. The original test (16 forks, 1 MB/s) then passed 12 of 12 runs, growing by 19 to 59 MB against a limit of about 68 MB. The fill is at 1 MB/s again. The 48 forks stay, because they reduce the noise at the same 8 bytes a page: 69 to 85 MB against about 200 MB in 3 runs |
+| Reference for a WAL source | As strict, but a case was lost; restored | Bytes 18 and 19 of the reference are set after the import has been compared with SQLite's file, and no mask grew. The same commit replaced `page_size_4096_matches`, the only differential test of the default page size with a rollback-mode source. Both now run |
+| Backoff under throttling | As strict | The new counter counts each request that met the injected fault. The test fails at 0, so a dead counter cannot pass, and at 1,000, below the 2,500 of one request without backoff |
