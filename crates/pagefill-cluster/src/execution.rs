@@ -24,6 +24,7 @@ use crate::{
 
 /// A read is run again when the volume or its owner changes under it.
 const MAX_READ_ATTEMPT_COUNT: usize = 4;
+const BYTES_PER_ADMISSION: usize = 256 << 10;
 
 fn parse_workload(
     requests: &[u8],
@@ -63,7 +64,13 @@ async fn wait_for_dependency(
 
 impl Node {
     /// Refuses at once when too many requests are waiting, in the tenant or on the server.
-    fn admit_request(&self, replica: &Replica) -> Result<[OwnedSemaphorePermit; 2], RequestError> {
+    /// A large request counts as several, which bounds the memory of those that wait.
+    fn admit_request(
+        &self,
+        replica: &Replica,
+        byte_count: usize,
+    ) -> Result<[OwnedSemaphorePermit; 2], RequestError> {
+        let permit_count = 1 + (byte_count / BYTES_PER_ADMISSION) as u32;
         replica.request_count.fetch_add(1, Relaxed);
         let refuse = |scope: &str| {
             ErrorKind::Overloaded.with_message(format!("too many requests are waiting {scope}"))
@@ -71,13 +78,13 @@ impl Node {
         let tenant_permit = replica
             .admission
             .clone()
-            .try_acquire_owned()
+            .try_acquire_many_owned(permit_count)
             .map_err(|_| refuse("in this tenant"))?;
         Ok([
             tenant_permit,
             self.admission
                 .clone()
-                .try_acquire_owned()
+                .try_acquire_many_owned(permit_count)
                 .map_err(|_| refuse("on this server"))?,
         ])
     }
@@ -290,7 +297,7 @@ impl Node {
                 return Ok(reply);
             }
             let replica = self.open_replica(tenant, Priority::Urgent).await?;
-            let _permits = self.admit_request(&replica)?;
+            let _permits = self.admit_request(&replica, pipeline.requests.len())?;
             let reply = match replica.get_owner() {
                 Some(owner) => {
                     self.execute_as_owner(
@@ -366,7 +373,7 @@ impl Node {
             replica.request_count.fetch_add(1, Relaxed);
             None
         } else {
-            Some(self.admit_request(&replica)?)
+            Some(self.admit_request(&replica, pipeline.requests.len())?)
         };
         Ok(self
             .execute_as_owner(&replica, &owner, &pipeline, attempt.request_id, arrived_at)
@@ -392,7 +399,7 @@ impl Node {
                 .filter(|_| replica.get_owner().is_none())
                 .map(|requests| parse_workload(requests, None))
                 .transpose()?;
-            let _permits = self.admit_request(&replica)?;
+            let _permits = self.admit_request(&replica, 0)?;
             let takeover = self.acquire_ownership(&replica, TakeoverCause::Demand { min_epoch });
             self.overlap_prefetch(&replica, workload.as_ref(), takeover)
                 .await

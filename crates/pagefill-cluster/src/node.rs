@@ -3,13 +3,14 @@
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
     fs::File,
+    panic::AssertUnwindSafe,
     path::PathBuf,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use pagefill_format::{NodeIdentity, TenantName};
 use pagefill_storage::run_blocking;
 use pagefill_store::{Priority, Store, StoreError};
@@ -264,8 +265,16 @@ impl Node {
     /// A handler is a task of its own, so that no caller can cancel it halfway.
     pub(crate) fn spawn_handler(self: Arc<Self>, request: Request) -> JoinHandle<Reply> {
         tokio::spawn(async move {
-            self.handle_request(request)
-                .await
+            // A panic is final for the request: a retry in a new epoch would only panic again.
+            let result = AssertUnwindSafe(self.handle_request(request))
+                .catch_unwind()
+                .await;
+            let report_panic = |_| {
+                Err(ErrorKind::OutcomeUnknown
+                    .with_message("the server failed while it ran the request"))
+            };
+            result
+                .unwrap_or_else(report_panic)
                 .unwrap_or_else(Reply::Failed)
         })
     }

@@ -10,6 +10,7 @@ mod intent;
 mod lexer;
 mod limits;
 mod math;
+mod pacing;
 mod pragma;
 mod protocol;
 mod sandbox;

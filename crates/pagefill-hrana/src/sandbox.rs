@@ -11,6 +11,7 @@ use rusqlite::limits::Limit;
 use serde::{Deserialize, Serialize};
 
 use crate::Limits;
+use crate::pacing::Pacer;
 use crate::pragma::{PragmaKind, classify_pragma};
 
 /// Virtual machine instructions between two checks for a timeout or a stop request.
@@ -41,6 +42,7 @@ pub(crate) struct Sandbox {
     /// Makes every commit fail: the second guard, after `sqlite3_stmt_readonly`, against writes.
     pub is_commit_denied: bool,
     pub deadline: Option<Instant>,
+    pub pacer: Pacer,
     pub should_stop: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     pub denial_reason: Option<String>,
     /// Set by temporary objects and by settings that the session cannot restore.
@@ -81,7 +83,8 @@ impl Sandbox {
         Ok(sandbox)
     }
 
-    fn should_interrupt(&self) -> bool {
+    fn should_interrupt(&mut self) -> bool {
+        self.pacer.take_step();
         self.activity != Activity::Internal
             && (self
                 .deadline

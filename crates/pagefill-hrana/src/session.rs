@@ -45,6 +45,7 @@ impl Session {
     /// Executes every request, also after one has failed.
     pub fn execute(&mut self, requests: &[StreamRequest], access: Access) -> Vec<StreamResult> {
         self.executor.access = access;
+        self.executor.sandbox.lock().pacer = Default::default();
         self.response_bytes = 0;
         requests
             .iter()
@@ -64,6 +65,7 @@ impl Session {
         let counters = self.get_counters();
         let executor = &mut self.executor;
         executor.access = Access::ReadWrite;
+        executor.sandbox.lock().pacer = Default::default();
         executor.sandbox.lock().should_stop = Some(should_stop.clone());
         let mut stored_sql = stored.clone();
         let mut has_written = false;
