@@ -28,6 +28,7 @@ use crate::{Node, RequestError, follower::FollowerState, message::Route, owner::
 
 /// Requests that arrive within this time of a probe share the next one.
 const PROBE_INTERVAL: Duration = Duration::from_millis(8);
+const MAX_PROBED_GROWTH: u64 = 16;
 const MAX_REQUESTS_PER_TENANT: usize = 1024;
 const MAX_THREADS_PER_TENANT: usize = 128;
 
@@ -145,10 +146,13 @@ impl Replica {
             self.log
                 .catch_up(self.probe_window.load(Relaxed), Priority::Urgent)
                 .await?;
-            if self.log.get_position() == start {
-                self.probe_window.store(1, Relaxed);
-            }
-            self.follower.lock().has_caught_up = true;
+            // The first probe reads the whole tail, which says nothing about how fast the log grows.
+            let is_first = !std::mem::replace(&mut self.follower.lock().has_caught_up, true);
+            let growth = self.log.get_position().slot.saturating_sub(start.slot);
+            self.probe_window.store(
+                1 + growth.min(if is_first { 1 } else { MAX_PROBED_GROWTH }),
+                Relaxed,
+            );
             Ok(())
         });
         task.map(|result| result.expect("a probe does not panic"))
