@@ -188,11 +188,12 @@ async fn partitioned_owner_serves_no_stale_read() -> Result<()> {
     let mut scenario = Scenario::start_paused(3).await?;
     for (keeps_standby, cuts_store) in [(false, false), (false, true), (true, false), (true, true)]
     {
-        let owner = scenario.find_owner().await?;
-        let standby = wait_until("the tenant has a standby", TIMEOUT, || async {
-            Ok(scenario
-                .deployment
-                .find_server_index(scenario.get_status().await?.standby.as_deref()))
+        // Both come from one status: between two, the tenant may be passed back to its previous owner.
+        let (owner, standby) = wait_until("the tenant has a standby", TIMEOUT, || async {
+            let status = scenario.get_status().await?;
+            let find_index =
+                |node_id: Option<String>| scenario.deployment.find_server_index(node_id.as_deref());
+            Ok(find_index(status.owner).zip(find_index(status.standby)))
         })
         .await?;
         let third_server = 3 - owner - standby;
