@@ -16,6 +16,8 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A busy tenant is compacted sooner, as an open must read its whole tail.
+const MAX_RECORDS_PER_ROUND: u64 = 48;
 const STREAM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// After a takeover, the fill leaves the links to the first requests for this long.
 const FILL_DELAY: Duration = Duration::from_millis(300);
@@ -222,10 +224,20 @@ impl Owner {
 
     async fn run_compaction(self: &Arc<Self>, node: &Arc<Node>, replica: &Arc<Replica>) {
         // Jitter spreads the compactions of the tenants of a lost rack.
-        sleep(POLL_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+        let mut next_round = Instant::now() + POLL_INTERVAL.mul_f64(0.5 + fastrand::f64());
+        let mut round_position = replica.log.get_position();
         let mut last_commit = (replica.log.get_position(), Instant::now());
         let mut snapshot_due_at = Instant::now() + node.options.snapshot_interval;
         loop {
+            _ = tokio::time::timeout_at(
+                next_round,
+                replica
+                    .log
+                    .wait_past(round_position.add_slots(MAX_RECORDS_PER_ROUND)),
+            )
+            .await;
+            (next_round, round_position) =
+                (Instant::now() + POLL_INTERVAL, replica.log.get_position());
             if replica.log.get_position() != last_commit.0 {
                 last_commit = (replica.log.get_position(), Instant::now());
             }
@@ -247,7 +259,7 @@ impl Owner {
                 let (owner, node, replica) = (self.clone(), node.clone(), replica.clone());
                 self.spawn(async move { _ = owner.run_job(&node, &replica, job).await });
             }
-            let next_round = Instant::now() + POLL_INTERVAL;
+
             let tail_goal = match last_commit.1.elapsed() > IDLE_TAIL_TIMEOUT {
                 true => CompactionGoal::Tail,
                 false => CompactionGoal::DueTail,
@@ -255,7 +267,6 @@ impl Owner {
             if let Some(job) = plan(tail_goal) {
                 _ = self.run_job(node, replica, job).await;
             }
-            sleep_until(next_round).await;
         }
     }
 

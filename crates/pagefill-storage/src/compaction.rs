@@ -306,7 +306,7 @@ impl CompactionJob {
                 add_restore_point(manifest);
                 manifest.state = floor.clone();
                 manifest.tail_length_hint =
-                    (self.tail_record_count as u32 * 5 / 4).max(MIN_TAIL_LENGTH_HINT);
+                    (self.tail_record_count as u32 * 3 / 2).max(MIN_TAIL_LENGTH_HINT);
             }
             if let Some(merged) = merged
                 .as_ref()

@@ -32,7 +32,7 @@ use crate::{
 
 /// The least time between the commit of a manifest and the deletion of anything that it released.
 pub const COLLECTION_GRACE: Duration = Duration::from_secs(5);
-const MAX_WINDOW: u64 = 256;
+const MAX_WINDOW: u64 = 128;
 /// A seal reduces the window of `catch_up` to no less than this.
 const MIN_EPOCH_WINDOW: u64 = 4;
 /// The least window of `open_current`, and so about the longest run of lost records that it detects.
