@@ -67,7 +67,7 @@ only the final owner's file, so stale pages on any other disk went unseen, and i
 deletions, large commits or disk errors. The audit now kills one owner after another and compares
 each file. With these additions the next 1,300 seeds failed 20 times.
 
-A schedule costs about 100 ms of CPU on a busy machine, twice the aim of 50 ms. The profile is flat
+A schedule costs 100 to 130 ms of CPU on a busy machine, over twice the aim of 50 ms. The profile is flat
 (`memmove` leads with 4%), and 30% is system time, so the schedules were kept and the run is longer.
 
 ## Bugs found
@@ -83,7 +83,7 @@ A schedule costs about 100 ms of CPU on a busy machine, twice the aim of 50 ms. 
 | 7 | **Corruption.** Two runs that started from one copy of a directory had the same sync counts, so a torn copy paired one's presence file with the other's pages. | 1 in 30,000 | 40db8ea |
 | 8 | The fix of 2 missed a replica whose opening was still in progress. | 1 in 30,000 | feff54a |
 | 9 | A server pinged itself for a drain, was paused for 13 s, and failed that ping as stuck. Nothing repeated it, so its router refused its own tenants for good. Found minutes after the change that exposed it. | 5 in about 13,000 | cb47932 |
-| 10 | An idle owner missed its succession, was then chosen as the standby, and never became ready. A planned move back to it stopped the new owner's fill for good. | see the long run | 3343842 |
+| 10 | An idle owner missed its succession, was then chosen as the standby, and never became ready. A planned move back to it stopped the new owner's fill for good. | 1 in 100,000 | 3343842 |
 
 With the backoff of fix 4, writes with an unknown outcome fell from 329 to 67 in 1,500 schedules.
 
@@ -97,6 +97,13 @@ Two failures were not bugs. A `VACUUM` whose temporary file meets a full disk fa
 `SQLITE_FULL`, which is now expected after that fault only. And a server whose wall clock is more than 24 h ahead takes a running import
 for an abandoned one and cancels it, with a clear error and no loss. The simulation retries an import
 only after that error, and only if a clock was that far ahead.
+
+## The long run
+
+Seeds 0 to 99,999 at cb47932 took 23 minutes with 10 jobs on a shared machine, 132 ms of CPU each:
+3.9 million writes, 3.9 million reads, 244,000 server stops and 341,000 file comparisons. No wrong
+answer, lost write or duplicate write appeared. Four seeds failed: one was bug 10, and three were the
+`SQLITE_FULL` above. All four pass on that commit with the two changes. The run was not repeated after them.
 
 ## Planted bugs
 
@@ -130,5 +137,5 @@ writer of the log, and forces a collection during long faults. The lease bug was
 the collected seal no sooner.
 
 The two sync bugs are rare by design: a lost page fails its checksum unless the checksum was lost with
-it, and losing the first sector of the checksums discards the whole file. Six of the 18 need more seeds
+it, and losing the first sector of the checksums discards the whole file. Five of the 18 need more seeds
 than the 200 of `cargo test`, so a change to leases, collection or syncs calls for the long run.
