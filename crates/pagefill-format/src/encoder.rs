@@ -19,7 +19,7 @@ use crate::{
 /// A layer of at most this many pages has its index in the trailer.
 const MAX_RESIDENT_INDEX_PAGE_COUNT: u64 = 8192;
 /// A layer of at most this many pages is not worth a walk of the lowest interior level.
-const MAX_UNORDERED_PAGE_COUNT: u64 = 1 << 32;
+const MAX_UNORDERED_PAGE_COUNT: u64 = 1024;
 const FRAMES_PER_BATCH: usize = 2048;
 const MIN_FRAMES_PER_THREAD: usize = 32;
 const SUBTREES_PER_BATCH: usize = 64;
