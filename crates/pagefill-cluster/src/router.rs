@@ -117,7 +117,11 @@ impl Node {
                     // Requests would only pile up behind a ping that has long gone unanswered.
                     Some(peer)
                         if (FAILURE_SILENCE..Duration::MAX)
-                            .contains(&self.peers.get_silence(&peer)) => {}
+                            .contains(&self.peers.get_silence(&peer)) =>
+                    {
+                        latest = None;
+                        continue;
+                    }
                     Some(peer) => calls.push({
                         let request = request.clone();
                         async move { (self.peers.call(&peer, request).await, peer) }
