@@ -84,6 +84,7 @@ A schedule costs 100 to 130 ms of CPU on a busy machine, over twice the aim of 5
 | 8 | The fix of 2 missed a replica whose opening was still in progress. | 1 in 30,000 | feff54a |
 | 9 | A server pinged itself for a drain, was paused for 13 s, and failed that ping as stuck. Nothing repeated it, so its router refused its own tenants for good. Found minutes after the change that exposed it. | 5 in about 13,000 | cb47932 |
 | 10 | An idle owner missed its succession, was then chosen as the standby, and never became ready. A planned move back to it stopped the new owner's fill for good. | 1 in 100,000 | 3343842 |
+| 11 | After a tuning change, the router waited for silence from a candidate that it had skipped. When that server recovered, the request hung for good. Found by 2,000 seeds on the next commits after the long run; 3,000 pass with the fix. | 3 in 2,000 | "Pass over a silent candidate at once" |
 
 With the backoff of fix 4, writes with an unknown outcome fell from 329 to 67 in 1,500 schedules.
 
