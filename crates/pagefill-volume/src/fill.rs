@@ -21,6 +21,9 @@ use crate::{
 
 const READS_PER_VOLUME: usize = 128;
 const READS_PER_SERVER: usize = 192;
+const UPKEEP_READS_PER_SERVER: usize = 64;
+/// Smaller upkeep reads hold too little memory to need a permit.
+const MIN_LIMITED_READ_BYTES: u64 = 64 << 10;
 const SPARSE_GAP_BYTES: u64 = 16 << 10;
 const SPARSE_READ_BYTES: u64 = 1 << 20;
 const PAGES_PER_SCRUB: usize = 4096;
@@ -33,6 +36,8 @@ const MAX_RESERVED_DISK_BYTES: u64 = 1 << 30;
 /// Bounds the memory, threads and speculative bytes that all volumes of a server use.
 pub struct BackgroundLimits {
     reads: Semaphore,
+    /// Separate, or a standby's upkeep would queue behind every fill.
+    upkeep_reads: Semaphore,
     installs: Semaphore,
     /// Bytes of cold descents in flight.
     pub(crate) descent_bytes: Arc<Semaphore>,
@@ -43,6 +48,7 @@ impl Default for BackgroundLimits {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             reads: Semaphore::new(READS_PER_SERVER),
+            upkeep_reads: Semaphore::new(UPKEEP_READS_PER_SERVER),
             descent_bytes: Semaphore::new(MAX_DESCENT_BYTES_IN_FLIGHT).into(),
             installs: Semaphore::new(core_count.div_ceil(2).min(8)),
         }
@@ -122,10 +128,19 @@ impl Volume {
                     .map(move |range| Ok((layer.clone(), pages.clone(), range))),
             ))
         };
-        let copy_range = |(layer, pages, range): (Arc<Layer>, Arc<RoaringBitmap>, _)| async move {
-            // Sparse reads are not counted, or a standby's upkeep would queue behind every fill.
-            let _read = if is_dense {
-                self.limits.reads.acquire().await.ok()
+        let copy_range = |(layer, pages, range): (
+            Arc<Layer>,
+            Arc<RoaringBitmap>,
+            std::ops::Range<u64>,
+        )| async move {
+            let limit = if is_dense {
+                &self.limits.reads
+            } else {
+                &self.limits.upkeep_reads
+            };
+            let is_limited = is_dense || range.end - range.start >= MIN_LIMITED_READ_BYTES;
+            let _read = if is_limited {
+                limit.acquire().await.ok()
             } else {
                 None
             };
@@ -175,12 +190,9 @@ impl Volume {
     /// Copies the page index of every layer to the disk.
     pub async fn download_indexes(&self) -> Result<(), VolumeError> {
         let (stack, directory) = (self.get_base_stack(), self.file.get_parent_directory());
-        Ok(try_join_all(
-            stack
-                .layers
-                .iter()
-                .map(|layer| layer.download_index(directory, Priority::Upkeep)),
-        )
+        Ok(try_join_all(stack.layers.iter().map(|layer| {
+            layer.download_index(directory, &self.limits.upkeep_reads, Priority::Upkeep)
+        }))
         .await
         .map(drop)?)
     }

@@ -10,6 +10,7 @@ use pagefill_format::{
 };
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
+use tokio::sync::Semaphore;
 
 use super::{Layer, verify_blocks};
 use crate::{StorageError, image::create_unlinked_file, reads::coalesce_ranges, run_blocking};
@@ -77,9 +78,11 @@ impl Layer {
     }
 
     /// Copies the index to an unlinked file in `directory`, so that later lookups need no request.
+    /// Each read in flight holds a permit of `read_limit`.
     pub async fn download_index(
         &self,
         directory: &Path,
+        read_limit: &Semaphore,
         priority: Priority,
     ) -> Result<(), StorageError> {
         if self.is_index_local() {
@@ -87,6 +90,7 @@ impl Layer {
         }
         let file = Arc::new(create_unlinked_file(directory).await?);
         let copy_blocks = async |start: u64| {
+            let _read = read_limit.acquire().await;
             let range = start..(start + INDEX_READ_BYTES).min(self.index_range.end);
             let (blocks, file) = (self.read_blocks(range, priority).await?, file.clone());
             let write = move || {
