@@ -1,6 +1,6 @@
 //! Untimed steps that scenarios apply to many tenants.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ use crate::traffic::{Outcome, PlannedRequest, Sample};
 const STORE_CONCURRENCY: usize = 1024;
 /// Requests in flight for each server.
 const SERVER_CONCURRENCY: usize = 32;
+/// From this many servers on, statuses come from one listing and not from a request for each tenant.
+const MIN_LISTING_SERVER_COUNT: usize = 50;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
 const FILL_TIMEOUT: Duration = Duration::from_secs(3600);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -52,6 +54,13 @@ async fn retry_step<T, F: Future<Output = Result<T>>>(mut step: impl FnMut() -> 
         sleep(Duration::from_millis(delay_ms)).await;
     }
     step().await
+}
+
+#[derive(serde::Deserialize)]
+struct ListedTenant {
+    name: String,
+    #[serde(flatten)]
+    status: TenantStatus,
 }
 
 /// Clients of a set of servers. Each request goes to a random one.
@@ -141,8 +150,18 @@ impl Servers {
     }
 
     pub async fn get_statuses(&self, tenants: &[Arc<Tenant>]) -> Result<Vec<TenantStatus>> {
-        self.run_for_each(tenants, |tenant| {
-            self.select_admin().get_tenant(&tenant.name)
+        let mut listed = HashMap::new();
+        if self.clients.len() >= MIN_LISTING_SERVER_COUNT {
+            let statuses = retry_step(|| self.select_admin().list_tenants()).await?;
+            let entries: Vec<ListedTenant> = serde_json::from_value(statuses)?;
+            let owned = entries
+                .into_iter()
+                .filter(|entry| entry.status.owner.is_some());
+            listed.extend(owned.map(|entry| (entry.name, entry.status)));
+        }
+        self.run_for_each(tenants, async |tenant| match listed.get(&tenant.name) {
+            Some(status) => Ok(status.clone()),
+            None => self.select_admin().get_tenant(&tenant.name).await,
         })
         .await
     }

@@ -14,8 +14,6 @@ use crate::report::{Report, StoreUsage};
 use crate::tenant::{RequestKind, Tenant};
 use crate::traffic::{PlannedRequest, TrafficOptions, run_schedule};
 
-/// Ownership is confirmed this long before the fault.
-const CONFIRMATION_LEAD: Duration = Duration::from_secs(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 /// A cold key is drawn uniformly. A hot request is also sent once at the start of the warm-up.
@@ -191,23 +189,24 @@ impl FaultLoad<'_> {
         on_fault: impl Future<Output = Result<()>>,
     ) -> Result<Report> {
         let mut report = Report::default();
-        sleep_until(self.fault_time - CONFIRMATION_LEAD).await;
+        // Ownership is confirmed halfway through the warm-up.
+        let lead = (self.options.warm_up / 2).max(SECOND);
+        sleep_until(self.fault_time - lead).await;
         let confirmation = self.survivors.get_statuses(lost_tenants);
-        let statuses =
-            match timeout_at(self.fault_time - CONFIRMATION_LEAD / 10, confirmation).await {
-                Ok(Ok(statuses)) => statuses,
-                _ => {
-                    report.add_count(
-                        "lost tenants whose owner was not confirmed after the warm-up",
-                        lost_tenants.len(),
-                    );
-                    self.statuses
-                        .iter()
-                        .filter(|status| self.is_lost(status))
-                        .cloned()
-                        .collect()
-                }
-            };
+        let statuses = match timeout_at(self.fault_time - lead / 10, confirmation).await {
+            Ok(Ok(statuses)) => statuses,
+            _ => {
+                report.add_count(
+                    "lost tenants whose owner was not confirmed after the warm-up",
+                    lost_tenants.len(),
+                );
+                self.statuses
+                    .iter()
+                    .filter(|status| self.is_lost(status))
+                    .cloned()
+                    .collect()
+            }
+        };
         let mut confirmed_requests = Vec::new();
         for ((kind, request), status) in requests.into_iter().zip(&statuses) {
             report.add_count(

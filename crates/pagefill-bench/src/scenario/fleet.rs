@@ -299,11 +299,13 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                 join_all(
                     lost_nodes
                         .iter()
+                        .skip(arguments.client_index)
+                        .step_by(arguments.client_count)
                         .map(|node| find_last_answer(node, fault_time))
                 )
             );
             report = result?;
-            report.merge(miss_report);
+            report.merge(miss_report?);
             if *pause_fill {
                 survivors.run_action(&lost_tenants, "fill/pause").await?;
             }
@@ -344,7 +346,7 @@ async fn measure_misses(
     rate: f64,
     fault_time: Instant,
     load: &LoadOptions,
-) -> Report {
+) -> Result<Report> {
     let schedule = generate_arrivals(fault_time - load.warm_up, rate)
         .take_while(|time| *time < fault_time + load.duration)
         .map_while(|time| {
@@ -356,20 +358,22 @@ async fn measure_misses(
             ))
         });
     let mut report = Report::default();
-    for (request, sample) in run_schedule(schedule.collect(), servers.clients.clone()).await {
+    // A separate task, so that parsing a large status listing cannot delay the arrivals.
+    let task = tokio::spawn(run_schedule(schedule.collect(), servers.clients.clone()));
+    for (request, sample) in task.await? {
         let name = match request.send_time.checked_duration_since(fault_time) {
             None => "misses, before the fault".to_owned(),
             Some(elapsed) => format!("misses, second {:03}", elapsed.as_secs()),
         };
         report.add_samples(&name, [sample]);
     }
-    report
+    Ok(report)
 }
 
 /// Returns when the last health check that `node` answered was sent, in ms after `fault_time`.
 /// It shows whether the operator's fault came on time.
 async fn find_last_answer(node: &Node, fault_time: Instant) -> Option<f64> {
-    const WINDOW: Duration = Duration::from_secs(1);
+    const WINDOW: Duration = Duration::from_millis(500);
     const INTERVAL: Duration = Duration::from_millis(4);
     let http = build_http_client(WINDOW);
     let start = fault_time - WINDOW;
