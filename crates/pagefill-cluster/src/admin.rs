@@ -21,6 +21,7 @@ use crate::{
     ErrorKind, Node, NodeState, NodeStatus, Operation, RequestError, TenantState, TenantStatus,
     message::{Attempt, Reply, Request, Route, TenantRequest},
     owner::Owner,
+    placement::rank_members,
     replica::Replica,
 };
 
@@ -87,6 +88,19 @@ impl Node {
     ) -> Result<TenantStatus, RequestError> {
         if let Some(status) = self.request_status(tenant, self.get_route(tenant)).await {
             return Ok(status);
+        }
+        // The servers that hold the route save reading the log, which takes dozens of requests.
+        let members = self.get_members();
+        for member in rank_members(&members, tenant).into_iter().take(2) {
+            let request = TenantRequest::GetStatus.address(tenant);
+            let status = match self.peers.call_live(member, request).await {
+                Ok(Reply::Tenants(mut statuses)) => statuses.pop(),
+                Ok(Reply::Route(route)) => self.request_status(tenant, Some(route)).await,
+                _ => None,
+            };
+            if let Some(status) = status {
+                return Ok(status);
+            }
         }
         let log =
             Log::open_current(TenantBucket::new(&self.store, tenant), Priority::Commit).await?;

@@ -375,7 +375,7 @@ impl Node {
                 Some((replica, owner)) => {
                     Reply::Tenants(vec![self.describe_tenant(&replica, &owner)])
                 }
-                None => Reply::Refused,
+                None => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
             },
             TenantRequest::Operate(operation) => self.perform_operation(tenant, operation).await?,
             TenantRequest::Delete {
