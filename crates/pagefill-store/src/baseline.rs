@@ -24,6 +24,31 @@ const ASSUMED_LATENCY: f64 = 0.05;
 pub(crate) const INFLATION_LIMIT: f64 = 0.8;
 /// By this time, the replies to one calibration interval's requests have arrived.
 const EVALUATION_START_MS: u128 = 1000;
+/// The recent minimum latency covers between one and two of these intervals.
+const MINIMUM_INTERVAL: Duration = Duration::from_secs(5);
+/// The ceiling's allowance for the noise of the lowest baseline, and its rise in each interval.
+const CEILING_MARGIN: f64 = 0.08;
+const CEILING_DRIFT: f64 = 0.003;
+
+/// An upper bound on the baseline, for queues that outlast the calibration interval.
+///
+/// A slower store raises the minimum latency as well, and a queue that is sometimes empty does not.
+/// So the baseline may exceed its lowest value only as far as the minimum has risen. All values are
+/// logarithms of seconds.
+struct Ceiling {
+    lowest_baseline: f64,
+    lowest_sample: f64,
+    /// The minimum of the previous interval and of the current one.
+    recent_minima: [f64; 2],
+    interval_start: Instant,
+}
+
+impl Ceiling {
+    fn get_log_latency(&self) -> f64 {
+        let minimum = self.recent_minima[0].min(self.recent_minima[1]);
+        self.lowest_baseline + CEILING_MARGIN + (minimum - self.lowest_sample).max(0.0)
+    }
+}
 
 pub(crate) struct Baseline {
     origin: Instant,
@@ -33,6 +58,7 @@ pub(crate) struct Baseline {
     sample_count: f64,
     /// The sum and count of the inflations since the last test for a shift.
     batch: (f64, f64),
+    ceiling: Ceiling,
 }
 
 impl Baseline {
@@ -44,6 +70,12 @@ impl Baseline {
             log_latency: ASSUMED_LATENCY.ln(),
             sample_count: 0.0,
             batch: (0.0, 0.0),
+            ceiling: Ceiling {
+                lowest_baseline: f64::INFINITY,
+                lowest_sample: f64::INFINITY,
+                recent_minima: [f64::INFINITY; 2],
+                interval_start: Instant::now(),
+            },
         }
     }
 
@@ -57,7 +89,11 @@ impl Baseline {
 
     /// Returns the geometric mean of idle first-byte latency, in seconds.
     pub fn get_latency(&self) -> f64 {
-        self.log_latency.exp()
+        self.get_log_latency().exp()
+    }
+
+    fn get_log_latency(&self) -> f64 {
+        self.log_latency.min(self.ceiling.get_log_latency())
     }
 
     pub fn is_precise(&self) -> bool {
@@ -76,19 +112,34 @@ impl Baseline {
 
     /// Returns the logarithm of `latency` over the baseline.
     pub fn compute_inflation(&self, latency: Duration) -> f64 {
-        (compute_log_latency(latency) - self.log_latency).clamp(-INFLATION_LIMIT, INFLATION_LIMIT)
+        compute_inflation_over(self.get_log_latency(), latency)
+    }
+
+    /// Updates the minima with the first-byte latency of any read.
+    pub fn record_minimum(&mut self, latency: Duration, now: Instant) {
+        let (ceiling, log_latency) = (&mut self.ceiling, compute_log_latency(latency));
+        if now - ceiling.interval_start > MINIMUM_INTERVAL {
+            ceiling.recent_minima = [ceiling.recent_minima[1], f64::INFINITY];
+            ceiling.interval_start = now;
+            ceiling.lowest_baseline += CEILING_DRIFT;
+        }
+        ceiling.recent_minima[1] = ceiling.recent_minima[1].min(log_latency);
+        ceiling.lowest_sample = ceiling.lowest_sample.min(log_latency);
     }
 
     pub fn record_sample(&mut self, latency: Duration) {
         if self.sample_count == 0.0 {
             self.log_latency = compute_log_latency(latency);
         }
-        let inflation = self.compute_inflation(latency);
+        let inflation = compute_inflation_over(self.log_latency, latency);
         if self.is_precise() {
             self.batch = (self.batch.0 + inflation, self.batch.1 + 1.0);
         }
         self.sample_count = (self.sample_count + 1.0).min(MAXIMUM_SAMPLE_COUNT);
         self.log_latency += inflation / self.sample_count;
+        if self.is_precise() {
+            self.ceiling.lowest_baseline = self.ceiling.lowest_baseline.min(self.log_latency);
+        }
         metrics::gauge!("pagefill_store_baseline_latency_seconds").set(self.get_latency());
     }
 
@@ -111,4 +162,8 @@ impl Baseline {
 
 fn compute_log_latency(latency: Duration) -> f64 {
     latency.as_secs_f64().max(LATENCY_FLOOR).ln()
+}
+
+fn compute_inflation_over(log_baseline: f64, latency: Duration) -> f64 {
+    (compute_log_latency(latency) - log_baseline).clamp(-INFLATION_LIMIT, INFLATION_LIMIT)
 }

@@ -205,8 +205,17 @@ impl CongestionControl {
                 || (is_background_idle && !self.baseline.is_precise()))
     }
 
-    pub fn record_baseline_sample(&mut self, latency: Duration) {
-        self.baseline.record_sample(latency);
+    /// Returns the unclamped inflation of a background read, unless prefetch may have caused it.
+    pub fn measure_path_inflation(&self, latency: Duration) -> Option<f64> {
+        (!self.is_yielding()).then(|| (latency.as_secs_f64() / self.baseline.get_latency()).ln())
+    }
+
+    /// Reports the first-byte latency of any read. `is_baseline_sample` is from `is_sampling_baseline`.
+    pub fn record_latency(&mut self, latency: Duration, is_baseline_sample: bool) {
+        self.baseline.record_minimum(latency, Instant::now());
+        if is_baseline_sample {
+            self.baseline.record_sample(latency);
+        }
     }
 
     /// Reports the first-byte latency of a granted read that was sent behind `bytes_ahead`.

@@ -10,6 +10,7 @@ mod baseline;
 mod budget;
 mod congestion;
 mod error;
+mod flow_limit;
 mod options;
 mod request;
 mod scheduler;

@@ -15,6 +15,7 @@ use tokio::{sync::Notify, time::Instant};
 use crate::{
     Priority, Tuning,
     congestion::{Admission, CongestionControl, Traffic},
+    flow_limit::FlowLimit,
     window::advance_deadline,
 };
 
@@ -81,7 +82,10 @@ type QueuePosition = (u64, u64);
 /// Start-time fair queueing: each flow's requests are spaced by their cost in virtual time.
 #[derive(Default)]
 struct Queue {
-    waiters: BTreeMap<QueuePosition, Arc<Notify>>,
+    /// Each waiter's flow, and its wakeup.
+    waiters: BTreeMap<QueuePosition, (u64, Arc<Notify>)>,
+    /// Only in the lanes of the background window.
+    limits_by_flow: BTreeMap<u64, FlowLimit>,
     finish_time_by_flow: BTreeMap<u64, u64>,
     virtual_time: u64,
     arrival_count: u64,
@@ -100,8 +104,54 @@ impl Queue {
         let position = (self.virtual_time.max(*finish_time), self.arrival_count);
         *finish_time = position.0 + cost;
         self.arrival_count += 1;
-        self.waiters.insert(position, notify);
+        self.waiters.insert(position, (flow, notify));
         position
+    }
+
+    /// Returns when `flow` may send again, if its own rate limit holds it back at `now`.
+    fn get_flow_deadline(&self, flow: u64, now: Instant) -> Option<Instant> {
+        let deadline = self.limits_by_flow.get(&flow)?.next_send_at;
+        (deadline > now).then_some(deadline)
+    }
+
+    /// Returns the position of the first waiter whose flow may send at `now`.
+    fn find_first_waiter(&self, now: Instant) -> Option<QueuePosition> {
+        let mut waiters = self.waiters.iter();
+        let first = waiters.find(|(_, (flow, _))| self.get_flow_deadline(*flow, now).is_none());
+        first.map(|(position, _)| *position)
+    }
+
+    /// Wakes the first waiter that may send, and one of each limited flow before it, which sets a timer.
+    fn notify_waiters(&self, now: Instant) {
+        let mut limited_flows = Vec::new();
+        for (flow, notify) in self.waiters.values() {
+            if !limited_flows.contains(flow) {
+                notify.notify_one();
+                if self.get_flow_deadline(*flow, now).is_none() {
+                    return;
+                }
+                limited_flows.push(*flow);
+            }
+        }
+    }
+
+    /// The window itself controls a lane's only flow, so that flow gets no limit.
+    fn record_flow_inflation(&mut self, flow: u64, inflation: f64, sent_at: Instant) {
+        let now = Instant::now();
+        let mut limits = self.limits_by_flow.iter();
+        if limits.any(|(other, limit)| *other != flow && !limit.is_expired(now))
+            && let Some(limit) = self.limits_by_flow.get_mut(&flow)
+        {
+            limit.record_inflation(inflation, sent_at, now);
+        }
+    }
+
+    fn record_flow_send(&mut self, flow: u64, size: u64, now: Instant) {
+        if !self.limits_by_flow.contains_key(&flow) {
+            (self.limits_by_flow).retain(|_, limit| !limit.is_expired(now));
+        }
+        let limit = self.limits_by_flow.entry(flow);
+        limit.or_insert(FlowLimit::new(now)).record_send(size, now);
     }
 }
 
@@ -122,7 +172,7 @@ impl State {
     /// Returns whether `lane` has a waiter that only the window holds back.
     fn is_contending(&self, lane: Lane, now: Instant) -> bool {
         let queue = &self.queues[lane as usize];
-        !queue.waiters.is_empty()
+        queue.find_first_waiter(now).is_some()
             && queue.requests_in_flight < lane.get_connection_limit()
             && (lane != Lane::Fill || self.next_fill_at <= now)
     }
@@ -168,9 +218,7 @@ impl State {
         let shares_window = lane.get_traffic().is_some();
         let others = [Lane::Upkeep, Lane::Fill].into_iter();
         for lane in others.filter(|_| shares_window).chain([lane]) {
-            if let Some((_, notify)) = self.queues[lane as usize].waiters.first_key_value() {
-                notify.notify_one();
-            }
+            self.queues[lane as usize].notify_waiters(Instant::now());
         }
     }
 }
@@ -198,6 +246,7 @@ impl Scheduler {
         Waiter {
             scheduler: self.clone(),
             lane,
+            flow,
             position,
             notify,
         }
@@ -208,10 +257,10 @@ impl Scheduler {
         let mut state = self.0.lock();
         let is_spare =
             state.get_queue(lane).requests_in_flight < lane.get_connection_limit() * 3 / 4;
-        is_spare.then(|| self.create_permit(&mut state, lane, 0))
+        is_spare.then(|| self.create_permit(&mut state, lane, 0, 0))
     }
 
-    fn create_permit(&self, state: &mut State, lane: Lane, size: u64) -> Permit {
+    fn create_permit(&self, state: &mut State, lane: Lane, flow: u64, size: u64) -> Permit {
         let queue = state.get_queue(lane);
         queue.requests_in_flight += 1;
         queue.bytes_in_flight += size;
@@ -220,6 +269,7 @@ impl Scheduler {
         Permit {
             scheduler: self.clone(),
             lane,
+            flow,
             size,
             traffic: lane
                 .get_traffic()
@@ -236,6 +286,7 @@ impl Scheduler {
 pub(crate) struct Waiter {
     scheduler: Scheduler,
     lane: Lane,
+    flow: u64,
     position: QueuePosition,
     notify: Arc<Notify>,
 }
@@ -246,15 +297,22 @@ impl Waiter {
         loop {
             let admission = {
                 let mut state = self.scheduler.0.lock();
-                let is_first =
-                    state.get_queue(self.lane).waiters.keys().next() == Some(&self.position);
+                let (queue, now) = (state.get_queue(self.lane), Instant::now());
+                let flow_deadline = queue.get_flow_deadline(self.flow, now);
+                let is_first = queue.find_first_waiter(now) == Some(self.position);
                 match is_first.then(|| state.admit_request(self.lane, size, is_divisible)) {
                     Some(Admission::Granted { size }) => {
                         let queue = state.get_queue(self.lane);
                         queue.virtual_time = queue.virtual_time.max(self.position.0);
-                        return self.scheduler.create_permit(&mut state, self.lane, size);
+                        if self.lane.get_traffic() == Some(Traffic::Background) {
+                            queue.record_flow_send(self.flow, size, now);
+                            state.notify_waiters(self.lane);
+                        }
+                        return self
+                            .scheduler
+                            .create_permit(&mut state, self.lane, self.flow, size);
                     }
-                    admission => admission,
+                    admission => admission.or(flow_deadline.map(Admission::NotBefore)),
                 }
             };
             if let Some(Admission::NotBefore(deadline)) = admission {
@@ -278,6 +336,7 @@ impl Drop for Waiter {
 pub(crate) struct Permit {
     scheduler: Scheduler,
     lane: Lane,
+    flow: u64,
     pub size: u64,
     /// The window that `size` is charged to.
     traffic: Option<Traffic>,
@@ -294,13 +353,17 @@ impl Permit {
         self.has_reply.store(true, Ordering::Relaxed);
         let latency = self.sent_at.elapsed();
         let mut state = self.scheduler.0.lock();
-        if self.is_baseline_sample {
-            state.congestion.record_baseline_sample(latency);
-        }
+        state
+            .congestion
+            .record_latency(latency, self.is_baseline_sample);
         if let Some(traffic) = self.traffic {
             state
                 .congestion
                 .record_first_byte(traffic, self.size, latency, self.bytes_ahead);
+            if let Some(inflation) = state.congestion.measure_path_inflation(latency) {
+                let queue = state.get_queue(self.lane);
+                queue.record_flow_inflation(self.flow, inflation, self.sent_at);
+            }
             state.notify_waiters(self.lane);
         }
     }
