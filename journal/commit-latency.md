@@ -14,7 +14,7 @@ The target is a median of 65 ms and a p99 of 100 ms, at 2,000 commits a second f
 
 **That SQL execution was the limit.** Handing the write lock from thread to thread did cost enough to overflow the queue at 2,000/s, and batching writers fixed that. But with 256 clients the server's own log showed 3 ms in SQL and 86 ms at the output gate.
 
-**That duplicates would help, as they do for reads.** Of two conditional PUTs, the one that takes effect first gets 200 and the other 412. A 412 does not say whose object is there, so an early one is useless, and the latency is the winner's rather than the minimum. Duplicates doubled the PUTs and gained nothing measurable, so commits are now duplicated only when late.
+**That duplicates would help, as they do for reads.** Of two conditional PUTs, the one that takes effect first gets 200 and the other 412. A 412 does not say whose object is there, so an early one is useless, and the latency is the winner's rather than the minimum. Duplicates doubled the PUTs and gained nothing measurable here. A later run on a quiet machine gave a median of 61 ms at 100/s with every record duplicated, against 64 with some. That is not worth twice the bill, so commits are duplicated only when late.
 
 ## The bottleneck
 
