@@ -70,14 +70,6 @@ impl BackgroundLimits {
     }
 }
 
-fn list_skeleton_pages(stack: &LayerStack) -> RoaringBitmap {
-    stack
-        .layers
-        .iter()
-        .map(|layer| &layer.skeleton_pages)
-        .union()
-}
-
 impl Volume {
     /// Returns how many pages a standby may keep.
     fn get_standby_page_budget(&self, stack: &LayerStack) -> u64 {
@@ -89,12 +81,38 @@ impl Volume {
             / self.page_size.get() as u64
     }
 
+    /// Returns the schema and interior pages, as far as they fit in three quarters of a standby's budget.
+    ///
+    /// Wide rows in a `WITHOUT ROWID` table make many interior pages with few leaves each. Those are
+    /// left out first: a miss reads one together with its leaves, in the same round trip.
+    fn list_skeleton_pages(&self, stack: &LayerStack) -> RoaringBitmap {
+        let mut pages = stack
+            .layers
+            .iter()
+            .map(|layer| &layer.skeleton_pages)
+            .union();
+        let max_page_count = self.get_standby_page_budget(stack) * 3 / 4;
+        let excess_count = pages.len().saturating_sub(max_page_count);
+        if excess_count > 0 {
+            let roots = stack
+                .layers
+                .iter()
+                .flat_map(|layer| layer.list_subtree_roots_by_size());
+            let removed_count = roots
+                .filter(|root| pages.remove(*root))
+                .take(excess_count as usize)
+                .count();
+            pages.remove_biggest(excess_count - removed_count as u64);
+        }
+        pages
+    }
+
     /// Gives the hot set what the skeleton leaves of the budget, less a reserve for new commits.
     pub(crate) fn resize_hot_set(&self) {
         let stack = self.get_base_stack();
         let budget = self.get_standby_page_budget(&stack);
         self.hot_set.lock().capacity = (budget * 7 / 8)
-            .saturating_sub(list_skeleton_pages(&stack).len())
+            .saturating_sub(self.list_skeleton_pages(&stack).len())
             .max(budget / 8);
     }
 
@@ -182,7 +200,7 @@ impl Volume {
             .read_page(1)
             .ok()
             .and_then(|page| DatabaseHeader::parse(&page).ok());
-        let mut pages = list_skeleton_pages(stack);
+        let mut pages = self.list_skeleton_pages(stack);
         pages.extend(header.map(|header| header.first_freelist_trunk));
         pages
     }

@@ -282,6 +282,13 @@ impl Layer {
         !self.subtrees.is_empty()
     }
 
+    /// Returns the roots of the subtrees, those that are cheapest to read with their leaves first.
+    pub fn list_subtree_roots_by_size(&self) -> Vec<PageNumber> {
+        let mut subtrees = self.subtrees.clone();
+        subtrees.sort_by_key(|subtree| subtree.leaf_end - subtree.start);
+        subtrees.iter().map(|subtree| subtree.root).collect()
+    }
+
     /// Returns the range of all frames that the trailer does not hold.
     pub fn get_frame_range(&self) -> Range<u64> {
         0..self.index_range.start
