@@ -271,9 +271,10 @@ impl Node {
         let mut last_probe = Instant::now();
         loop {
             _ = timeout(CHECK_INTERVAL, replica.follower_wakeup.notified()).await;
-            if replica.get_owner().is_some() {
+            while replica.get_owner().is_some() {
                 upkeep = None;
-                continue;
+                // A deposition sends this.
+                replica.follower_wakeup.notified().await;
             }
             let result = replica.follow_bucket(&mut last_probe).await;
             let route = replica.get_route();

@@ -18,6 +18,7 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A busy tenant is compacted sooner, as an open must read its whole tail.
 const MAX_RECORDS_PER_ROUND: u64 = 48;
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(15);
 const STREAM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// After a takeover, the fill leaves the links to the first requests for this long.
 const FILL_DELAY: Duration = Duration::from_millis(300);
@@ -266,6 +267,9 @@ impl Owner {
             };
             if let Some(job) = plan(tail_goal) {
                 _ = self.run_job(node, replica, job).await;
+            }
+            if self.compactor.is_idle() && last_commit.1.elapsed() > 3 * POLL_INTERVAL {
+                _ = timeout(IDLE_POLL_INTERVAL, replica.log.wait_past(round_position)).await;
             }
         }
     }
