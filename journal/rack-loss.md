@@ -1,0 +1,98 @@
+# Losing a rack on real machines
+
+The problem: do the mechanisms that work on one machine hold with 600 servers, 42,000 tenants and over 2,000 of them lost at once? [docs/fleet.md](../docs/fleet.md) has the method and the current figures. This file has what went wrong on the way. No run returned a wrong answer. Before the scheduler changes, the large fleet refused one write with 503 and had two false failovers in its first run.
+
+## The promise under power loss and partitions
+
+Four servers on four machines kept their data on a file system that drops unsynced writes at a power loss. `pagefill-faults record` loaded 4 tenants for 110 s through a proxy that added tokens. The servers ran with `--retention 0s --fill-mb-per-s 1`.
+
+| Faults | Count |
+|---|---|
+| Power loss of one server; of all four | 5; 4 |
+| One server cut off from everything, for 3 s | 3 |
+| Two servers cut off from the other two, all with access to the store, for 4 s | 8 |
+
+It checked 19,300 acknowledged reads, 5,600 acknowledged writes and 1,149 writes of unknown outcome, among 82 compactions and 33 snapshots, and found no violation. The store's machines had no fault. The first two power losses may have come during the setup.
+
+## The rehearsal collapsed
+
+24 servers on four 4-core machines opened 1,680 tenants. That took a minute and 945,000 GETs, 560 for each tenant, and left between 10 and 191 tenants on a server. Under 1,000 requests a second the machines stayed at 92 to 99% CPU, reads had a median of 554 ms before any fault, and the loss of one machine ended in timeouts and 64 false failovers.
+
+The first guess was the link cap, but the links were 42% used before the fault. Two causes were in the product:
+
+1. **The router fanned out under load.** A read went to the next candidate after 12 ms of silence, up to eight times. Each candidate opened the tenant and read its log, which made every server slower. Candidates after the first now need 100 ms plus three times the recent ping jitter. Raising the first threshold too was rejected, because it is added to every silent failover.
+2. **`catch_up` repeated its whole window in every epoch**, although the hint counts the whole tail. It now carries only the remainder past a seal.
+
+With both, the large fleet opened 42,000 tenants in about 100 s at about 140 GETs each, standby and working set included, with 24 to 96 tenants on a server. The two fixes were not measured separately, and the large fleet had more CPU for each request, so the collapse is not proven to be gone.
+
+## Status requests read the log
+
+A status sweep raised the store's load to 114,000 GET/s and exhausted a shard's 20,000 descriptors. With 600 servers, a random one rarely knows a tenant's route, and it fell back to reading the log with the audit window of 64. It now asks the first two route holders. The benchmark uses one listing instead.
+
+## The fill queued for seconds
+
+The store's egress was 14 links, one for each shard. The scheduler had been tuned on one.
+
+| Step | Miss p50, p99 in the first minute | Link use |
+|---|---|---|
+| Before the fault | 59, 93 ms | 6 to 15% |
+| Equal caps on the shards (first 20 s, one run) | 91, 913 ms | 78% |
+| Caps in proportion to each shard's load (five runs) | 91 to 246, 1,304 to 2,462 ms | 76 to 84% |
+| Baseline ceiling and per-tenant limit (six runs) | 68 to 71, 146 to 187 ms | 78 to 82% |
+
+The wrong guess was that the test was unfair: hashing 256 prefixes gave one shard twice the load of another. Weighting the caps made nothing better, and each run was about as bad as the last or worse. The metrics of six servers on one machine showed why:
+
+| Baseline, ms | 57 | 57 | 62 | 189 | 227 | 332 |
+|---|---|---|---|---|---|---|
+| Fill window, kB | 16 | 251 | 17 | 10,368 | 17 | 1,707 |
+
+- **The baseline ratcheted.** The calibration interval drains a queue of tens of milliseconds, not one of a second. A server that sampled such a queue concluded that the store had become slower, relearned its baseline under load and took the link from the others.
+- **One queue among 14 is invisible to the mean.** Inflation is clamped at 0.8, so a link with any queue adds at most 0.06 to the mean, below the target of 0.09.
+
+Options for the baseline:
+
+| Option | Result |
+|---|---|
+| Limit how fast it rises | Not built: a store that really doubles its latency would stall the fill for minutes |
+| Cap it at twice the recent minimum | Not built: it throttles the fill on a wide latency distribution |
+| Cap it at its lowest value, scaled by the rise of the minimum, inside the estimator | After a real shift of 20 ms the fill stayed at 1.1 MB/s: the capped estimate never learned the shift |
+| The same cap, applied only when the baseline is read | Chosen. The same six servers had 57 to 65 ms under the fill |
+
+For the single queue, each tenant has a rate limit that starts after consecutive first-byte latencies above 1.9 times the baseline, and grows back within 6 s. A tenant's keys share one prefix, so it stands for one path. Applying it to a server's only tenant moved the 30-server test from under 105 to 107 ms, so a lane's only flow is left to the window. In the one-link model the result is 1.23 to 1.24 times the idle p99 at 91 to 94% link use. The two changes were deployed together.
+
+The target of 1.25 times is still missed, at 1.8. The limit starts only at a queue of about 25 to 50 ms, and sampled queues stayed below 90 ms. A lower threshold would react to the ordinary spread of latency. The peak in the first 3 s coincides with the rebuild of over 5,000 standbys, at up to 143,000 store requests a second.
+
+## The first answer is late
+
+| Build | Fault | Tenants lost | Cold p50, p99 | Hot p50, p99 |
+|---|---|---|---|---|
+| Before the scheduler changes | Crash | 2,051 | 188, 292 | 131, 218 |
+| | Crash | 2,673 | 194, 277 | 134, 222 |
+| | Silent | 2,313 | 216, 652 | 142, 452 |
+| | Silent | 2,298 | 184, 263 | 128, 198 |
+| | Silent | 2,672 | 197, 275 | 134, 217 |
+| After them, and after a restart of the whole fleet | Crash, three runs | 2,598 to 3,214 | 194 to 225, 301 to 352 | 132 to 158, 238 to 290 |
+| | Silent, three runs | 2,614 to 3,233 | 238 to 272, 452 to 588 | 163 to 175, 350 to 539 |
+
+A hot read needs one store round trip of about 60 ms, so about 70 ms of the best median is spent elsewhere. The first guess was the benchmark: every client polled all 30 lost servers every 4 ms. Dividing the polls changed nothing (hot p50 128, then 131 ms).
+
+What remains is from reading the code and the CPU samples, not from a trace:
+
+- A random server rarely knows the route. It asks the first route holder, which is often the lost owner, waits out the suspicion silence, asks the second, and then the standby. Each hop may need a new TLS connection.
+- In the first 300 ms the servers' machines were at a median of 60% CPU, at most 97%, and the store's at 50 to 72%. The tunnels between the machines took roughly 40% of the busy CPU in one sample.
+- The second series lost more tenants in each run and was slower, above all when silent. A router with a stale route meets the silent server as a standby or a later candidate, and then waits the longer threshold from the rehearsal's fix. That is the first thing to test.
+
+Not tried: sending every route to every server, asking two route holders at once, and delaying the standby rebuild further.
+
+## Mistakes in the method
+
+- Aging with the default retention left about 850 objects in each template, and cloning 1,680 tenants made 1.1 million objects. With `--retention 0s` and 300 writes a tenant has about 21.
+- The miss probe shared a task with the parsing of a status listing, which showed as a p99 of 1,345 ms on idle links.
+- In the first crash run, 9 of 240 health polls were answered up to 0.3 ms after the start of the clock. Later runs hold the first requests back by 4 ms, inside the measured time.
+- Racks came back empty and rebalancing waits for complete files, so each run lost more tenants than the one before.
+- The disks filled up. Ten machines stopped their fill at the reserve, as designed, so `--wait-for-hydration` never returned and the samples of the first partition by the network were lost. Its hydration times come from the servers' logs. A second partition ran unmeasured, because the load started too late. In the very first run, with 2,230 tenants and free disks, the fill took about 135 s.
+- Rebalancing and a returning rack were not tested together, and the rack's return was measured only before the scheduler changes.
+
+## Idle cost
+
+An idle server used 9.4% of a core, against a target of 5%, and one that had just rejoined 4.0%. It was not profiled. The candidates are the 140 kB membership listing every 5 s, the standbys' pings of about 70 distinct owners each second, and the timers of paused tenants.
