@@ -48,3 +48,17 @@ thin at 256 MB: 40,000 to 50,000 of 65,000 pages were missing, against 62,000 on
 one run the first owner, which opens with nothing, had read 62 MB for 288 missed pages, and only
 1.3 MB for the fill. The likely cause is that a missing interior page is read together with its
 leaves. The scenario is about the successors, so the condition now applies to them alone.
+
+## Benchmark figures
+
+A quiet 32-core machine, `pagefill-bench` with `--templates 200MB,500MB,1GB,2GB`, three runs alternating with `0f43c22`. Times are in ms. The baseline already had standbys, run-ahead and B-tree order, so `round-trips.md` measures those by turning them off.
+
+| Scenario | `baseline`, each run | Store requests for each request |
+|---|---|---|
+| `failover --samples 60`: cold indexed read, median / maximum of 71 | 148 / 180, 142 / 184, 137 / 190 | 28 to 38, and 0.40 to 0.56 MB |
+| `failover --samples 15 --kinds ...`: hot read, of 18 | 97 / 116, 95 / 159, 99 / 124 | 110 to 118 for the mix |
+| Cold list | 192 / 230, 283 / 484, 225 / 298 | |
+| Cold join | 277 / 359, 490 / 575, 371 / 408 | |
+| Cold write | 271 / 314, 489 / 536, 356 / 401 | |
+| `commit --duration 3s`: 100/s, median / p99 | 64 / 89, 64 / 89, 65 / 89 | 2.7 to 2.9 |
+| 256 clients | 99 / 154, 120 / 187, 111 / 168, at 2,509, 2,086 and 2,248 a second | 0.23 to 0.30 |

@@ -71,4 +71,9 @@ Details that run-ahead needed:
 - A hot read is detection, one round trip and the CPU of 70 simultaneous requests. Its floor is about 85 ms, so a 100 ms target has little room.
 - A cold update is three round trips, and the last cannot be duplicated usefully (`commit-latency.md`).
 - A cold open moves 3 to 5 MB. Ten a second nearly fill a 1 Gbit/s link, and then miss the target. Smaller subtrees would trade that for a larger boot pack.
-- A full-text lookup is deeper, as each segment is its own chain of dependent pages: a median of 314 ms in 8 early samples.
+- A full-text lookup takes 616 ms at the median. FTS5 treats a placeholder's NULL segment page as corruption and stops, so run-ahead probably finds one segment's miss in each round. That was not traced.
+- The schema kept out of tuning missed the target, and showed a real fault: its wide `WITHOUT ROWID` rows make 7% of the pages interior, and its standby held them all, against a budget of 2%. Leaving out the interior pages with the smallest subtrees brought it to 1.5% with the same latency (148 / 234 ms before, 153 / 239 after). That schema is no longer held out.
+
+## Memory
+
+With 70 owned and 70 standby tenants of 30 GB, the peak was 1,588 MiB. I blamed the mapped checksum files; unmapping them during a fill gave 1,355. The larger cause was that each of 140 volumes held up to 48 partly received reads, which the fair queue interleaved. One limit for the server gave 802.
