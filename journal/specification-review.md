@@ -1,7 +1,7 @@
 # Review against SQLite, S3 and Hrana
 
 The VFS, the B-tree parser, the store client and the stream code were compared with what SQLite, S3
-and Hrana require, and every stated limit was exceeded on a real cluster. Each suspicion was
+and Hrana require, and every stated limit was exceeded on a real cluster. Each defect below was
 reproduced before it was fixed. None of the defects lost an acknowledged write.
 
 ## Defects
@@ -63,6 +63,61 @@ checked. The remaining 903 MiB is SQLite's own copy of the row, which its heap l
 
 Reading found no mismatch in the VFS's locks, short reads and commit detection, in the payload and
 varint formulas, or in the handling of S3's 404, 409 and 412 on conditional writes.
+
+## Assumptions and their sources
+The first pass relied on memory of the specifications. A second pass opened the sources below and
+compared them with the code. It ran nothing, so its findings are not reproduced.
+
+- **Hrana:** `docs/HRANA_3_SPEC.md` (commit 10b0591), `HRANA_2_SPEC.md` (c0bef53) and
+  `HTTP_V2_SPEC.md` (a988500) in tursodatabase/libsql, each in full.
+- **SQLite:** `sqlite3.h` and `sqlite3.c` 3.55.0, as bundled in `libsqlite3-sys` 0.41.0. The file
+  format and VFS pages of sqlite.org were not available; the header and the source replaced them.
+- **S3:** excerpts of the API reference, from copies of its pages and from the SDK documentation
+  that is generated from it, and the source of `object_store` 0.14.3. No request went to Amazon S3.
+
+### Confirmed
+| Assumption | Code | Source |
+|---|---|---|
+| `COMMIT_PHASETWO` follows the truncation, precedes the unlock, and is never sent for a rollback | `vfs.rs` | `pager_end_transaction` is its only sender, and only `sqlite3PagerCommitPhaseTwo` sets `bCommit`. The header does not state the order of the truncation |
+| A short read must fill the buffer with zeros | `vfs.rs` | `sqlite3_io_methods` |
+| `xLock` only upgrades, and `xUnlock` gets `SHARED` or `NONE` | `vfs.rs` | `sqlite3_io_methods`, `pagerLockDb` |
+| A file without a name is temporary | `vfs.rs` | `sqlite3_vfs` |
+| A write that fails during rollback leaves no stale cached page | `transaction.rs` | `sqlite3PagerRollback` records the error, and `pager_unlock` then resets the cache |
+| Reporting file format version 1 prevents WAL mode | `transaction.rs` | `lockBtree` opens a WAL when byte 19 is 2 |
+| Header offsets, page size 1 for 65,536, at least 480 usable bytes | `btree.rs` | The format comment of `btreeInt.h`, `lockBtree` |
+| The page count is valid if it is nonzero and offsets 24 and 92 agree | `btree.rs` | `lockBtree` |
+| Page header, cell layout, varints, serial type sizes | `btree.rs` | The format comment, the varint comment, `sqlite3SmallTypeSizes` |
+| Local payload length | `btree.rs` | `lockBtree`, `btreeParseCellAdjustSizeForOverflow` |
+| A false condition gives 412; a concurrent write gives 409 and should be retried | `store.rs` | PutObject, `If-Match` and `If-None-Match` |
+| 409, 412, and 404 under `If-Match`, all lead to a read of the object | `attempt.rs` | `object_store` maps them to `AlreadyExists` or `Precondition` |
+| A delete takes 1,000 keys, and an absent key counts as deleted | `store.rs` | DeleteObjects |
+| A general purpose bucket lists keys in order | `store.rs` | ListObjectsV2 |
+| A request reads one range | `store.rs` | GetObject, `Range`. `read_object` verifies the returned range and length itself |
+| The message of an error contains `status code: ` and the body | `error.rs` | `client/retry.rs` of `object_store` |
+| Field names, type tags, optional fields, integers as strings, ignored unknown fields | `protocol.rs`, `value.rs` | Hrana 3, shared structures; Hrana 2; HTTP 2 |
+| A skipped step makes both `ok` and `error` false; named arguments override positional ones | `session.rs`, `statement.rs` | Hrana 3, conditions and statements |
+| Subprotocols, repeated `hello`, order within a stream, back-pressure, closing on an invalid frame | `sql/websocket*.rs` | Hrana 3 over WebSocket |
+| Stored SQL belongs to the connection; closing an unused id is no error; closing a stream closes its cursor | `sql/websocket_router.rs` | Hrana 3, requests |
+| A cursor response is a line with the baton, then a line for each entry | `sql/http.rs` | Hrana 3, `v3/cursor` |
+
+### Contradicted
+None of these loses data or changes a query's result.
+
+| Source | Code | Effect |
+|---|---|---|
+| Hrana 3: a server must support Protobuf | JSON only | `GET v3-protobuf` fails and `hrana3-protobuf` is not negotiated. `docs/sql.md` states the omission |
+| Hrana: a baton should be unpredictable and unforgeable | It is unsigned, and its stream identifier comes from `fastrand`, which is not cryptographic | The token is verified for each request and streams belong to one tenant, so only that tenant's clients could guess each other's batons |
+| Hrana: each response should have a new baton | A stream without state repeats its baton while its counters are unchanged | A stream with state does get a new baton, valid for one request |
+| Hrana 3: `store_sql` with an id in use is a protocol error, which should close the WebSocket | An error response | Hrana 2 calls it only an error |
+| Hrana 3: a failed cursor can end with an `error` entry | `CursorEntry` has no such variant | The batch ends before the response starts, so the request itself fails |
+| ListObjectsV2: a directory bucket does not list in order. `object_store` promises no order at all | `list_before` stops at the first key that is not before `end_key` | Its only bounded caller is garbage collection, which would leave some log records undeleted |
+| The ETag is no digest of the contents under SSE-KMS or SSE-C | The comment on `Version` says that equal contents have equal versions | `create` and `replace` recognize their own write by its bytes, not by its ETag |
+| DeleteObjects reports the failure of one key inside a 200 response; `object_store` formats it as `(code: AccessDenied)` | `error.rs` finds no status and classifies it as transient | A missing delete permission is retried and reported as unavailability |
+| Without `s3:ListBucket`, an absent key gives 403 instead of 404 (AWS re:Post) | Only 404 means absent | Reads of absent keys are rejected, so the permission is required |
+
+The same reading found a defect that involves no specification. `StreamTask::open_cursor` does not
+update `is_autocommit`. If a cursor's batch ends a transaction, a WebSocket stream that has other
+state gets no keepalive, and expires if it then stays idle for 60 s.
 
 ## Measurements
 All through a server that is not the owner.
