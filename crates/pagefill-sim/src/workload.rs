@@ -27,6 +27,7 @@ use crate::{
     trace::{has_recorded, record_event},
 };
 
+const VACUUM: &str = "VACUUM";
 /// Half of the transactions start in this many keys, so that they conflict.
 const HOT_KEY_COUNT: i64 = 4;
 
@@ -184,7 +185,7 @@ impl Tenant {
     /// Rewrites every page and changes no row, so its outcome does not matter.
     pub async fn run_vacuum(&self, server: &Server) {
         let result = self
-            .send_statements(server, None, vec![Stmt::new("VACUUM", vec![])], false)
+            .send_statements(server, None, vec![Stmt::new(VACUUM, vec![])], false)
             .await;
         record_event(
             "vacuum",
@@ -208,6 +209,7 @@ impl Tenant {
         commits: bool,
     ) -> Result<(Vec<StmtResult>, Option<String>), Failure> {
         let step_count = statements.len() + usize::from(commits);
+        let is_vacuum = statements.iter().any(|stmt| stmt.source == VACUUM.into());
         let mut requests = vec![create_batch(statements, commits)];
         requests.extend(commits.then_some(StreamRequest::Close));
         let (name, request) = (self.name.clone(), PipelineRequest { baton, requests });
@@ -252,8 +254,8 @@ impl Tenant {
         };
         tracing::info!(?errors, "statement failed");
         let code = &errors[0].code;
-        // SQLite writes temporary files, as for VACUUM, to the server's disk.
-        let is_disk_full = code == "SQLITE_FULL" && has_recorded("fault DiskFull");
+        // Only VACUUM writes a temporary file. Other statements must go on from memory.
+        let is_disk_full = is_vacuum && code == "SQLITE_FULL" && has_recorded("fault DiskFull");
         let is_transient = code.starts_with("SQLITE_IOERR") || code.starts_with("SQLITE_BUSY");
         assert!(is_transient || is_disk_full, "unexpected error: {errors:?}");
         Err(Failure::Statement)
