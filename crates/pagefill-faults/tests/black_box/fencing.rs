@@ -1,15 +1,18 @@
 //! Deposed owners and ambiguous uploads.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use pagefill_faults::{
     audit,
     network::{Endpoint, list_links_across},
 };
 use pagefill_s3sim::{Fault, FaultKind};
-use pagefill_testkit::{HranaError, wait_until};
+use pagefill_testkit::{HranaError, Statement, wait_until};
 use tokio::time::sleep;
 
 use crate::scenario::*;
@@ -179,6 +182,59 @@ async fn takeover_succeeds_against_an_owner_that_writes_flat_out() -> Result<()>
         expected_range.contains(&(final_value as usize)),
         "the counter is {final_value}, expected {expected_range:?}"
     );
+    scenario.deployment.directory.disable_cleanup(false);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pipeline_of_several_transactions_survives_failover_whole() -> Result<()> {
+    const TRANSACTION_COUNT: usize = 5;
+    let mut options = build_options(3, "4");
+    options.store_arguments = ["--first-byte-ms", "5-30"].map(String::from).into();
+    let mut scenario = Scenario::start(options, "CREATE TABLE part(pipeline_id)").await?;
+    let (next_id, mut results) = (AtomicU32::new(0), Vec::new());
+    for _ in 0..3 {
+        scenario.deployment.start_stopped_servers().await?;
+        scenario.open_tenant().await?;
+        let owner = scenario.find_owner().await?;
+        let client = scenario.deployment.build_client((owner + 1) % 3);
+        let writers = join_all((0..16).map(|_| async {
+            let mut results = Vec::new();
+            for _ in 0..10 {
+                let id = next_id.fetch_add(1, Relaxed);
+                let insert = Statement::new(format!("INSERT INTO part VALUES ({id})"), []);
+                let statements = vec![insert; TRANSACTION_COUNT];
+                results.push((id, client.execute_pipeline(TENANT, &statements).await));
+            }
+            results
+        }));
+        let kill_id = next_id.load(Relaxed) + 50;
+        let kill_owner = async {
+            while next_id.load(Relaxed) < kill_id {
+                sleep(Duration::from_millis(1)).await;
+            }
+            scenario.deployment.kill_server(owner).await
+        };
+        let (round_results, kill_result) = tokio::join!(writers, kill_owner);
+        kill_result?;
+        results.extend(round_results.into_iter().flatten());
+    }
+    scenario.deployment.start_stopped_servers().await?;
+    let restored =
+        audit::open_immutable(&audit::audit_tenant(&scenario.deployment, TENANT).await?)?;
+    for (id, result) in results {
+        let sql = "SELECT count(*) FROM part WHERE pipeline_id = ?";
+        let row_count: u32 = restored.query_row(sql, [id], |row| row.get(0))?;
+        let expected_counts: &[usize] = match &result {
+            Ok(_) => &[TRANSACTION_COUNT],
+            Err(error) if is_outcome_unknown(error) => &[0, TRANSACTION_COUNT],
+            Err(_) => &[0],
+        };
+        ensure!(
+            expected_counts.contains(&(row_count as usize)),
+            "pipeline {id} left {row_count} rows, expected one of {expected_counts:?} after {result:?}"
+        );
+    }
     scenario.deployment.directory.disable_cleanup(false);
     Ok(())
 }
