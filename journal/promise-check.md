@@ -114,3 +114,64 @@ Only the memory test has both versions in the history. The other three were corr
 | Memory for each tenant | **Weaker; tightened** | The swings were a product defect, the unbounded decoding of one read, and the correction removed the workload that showed it. Reads now decode in 4 MiB parts. The original test (16 forks, 1 MB/s) then passed 12 of 12 runs, growing by 19 to 59 MB against a limit of about 68 MB. The fill is at 1 MB/s again. The 48 forks stay, because they reduce the noise at the same 8 bytes a page: 69 to 85 MB against about 200 MB in 3 runs |
 | Reference for a WAL source | As strict, but a case was lost; restored | Bytes 18 and 19 of the reference are set after the import has been compared with SQLite's file, and no mask grew. The same commit replaced `page_size_4096_matches`, the only differential test of the default page size with a rollback-mode source. Both now run |
 | Backoff under throttling | As strict | The new counter counts each request that met the injected fault. The test fails at 0, so a dead counter cannot pass, and at 1,000, below the 2,500 of one request without backoff |
+
+## Final check
+
+A second independent reader compared the manual with the source and repeated the long runs after the last fixes.
+
+### Promises that the manual adds
+
+| # | Promise | Check |
+|---|---|---|
+| P18 | A pipeline of several transactions survives a failover whole or not at all | **Had none**: the harness sends one transaction a request. Now `fencing::pipeline_of_several_…`. It failed 3 of 3 runs each with a group split over two records and with receipts ignored |
+| P19 | An interactive transaction that loses its server is rolled back with `STREAM_EXPIRED` | Harness: `RefusedWriteApplied` |
+| P20 | SIGTERM fails no request without stream state | `sigterm_of_the_owner_fails_no_request` in the command line's tests |
+| P21 | Safety does not depend on wall clocks, or on unsynced writes | Simulation only |
+| P22 | The times and limits in the manual (5 s, 10 s, 12 s, 80 s, request counts) | Compared with the source's constants, not timed |
+
+### Statements that were wrong
+
+| The manual said | The source does |
+|---|---|
+| A lost log record is detected unless it is last or in a run of over 16 | The proof must lie in the same window of reads. Only a hole in the window's last slot causes another window, so losing its last two slots, or one whose few successors were sent before it was durable, looks like the end of the log. Found by reading and not reproduced. It needs a store that loses acknowledged objects, so the manual was corrected and the code was not |
+| SIGTERM fails no request | A stream with state expires, and an open transaction gets 5 s |
+| A retry is `OUTCOME_UNKNOWN` only past 2,048 request ids | Also when the response was over 16 KiB |
+| The tail is compacted every 12 records | It is checked every second or 48 records |
+| The fill holds latency 10% above idle | 10 to 20%, more for a small window |
+| The mutation tests are in `pagefill-format` and `-storage` | In `-storage`, `-volume` and `-cluster` |
+| Every checker has failed on planted bugs | None is recorded for the differential tests |
+
+### Review of three test changes
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| Owner and standby from one status in the partition test (1a82789) | As strict | Two reads could name one server for both roles, and the test then cut its entry server off from the store. No assertion or timing changed. Reading without a lease and committing without settling the earlier lease each still fail it in 3 of 3 runs |
+| The simulation accepts `SQLITE_FULL` after a full disk (8045314) | **Weaker; tightened** | The cause was the temporary file of `VACUUM`, but the code was accepted from any statement for the rest of the schedule. That would hide a commit that fails on a full disk, which must go on from memory. Only `VACUUM` may now return it. The runs below have the tightened check |
+| The simulation retries an import cancelled by a clock 24 h ahead | As strict, for the documented behaviour | It needs both `Superseded` and such a clock earlier in the schedule. The retry fails if the cancelled import left a tenant, its result is audited like any other, and an endless loop meets the 120 s alarm |
+
+### Runs
+
+Release builds on 20 cores of a shared machine, at a load average of up to 120, with data on tmpfs. No history, file comparison or schedule had a violation.
+
+| Commit | Arguments of `pagefill-faults run` | Faults | Acknowledged writes | Acknowledged reads | Indeterminate writes | Restores checked | Longest recovery |
+|---|---|---|---|---|---|---|---|
+| 3889832 | `--seed 1000 --cluster-count 6 --fault-count 130` | 788 | 38,928 | 120,564 | 802 | 753 | 5.9 s |
+| 3889832 | `--seed 1100 --cluster-count 5 --fault-count 90 --first-byte-ms 30-80` | 454 | 22,498 | 72,209 | 443 | 482 | 8.0 s |
+| 3889832 | `--seed 1200 --cluster-count 1 --fault-count 80 --store-endpoint URL` (SeaweedFS 4.18) | 80 | 8,664 | 24,282 | 120 | 99 | 5.8 s |
+| 1d419a5 | `--seed 1300 --cluster-count 3 --fault-count 70` | 213 | 12,578 | 36,022 | 202 | 145 | 5.1 s |
+| 1d419a5 | `--seed 1400 --cluster-count 2 --fault-count 62 --first-byte-ms 30-80`, seed 1400 only | 62 | 2,709 | 8,979 | 48 | 45 | 4.6 s |
+| 1d419a5 | `--seed 1401 --cluster-count 3 --fault-count 62 --first-byte-ms 30-80` | 189 | 10,720 | 35,888 | 181 | 153 | 9.0 s |
+
+Each stand-in run had all 31 kinds of fault, and the SeaweedFS run the 21 that need no stand-in. Another 30 restores failed while faults were running; the harness counts those and does not record their errors.
+
+| Commit | Arguments of `pagefill-sim run` | Successful writes | Successful reads | Failed seeds |
+|---|---|---|---|---|
+| 3889832 | `--first-seed 1000000 --count 20000` | 738,947 | 754,079 | 0 |
+| 1d419a5 | `--first-seed 1100000 --count 5000` | 182,300 | 187,075 | 0 |
+
+Two runs stopped for causes outside the product, and were repeated with the same seeds:
+
+- Seed 1200 failed in its first import, before any fault. SeaweedFS had just started and took 14 s to create its first volumes.
+- Seed 1401 reported that a frozen server had exited, with signal 1. The harness ran in the background, and its shell exited in that second. A stopped `sleep` gets the same SIGHUP there, so run the harness in the foreground.
+
+SeaweedFS ran as `weed server -ip=127.0.0.1 -s3 -s3.config=FILE`, with an identity for `cli` and each of `server-0` to `server-3`, and the bucket came from `s3.bucket.create -name pagefill` in `weed shell`.

@@ -95,7 +95,7 @@ The first guess for 7 was also wrong: that two volumes both counted from zero. T
 started at random; it took a common ancestor.
 
 Two failures were not bugs. A `VACUUM` whose temporary file meets a full disk fails with
-`SQLITE_FULL`, which is now expected after that fault only. And a server whose wall clock is more than 24 h ahead takes a running import
+`SQLITE_FULL`, which is now expected from that statement after that fault only. And a server whose wall clock is more than 24 h ahead takes a running import
 for an abandoned one and cancels it, with a clear error and no loss. The simulation retries an import
 only after that error, and only if a clock was that far ahead.
 
