@@ -137,3 +137,7 @@ All through a server that is not the owner.
   only by that count.
 - Error messages, and a cursor's entries other than rows, do not count toward a size limit.
 - `Store::list_before` assumes that keys are listed in order, which S3's directory buckets do not do.
+
+### Fixed afterwards
+
+Stream identifiers now come from a hash keyed by the operating system, a per-key `AccessDenied` is permanent, `open_cursor` resumes the keepalive, and the ETag comment is corrected. The first three were not reproduced and have no test of their own. The manual now asks for a general purpose bucket and names the four permissions.

@@ -1,6 +1,10 @@
 //! Records of the commit log, and the state that results from applying them in order.
 
-use std::{collections::VecDeque, fmt};
+use std::{
+    collections::VecDeque,
+    fmt,
+    hash::{BuildHasher, RandomState},
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -71,8 +75,11 @@ pub struct Ownership {
 pub struct RequestId([u8; 12]);
 
 impl RequestId {
+    /// Batons hold these, so they come from a hash that the operating system has keyed.
     pub fn generate() -> Self {
-        Self(std::array::from_fn(|_| fastrand::u8(..)))
+        let hasher = RandomState::new();
+        let words = [0u8, 1].map(|input| hasher.hash_one(input).to_le_bytes());
+        Self(std::array::from_fn(|index| words.as_flattened()[index]))
     }
 }
 

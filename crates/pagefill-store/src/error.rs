@@ -52,6 +52,8 @@ impl From<object_store::Error> for Failure {
             _ if code == "RequestTimeout" => Self::Transient(cause),
             (_, Some(300..=499 | 501)) => Self::Permanent(cause),
             _ if message.contains("Invalid range") => Self::Permanent(cause),
+            // DeleteObjects reports this for one key, inside a 200 response.
+            _ if message.contains("(code: AccessDenied)") => Self::Permanent(cause),
             (Error::Generic { .. } | Error::JoinError { .. }, _) => Self::Transient(cause),
             _ => Self::Permanent(cause),
         }

@@ -28,7 +28,7 @@ const DELETE_BATCH_SIZE: usize = 1000;
 /// A background read goes to the back of its tenant's queue after this many bytes.
 const QUANTUM_BYTES: u64 = 4 << 20;
 
-/// An object's entity tag. On S3, equal contents have equal versions.
+/// An object's entity tag. On S3, equal contents can have equal versions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version(pub(crate) String);
 
@@ -336,17 +336,21 @@ async fn write_conditionally(
     expected: Option<Version>,
 ) -> Result<Option<Object>, Failure> {
     let mode = select_put_mode(expected.as_ref());
-    if let Some(result) = attempt.write_object(bytes.clone(), mode).await? {
-        return attach_version(bytes, result.e_tag.map(Version)).map(Some);
-    }
+    let failure = match attempt.write_object(bytes.clone(), mode).await {
+        Ok(Some(result)) => return attach_version(bytes, result.e_tag.map(Version)).map(Some),
+        Ok(None) => describe_conflict(),
+        // The reply may have been lost, and that of a second write could be lost the same way.
+        Err(failure @ Failure::Transient(_)) => failure,
+        Err(failure) => return Err(failure),
+    };
     if attempt.is_superseded() {
-        return Err(describe_conflict());
+        return Err(failure);
     }
     // The object may be this call's own, from a duplicate or from an attempt whose reply was lost.
     let current = read_current_object(&attempt).await?;
     if current.as_ref().map(|object| &object.version) == expected.as_ref() {
-        // The condition still holds, so the store reported a concurrent write (HTTP 409).
-        return Err(describe_conflict());
+        // The condition still holds, so the write failed or met a concurrent one (HTTP 409).
+        return Err(failure);
     }
     Ok(current)
 }

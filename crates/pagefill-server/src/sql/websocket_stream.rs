@@ -154,6 +154,8 @@ impl StreamTask {
         }
         let result = self.stream.open_cursor(batch, access).await;
         self.cursor = Some(result.map_err(|error| self.record_failure(error))?);
+        // The batch may have ended a transaction. The next keepalive finds out.
+        self.is_autocommit = true;
         Ok(r#"{"type":"open_cursor"}"#.to_owned())
     }
 
