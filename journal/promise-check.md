@@ -181,3 +181,7 @@ SeaweedFS ran as `weed server -ip=127.0.0.1 -s3 -s3.config=FILE`, with an identi
 46 of the 47 black-box tests passed on 1d419a5. In `fencing::ambiguous_upload_…`, a forced `compact` returned 503 while 40% of PUT replies were being dropped. The promises allow that error, but the test requires success. The manifest's PUT gave up after 7.4 s, which matches ten lost replies in a row: each retry is another PUT, whose 412 can be lost too. That is a chance of 1 in 10,000 for each PUT; attempts were not logged. The test is unchanged. Reading the object before a conditional PUT is retried would remove the case, and the store client now does that.
 
 To estimate its rate, the test then ran 120 times, 30 at once, and the failure did not recur. One of those runs failed for another reason: `allocate_address` is unique only within a process, and a server's port answered as another run's stand-in.
+
+## After the last fix
+
+The commit that reads the object after a failed conditional write came after the independent runs above. Its author repeated them on it: `pagefill-faults run --seed 2000` (8 clusters of 130 faults, 80,703 acknowledged writes) and `pagefill-sim run --count 8000` found nothing. A run of the test suite beside that harness failed one test at start-up, on the port collision between processes described above, and was repeated alone.
