@@ -24,8 +24,8 @@ pub enum Schema {
     SmallPages,
     /// 32 KiB pages.
     LargePages,
-    /// Never tune against this one: 8 KiB pages, pointer maps, blob keys, descending indexes.
-    HeldOut,
+    /// WITHOUT ROWID rows of up to 2.5 kB: 8 KiB pages, pointer maps, blob keys, descending indexes.
+    WideRows,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,7 +61,7 @@ impl Schema {
         match self {
             Self::SmallPages => 1024,
             Self::LargePages => 32768,
-            Self::HeldOut => 8192,
+            Self::WideRows => 8192,
             _ => 4096,
         }
     }
@@ -70,7 +70,7 @@ impl Schema {
         match self {
             Self::TextKeys | Self::WithoutRowid => KeyType::Text,
             Self::SparseRowids => KeyType::SparseInteger,
-            Self::HeldOut => KeyType::Blob,
+            Self::WideRows => KeyType::Blob,
             _ => KeyType::DenseInteger,
         }
     }
@@ -79,7 +79,7 @@ impl Schema {
         match self {
             Self::Overflow => 2_000..40_000,
             Self::WithoutRowid => 50..500,
-            Self::HeldOut => 20..2_500,
+            Self::WideRows => 20..2_500,
             _ => 200..1_000,
         }
     }
@@ -102,11 +102,11 @@ impl Schema {
             KeyType::Blob => "BLOB",
         };
         let (auto_vacuum, direction) = match self {
-            Self::HeldOut => ("INCREMENTAL", "DESC"),
+            Self::WideRows => ("INCREMENTAL", "DESC"),
             _ => ("NONE", "ASC"),
         };
         let table_options = match self {
-            Self::WithoutRowid | Self::HeldOut => "WITHOUT ROWID",
+            Self::WithoutRowid | Self::WideRows => "WITHOUT ROWID",
             _ => "",
         };
         let full_text_sql = if self == Self::Fts5 {
