@@ -35,3 +35,4 @@ pub use node::{Node, StartError};
 pub use options::{Mechanism, NodeOptions, resolve_address};
 pub use peers::{CallError, Lane, Transport};
 pub use status::{Failover, NodeState, NodeStatus, TenantState, TenantStatus};
+pub use tcp::bind_listener;

@@ -58,7 +58,8 @@ pub(crate) struct TcpTransport {
     links: Mutex<HashMap<(String, Lane), Link>>,
 }
 
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+/// Binds `address` with a backlog that holds the connections of a rack's failover.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() {
         TcpSocket::new_v4()
     } else {
