@@ -215,6 +215,7 @@ impl ObjectStore for BucketClient {
         let ((bytes, meta), fault) = self
             .send_request("store GET", location.to_string(), get)
             .await?;
+        options.check_preconditions(&meta)?;
         let range = options
             .range
             .map_or(Ok(0..meta.size), |range| range.as_range(meta.size));

@@ -134,9 +134,15 @@ impl TenantBucket {
             .map(|(manifest, _)| manifest))
     }
 
-    pub async fn read_active_manifest(&self, priority: Priority) -> Result<Manifest, StorageError> {
-        let manifest = self.read_manifest(priority).await?;
-        let manifest = manifest.filter(|manifest| manifest.lifecycle == TenantLifecycle::Active);
+    pub async fn read_active_manifest(
+        &self,
+        priority: Priority,
+    ) -> Result<(Manifest, Version), StorageError> {
+        let manifest = self
+            .read_object::<Manifest>(&self.format_key("manifest"), priority)
+            .await?;
+        let manifest =
+            manifest.filter(|(manifest, _)| manifest.lifecycle == TenantLifecycle::Active);
         manifest.ok_or_else(|| StorageError::TenantNotFound(self.tenant.clone()))
     }
 

@@ -158,7 +158,7 @@ impl Compactor {
         let bucket = &self.log.bucket;
         let inventory = Inventory::take(
             bucket,
-            &bucket.read_active_manifest(Priority::Upkeep).await?.pins,
+            &bucket.read_active_manifest(Priority::Upkeep).await?.0.pins,
         )
         .await?;
         let (manifest, unpublished) = {

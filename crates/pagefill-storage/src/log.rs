@@ -20,7 +20,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream::Future
 use pagefill_format::{
     BootPack, Epoch, LogRecord, Manifest, Position, Seal, TenantLifecycle, envelope::Envelope,
 };
-use pagefill_store::{CreateOutcome, Priority};
+use pagefill_store::{CreateOutcome, Priority, ReadOutcome, Version};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::watch, time::Instant};
 
@@ -49,6 +49,8 @@ pub trait LogObserver: Send + Sync {
 pub struct Log {
     pub bucket: TenantBucket,
     head: Mutex<LogHead>,
+    /// The version of a manifest that is no newer than the head's.
+    manifest_version: Mutex<Option<Version>>,
     position: watch::Sender<Position>,
     observer: OnceLock<Weak<dyn LogObserver>>,
 }
@@ -62,7 +64,7 @@ impl Log {
             bucket.read_active_manifest(priority),
             bucket.read_object::<BootPack>(&boot_key, priority),
         );
-        let mut manifest = manifest?;
+        let (mut manifest, manifest_version) = manifest?;
         let mut trailers = std::mem::take(&mut manifest.trailers);
         trailers.extend(
             boot_pack
@@ -85,6 +87,7 @@ impl Log {
         Ok(Self {
             bucket,
             head: head.into(),
+            manifest_version: Some(manifest_version).into(),
             position,
             observer: OnceLock::new(),
         })
@@ -180,12 +183,36 @@ impl Log {
         Ok(true)
     }
 
+    /// Adopts the bucket's manifest. One that has not changed is not transferred again.
     pub async fn refresh_manifest(&self, priority: Priority) -> Result<(), StorageError> {
-        let read_at = Instant::now();
-        let manifest = self.bucket.read_manifest(priority).await?;
-        let manifest =
-            manifest.ok_or_else(|| StorageError::TenantNotFound(self.bucket.tenant.clone()))?;
-        self.adopt_manifest(manifest, read_at, None, priority).await
+        let (read_at, key) = (Instant::now(), self.bucket.format_key("manifest"));
+        let read = || async {
+            let known_version = self.manifest_version.lock().clone();
+            match self
+                .bucket
+                .store
+                .get_if_changed(&key, known_version, priority)
+                .await?
+            {
+                ReadOutcome::Changed(object) => {
+                    let manifest =
+                        Manifest::decode(&object.bytes).map_err(report_corruption(&key))?;
+                    Ok(Some((manifest, object.version)))
+                }
+                ReadOutcome::Unchanged => Ok(None),
+                ReadOutcome::Missing => {
+                    Err(StorageError::TenantNotFound(self.bucket.tenant.clone()))
+                }
+            }
+        };
+        if let Some((manifest, version)) = retry_corrupt_read(read).await? {
+            self.adopt_manifest(manifest, read_at, None, priority)
+                .await?;
+            *self.manifest_version.lock() = Some(version);
+        }
+        let mut head = self.lock_head();
+        head.manifest_read_at = head.manifest_read_at.max(read_at);
+        Ok(())
     }
 
     /// Moves the head onto the layers of `manifest`, and to its floor if that is ahead.

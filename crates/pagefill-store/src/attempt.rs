@@ -52,13 +52,16 @@ impl Attempt {
         await_within(self.stall_timeout, step).await
     }
 
-    /// Reads the object, or exactly `range` of it.
+    /// Reads the object, or exactly `range` of it, unless it has `known_version`.
     pub async fn read_object(
         &self,
         range: Option<Range<u64>>,
+        known_version: Option<Version>,
     ) -> Result<(Bytes, Option<Version>), Failure> {
         let sent_at = Instant::now();
-        let options = GetOptions::new().with_range(range.clone());
+        let options = GetOptions::new()
+            .with_range(range.clone())
+            .with_if_none_match(known_version.map(|version| version.0));
         let reply = self.start_request("get").get_opts(self.get_path(), options);
         let reply = self.await_progress(reply).await??;
         if self.request.operation == Operation::Get {

@@ -25,6 +25,8 @@ pub enum StoreError {
 #[derive(Debug)]
 pub(crate) enum Failure {
     NotFound,
+    /// The object still has the version that a conditional read named.
+    NotModified,
     /// The store asked for a lower request rate.
     Throttled(String),
     Transient(String),
@@ -46,6 +48,7 @@ impl From<object_store::Error> for Failure {
         match (error, status) {
             (_, Some(404)) if code == "NoSuchBucket" => Self::Permanent(cause),
             (Error::NotFound { .. }, _) => Self::NotFound,
+            (Error::NotModified { .. }, _) => Self::NotModified,
             (_, Some(429 | 503)) => Self::Throttled(cause),
             _ if message.contains("SlowDown") => Self::Throttled(cause),
             (_, Some(408 | 409)) => Self::Transient(cause),

@@ -20,7 +20,7 @@ mod window;
 
 pub use error::StoreError;
 pub use options::{Credentials, StoreOptions, Tuning};
-pub use store::{CreateOutcome, ListEntry, Object, Store, Version};
+pub use store::{CreateOutcome, ListEntry, Object, ReadOutcome, Store, Version};
 
 /// The scheduling class of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -222,6 +222,7 @@ impl Request {
                     return Err(StoreError::NotFound { key });
                 }
                 Ok(Err(Failure::Permanent(cause))) => return Err(self.reject(cause)),
+                Ok(Err(Failure::NotModified)) => return Err(self.reject("HTTP 304".to_owned())),
                 Ok(Err(Failure::Throttled(cause) | Failure::Transient(cause))) => cause,
                 Err(_) => break,
             };

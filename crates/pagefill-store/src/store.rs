@@ -39,6 +39,13 @@ pub struct Object {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadOutcome {
+    Changed(Object),
+    Unchanged,
+    Missing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CreateOutcome {
     /// The object holds the caller's bytes, whichever request wrote them.
     Created,
@@ -128,6 +135,27 @@ impl Store {
     pub async fn get(&self, key: &str, priority: Priority) -> Result<Option<Object>, StoreError> {
         Request::new(&self.client, Operation::Get, key, 0, priority)?
             .execute(|attempt| async move { read_current_object(&attempt).await })
+            .await
+    }
+
+    /// Like `get`, but transfers nothing if the object still has `known_version`.
+    pub async fn get_if_changed(
+        &self,
+        key: &str,
+        known_version: Option<Version>,
+        priority: Priority,
+    ) -> Result<ReadOutcome, StoreError> {
+        let read = async |attempt: Attempt, known_version| match attempt
+            .read_object(None, known_version)
+            .await
+        {
+            Ok((bytes, version)) => attach_version(bytes, version).map(ReadOutcome::Changed),
+            Err(Failure::NotModified) => Ok(ReadOutcome::Unchanged),
+            Err(Failure::NotFound) => Ok(ReadOutcome::Missing),
+            Err(failure) => Err(failure),
+        };
+        Request::new(&self.client, Operation::Get, key, 0, priority)?
+            .execute(move |attempt| read(attempt, known_version.clone()))
             .await
     }
 
@@ -288,7 +316,7 @@ impl Store {
 async fn read_range(request: Arc<Request>, range: Range<u64>) -> Result<Bytes, StoreError> {
     let send = move |attempt: Attempt| {
         let range = range.clone();
-        async move { Ok(attempt.read_object(Some(range)).await?.0) }
+        async move { Ok(attempt.read_object(Some(range), None).await?.0) }
     };
     request.execute(send).await
 }
@@ -323,7 +351,7 @@ async fn read_in_parts(request: Arc<Request>, range: Range<u64>) -> Result<Bytes
 }
 
 async fn read_current_object(attempt: &Attempt) -> Result<Option<Object>, Failure> {
-    match attempt.read_object(None).await {
+    match attempt.read_object(None, None).await {
         Ok((bytes, version)) => attach_version(bytes, version).map(Some),
         Err(Failure::NotFound) => Ok(None),
         Err(failure) => Err(failure),

@@ -1,6 +1,6 @@
 //! The operations on a store without faults.
 
-use pagefill_store::{CreateOutcome, Priority::*, Store, StoreError};
+use pagefill_store::{CreateOutcome, Priority::*, ReadOutcome, Store, StoreError};
 
 #[tokio::test(start_paused = true)]
 async fn conditional_writes_report_the_current_object() {
@@ -79,4 +79,27 @@ async fn keys_round_trip_through_list_and_delete() {
         .await
         .unwrap();
     assert_eq!(store.get(&key, Urgent).await, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn get_if_changed_transfers_only_another_version() {
+    let store = Store::new_in_memory();
+    let read = async |version| {
+        store
+            .get_if_changed("a/b/c", version, Urgent)
+            .await
+            .unwrap()
+    };
+    assert_eq!(read(None).await, ReadOutcome::Missing);
+    let mut known_version = None;
+    for contents in ["one", "two"] {
+        store.put("a/b/c", contents.into(), Commit).await.unwrap();
+        let object = store.get("a/b/c", Urgent).await.unwrap().unwrap();
+        assert_eq!(
+            read(known_version).await,
+            ReadOutcome::Changed(object.clone())
+        );
+        known_version = Some(object.version);
+        assert_eq!(read(known_version.clone()).await, ReadOutcome::Unchanged);
+    }
 }
