@@ -22,6 +22,8 @@ use crate::{
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// With no write waiting, a standby tolerates this much silence, as reads are answered meanwhile.
 const IDLE_FAILURE_SILENCE: Duration = Duration::from_millis(1500);
+/// With no write waiting, a takeover leaves the store to the first reads for up to twice this.
+const IDLE_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica with no role is closed after this long without a request.
 const IDLE_REPLICA_TIMEOUT: Duration = Duration::from_secs(20);
@@ -235,8 +237,16 @@ impl Node {
         if self.leases.is_retired(&replica.tenant, epoch) {
             return Some(TakeoverCause::Succession { epoch });
         }
-        let is_known_alive =
-            !is_owner_needed && self.peers.has_answered_within(owner, CHECK_INTERVAL);
+        let last_update_at = replica
+            .follower
+            .lock()
+            .update
+            .as_ref()
+            .map(|(_, time)| *time);
+        let is_known_alive = !is_owner_needed
+            && self.peers.get_silence(owner).is_zero()
+            && last_update_at
+                .is_some_and(|time| time.elapsed() < HEARTBEAT_INTERVAL + CHECK_INTERVAL);
         if !is_known_alive
             && self
                 .peers
@@ -244,6 +254,7 @@ impl Node {
                 .await
                 .is_none()
         {
+            sleep(IDLE_TAKEOVER_DELAY.mul_f64(1.0 + fastrand::f64())).await;
             return Some(TakeoverCause::Demand { min_epoch: 0 });
         }
         // An owner that cannot reach the bucket is replaced only if this server can, and it still cannot a while later.

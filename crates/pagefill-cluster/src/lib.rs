@@ -24,6 +24,7 @@ mod replica;
 mod replication;
 mod request_log;
 mod router;
+mod routes;
 mod status;
 mod streams;
 mod takeover;

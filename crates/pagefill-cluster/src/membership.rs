@@ -86,14 +86,29 @@ impl Node {
         Ok(listed)
     }
 
+    /// Returns up to `count` other members, in random order.
     pub(crate) fn sample_peers(&self, count: usize) -> Vec<NodeIdentity> {
-        fastrand::choose_multiple(
-            self.get_members()
-                .iter()
-                .filter(|member| **member != self.identity)
-                .cloned(),
-            count,
-        )
+        let mut peers = self.get_members().to_vec();
+        peers.retain(|member| *member != self.identity);
+        fastrand::shuffle(&mut peers);
+        peers.truncate(count);
+        peers
+    }
+
+    /// Returns whether `member` answers. One that has long been down is removed from the bucket,
+    /// and registers again if it is alive after all.
+    pub(crate) async fn check_member(&self, member: &NodeIdentity) -> bool {
+        let is_alive = self.peers.probe(member, FAILURE_SILENCE).await.is_some();
+        if !is_alive
+            && self.peers.get_failure_duration(member) > MEMBER_EXPIRY_TIMEOUT
+            && let Err(error) = self
+                .store
+                .delete(&[format_key(member)], Priority::Upkeep)
+                .await
+        {
+            tracing::warn!(member = member.id, %error, "cannot remove an expired member");
+        }
+        is_alive
     }
 
     async fn notify_members(&self, request: Request) {
@@ -141,16 +156,6 @@ impl Node {
             return self.join_cluster().await;
         }
         self.peers.forget_idle_peers(4 * MEMBER_EXPIRY_TIMEOUT);
-        // One random member is checked in each round. If it is alive after all, it registers again.
-        for peer in self.sample_peers(1) {
-            if self.peers.probe(&peer, FAILURE_SILENCE).await.is_none()
-                && self.peers.get_failure_duration(&peer) > MEMBER_EXPIRY_TIMEOUT
-            {
-                self.store
-                    .delete(&[format_key(&peer)], Priority::Upkeep)
-                    .await?;
-            }
-        }
         Ok(())
     }
 

@@ -137,6 +137,7 @@ pub(crate) enum TenantRequest {
         /// The epoch of the earliest attempt that may have been executed.
         first_attempt_epoch: Epoch,
     },
+    GetRoute,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -150,6 +151,8 @@ pub(crate) enum Request {
     ListOwnedTenants,
     Drain,
     Tenant(TenantName, Box<TenantRequest>),
+    /// Asks for the routes of the tenants that the receiver owns.
+    ListRoutes,
 }
 
 impl TenantRequest {
@@ -198,4 +201,5 @@ pub(crate) enum Reply {
         failover_count: u64,
         recent_failovers: Vec<Failover>,
     },
+    Routes(Vec<(TenantName, Route)>),
 }

@@ -1,7 +1,7 @@
 //! The server: its shared state, its life cycle, and the dispatch of peer requests.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     fs::File,
     panic::AssertUnwindSafe,
     path::PathBuf,
@@ -25,11 +25,12 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     ErrorKind, Failover, NodeOptions, RequestError, Transport,
     leases::LeaseTable,
-    message::{Reply, Request, Route, TenantRequest},
+    message::{Reply, Request, TenantRequest},
     owner::Owner,
     peers::{Peers, encode_message},
     placement::Load,
     replica::Replica,
+    routes::RouteTable,
     takeover::TakeoverCause,
     tcp::{TcpTransport, bind_listener},
 };
@@ -62,7 +63,7 @@ pub struct Node {
     pub(crate) store: Store,
     pub(crate) peers: Arc<Peers>,
     pub(crate) members: watch::Sender<Arc<[NodeIdentity]>>,
-    pub(crate) routes: Mutex<HashMap<TenantName, Route>>,
+    pub(crate) routes: RouteTable,
     pub(crate) leases: LeaseTable,
     pub(crate) replicas: Mutex<BTreeMap<TenantName, Arc<Replica>>>,
     pub(crate) directory_locks: Mutex<BTreeMap<TenantName, Weak<tokio::sync::Mutex<()>>>>,
@@ -154,7 +155,7 @@ impl Node {
             identity,
             options,
             store,
-            routes: Mutex::default(),
+            routes: RouteTable::default(),
             leases: LeaseTable::default(),
             replicas: Mutex::default(),
             directory_locks: Mutex::default(),
@@ -181,6 +182,7 @@ impl Node {
         tokio::try_join!(biased; self.renew_long_lease(), self.join_cluster())?;
         self.spawn(self.clone().run_long_lease());
         self.spawn(self.clone().run_membership());
+        self.spawn(self.clone().run_route_sweeps());
         self.spawn(self.clone().run_load_measurement());
         self.spawn(self.clone().run_rebalancing());
         self.spawn(self.clone().run_cleanup());
@@ -307,6 +309,7 @@ impl Node {
                     recent_failovers: recent.into(),
                 });
             }
+            Request::ListRoutes => return Ok(Reply::Routes(self.list_owned_routes())),
             Request::ListOwnedTenants => {
                 return Ok(Reply::Tenants(
                     self.list_owners()
@@ -364,6 +367,7 @@ impl Node {
                 self.learn_route(tenant, route);
                 Reply::Done
             }
+            TenantRequest::GetRoute => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
             TenantRequest::CountLocalPages => {
                 let directory = self.get_tenant_directory(tenant);
                 Reply::PageCount(match self.find_replica(tenant) {

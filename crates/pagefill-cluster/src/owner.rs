@@ -146,7 +146,7 @@ impl Owner {
             );
             if !is_granted {
                 // Reads are slow until a failed standby is replaced.
-                node.peers.start_ping(&standby, true);
+                node.peers.start_ping(&standby, SHORT_LEASE);
                 owner.replication.update_due.notify_one();
             }
             owner.short_lease.send_modify(|lease| {

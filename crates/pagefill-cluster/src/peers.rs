@@ -1,7 +1,7 @@
 //! Calls to other servers, and failure detection.
 //!
 //! Detection is on demand: a peer is pinged only while something waits on it, so an idle cluster
-//! is nearly silent and a busy one notices a failure within a few tens of milliseconds.
+//! is nearly silent and a busy one notices a failure within a few milliseconds.
 
 use std::{
     collections::HashMap,
@@ -26,19 +26,20 @@ use crate::{
 };
 
 /// A reply that takes longer than this starts the pings.
-const FIRST_PING_DELAY: Duration = Duration::from_millis(2);
-/// The time between pings of a peer that something waits on.
-const PING_INTERVAL: Duration = Duration::from_millis(5);
+const FIRST_PING_DELAY: Duration = Duration::from_millis(1);
+/// The time between pings of a peer that something waits on, once it has answered one.
+const PING_INTERVAL: Duration = Duration::from_millis(20);
 const DOWN_PING_INTERVAL: Duration = Duration::from_millis(100);
-const MIN_SILENCE_TICK: Duration = Duration::from_millis(2);
+const MIN_SILENCE_TICK: Duration = Duration::from_millis(1);
 /// After this the peer's connections are closed, so that no call waits out TCP's retransmission backoff.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Silence after which a peer is avoided.
 pub(crate) const FAILURE_SILENCE: Duration = Duration::from_millis(400);
 
 /// On a quiet network, the silence after which an owner is replaced for the sake of a write.
-const MIN_TAKEOVER_SILENCE: Duration = Duration::from_millis(60);
-const MIN_SUSPICION_SILENCE: Duration = Duration::from_millis(6);
+const MIN_TAKEOVER_SILENCE: Duration = Duration::from_millis(45);
+const MIN_SUSPICION_SILENCE: Duration = Duration::from_millis(4);
+const MAX_SUSPICION_SILENCE: Duration = Duration::from_millis(12);
 const MAX_JITTER: Duration = Duration::from_millis(250);
 const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
 
@@ -70,7 +71,7 @@ struct Health {
     silence: Duration,
     is_pinging: bool,
     finished_ping_count: u64,
-    last_ping_end: Option<Instant>,
+    last_ping_start: Option<Instant>,
     failing_since: Option<Instant>,
     load: Load,
 }
@@ -82,6 +83,8 @@ pub(crate) struct Peers {
     health: Mutex<HashMap<u64, watch::Sender<Health>>>,
     /// The slowest recent ping that was answered, and when.
     slowest_ping: Mutex<(Duration, Instant)>,
+    /// The moving mean of the round trips of answered pings.
+    mean_round_trip: Mutex<Duration>,
 }
 
 pub(crate) fn encode_message(message: &impl serde::Serialize) -> Bytes {
@@ -102,6 +105,7 @@ impl Peers {
             transport,
             health: Mutex::default(),
             slowest_ping: (Duration::ZERO, Instant::now()).into(),
+            mean_round_trip: Mutex::default(),
         })
     }
 
@@ -185,11 +189,6 @@ impl Peers {
             .map_or(Duration::ZERO, |health| health.borrow().silence)
     }
 
-    pub fn has_answered_within(&self, peer: &NodeIdentity, age: Duration) -> bool {
-        let health = *self.get_health(peer).borrow();
-        health.silence.is_zero() && health.last_ping_end.is_some_and(|end| end.elapsed() < age)
-    }
-
     fn get_jitter(&self) -> Duration {
         let (round_trip, time) = *self.slowest_ping.lock();
         round_trip.mul_f64(0.5f64.powf(time.elapsed().div_duration_f64(JITTER_HALF_LIFE)))
@@ -198,7 +197,12 @@ impl Peers {
     /// Returns the silence after which a request also goes to the next server. For a read that
     /// costs only duplicate work, and a standby that is asked to take over waits for more itself.
     pub fn get_suspicion_silence(&self) -> Duration {
-        MIN_SUSPICION_SILENCE + self.get_jitter().min(MIN_SUSPICION_SILENCE)
+        (3 * *self.mean_round_trip.lock()).clamp(MIN_SUSPICION_SILENCE, MAX_SUSPICION_SILENCE)
+    }
+
+    pub async fn wait_for_suspicion(self: &Arc<Self>, peer: &NodeIdentity) {
+        self.wait_for_silence(peer, self.get_suspicion_silence())
+            .await
     }
 
     /// Returns the addition to a silence threshold. It grows when live peers have been slow to answer.
@@ -222,29 +226,26 @@ impl Peers {
     /// Forgets the peers that nothing has pinged for `age`.
     pub fn forget_idle_peers(&self, age: Duration) {
         let is_recent = |health: &Health| {
-            health.is_pinging || health.last_ping_end.is_none_or(|end| end.elapsed() < age)
+            health.is_pinging
+                || health
+                    .last_ping_start
+                    .is_none_or(|start| start.elapsed() < age)
         };
         self.health
             .lock()
             .retain(|_, health| health.receiver_count() > 0 || is_recent(&health.borrow()));
     }
 
-    /// Starts a ping unless one is in flight, or with `is_paced` has only just ended.
-    pub fn start_ping(self: &Arc<Self>, peer: &NodeIdentity, is_paced: bool) {
+    /// Starts a ping unless one is in flight, or one started less than `max_age` ago.
+    pub fn start_ping(self: &Arc<Self>, peer: &NodeIdentity, max_age: Duration) {
         let health = self.get_health(peer);
         let mut is_due = false;
         health.send_if_modified(|health| {
-            let interval = if health.silence.is_zero() {
-                PING_INTERVAL
-            } else {
-                DOWN_PING_INTERVAL
-            };
             is_due = !health.is_pinging
-                && (!is_paced
-                    || health
-                        .last_ping_end
-                        .is_none_or(|end| end.elapsed() >= interval));
-            health.is_pinging |= is_due;
+                && (health.last_ping_start).is_none_or(|start| start.elapsed() >= max_age);
+            if is_due {
+                (health.is_pinging, health.last_ping_start) = (true, Some(Instant::now()));
+            }
             false
         });
         if is_due {
@@ -253,6 +254,7 @@ impl Peers {
     }
 
     async fn run_ping(self: Arc<Self>, peer: NodeIdentity, health: watch::Sender<Health>) {
+        let started_at = Instant::now();
         let ping = async {
             match self.call(&peer, Request::Ping).await {
                 // A connection can be lost while the peer lives; a new one tells.
@@ -274,12 +276,11 @@ impl Peers {
 
         let reply =
             tokio::select! { biased; reply = ping => reply.ok(), () = count_silence => None };
-        let round_trip = silence.min(MAX_JITTER);
-        if reply.is_some() && round_trip > self.get_jitter() {
-            *self.slowest_ping.lock() = (round_trip, Instant::now());
+        if reply.is_some() {
+            self.record_round_trip(started_at.elapsed(), silence);
         }
         health.send_modify(|health| {
-            (health.is_pinging, health.last_ping_end) = (false, Some(Instant::now()));
+            health.is_pinging = false;
             health.finished_ping_count += 1;
             match reply {
                 Some(Reply::Load(load)) => {
@@ -288,10 +289,18 @@ impl Peers {
                 }
                 _ => {
                     (health.silence, health.failing_since) =
-                        (Duration::MAX, health.failing_since.or(health.last_ping_end))
+                        (Duration::MAX, health.failing_since.or(Some(Instant::now())))
                 }
             }
         });
+    }
+
+    fn record_round_trip(&self, round_trip: Duration, silence: Duration) {
+        let mut mean = self.mean_round_trip.lock();
+        *mean = (15 * *mean + round_trip.min(MAX_SUSPICION_SILENCE)) / 16;
+        if silence.min(MAX_JITTER) > self.get_jitter() {
+            *self.slowest_ping.lock() = (silence.min(MAX_JITTER), Instant::now());
+        }
     }
 
     /// Returns once `peer` has been silent for `threshold`, which its last ping may already show.
@@ -302,16 +311,14 @@ impl Peers {
         let mut health = self.get_health(peer).subscribe();
         let mut delay = FIRST_PING_DELAY;
         loop {
-            let is_silent = tokio::time::timeout(
-                std::mem::replace(&mut delay, PING_INTERVAL),
-                health.wait_for(|health| health.silence >= threshold),
-            )
-            .await
-            .is_ok();
-            self.start_ping(peer, true);
-            if is_silent {
-                return;
+            let started_at = Instant::now();
+            let silence = health.wait_for(|health| health.silence >= threshold);
+            if tokio::time::timeout(delay, silence).await.is_ok() {
+                return self.start_ping(peer, DOWN_PING_INTERVAL);
             }
+            // A ping that another waiter started meanwhile serves this one too.
+            self.start_ping(peer, started_at.elapsed());
+            delay = PING_INTERVAL;
         }
     }
 
@@ -329,7 +336,7 @@ impl Peers {
     pub async fn probe(self: &Arc<Self>, peer: &NodeIdentity, threshold: Duration) -> Option<Load> {
         let mut health = self.get_health(peer).subscribe();
         let start_count = health.borrow().finished_ping_count;
-        self.start_ping(peer, false);
+        self.start_ping(peer, Duration::ZERO);
         let has_ended = |health: &Health| health.finished_ping_count > start_count;
         let wait_for_ping = async {
             let is_decided = |health: &Health| {

@@ -18,19 +18,22 @@ use crate::{
     message::{Reply, StandbyReport, TenantRequest, Update},
     owner::Owner,
     peers::FAILURE_SILENCE,
-    placement::{CHOICE_COUNT, choose_standby, list_standby_candidates, rank_members},
+    placement::{CHOICE_COUNT, choose_standby, list_standby_candidates},
     replica::Replica,
 };
 
 /// A failover's first requests go before the new standby's, by up to twice this.
 const REBUILD_DELAY: Duration = Duration::from_millis(400);
+/// The standbys that a failure took are loaded at random times within this much for each member,
+/// since the tenants of a rack are more in a larger cluster. That is 9 s for 600 servers.
+const REBUILD_SPREAD_PER_MEMBER: Duration = Duration::from_millis(15);
 const HOT_PAGE_INTERVAL: Duration = Duration::from_millis(100);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The standby hears from its owner at least this often.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 const STANDBY_FAILURE_SILENCE: Duration = Duration::from_secs(2);
 const CANDIDATE_SILENCE: Duration = Duration::from_millis(100);
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(60);
+
 /// A standby that lags by more than this reads the records from the bucket.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 
@@ -106,23 +109,6 @@ impl Node {
         }
         None
     }
-
-    /// Tells the servers that others ask first where the tenant is.
-    fn announce_route(self: &Arc<Self>, replica: &Replica) {
-        let route = replica.get_route();
-        self.learn_route(&replica.tenant, route.clone());
-        for member in rank_members(&self.get_members(), &replica.tenant)
-            .into_iter()
-            .take(CHOICE_COUNT)
-        {
-            let (node, member, request) = (
-                self.clone(),
-                member.clone(),
-                TenantRequest::AnnounceRoute(route.clone()).address(&replica.tenant),
-            );
-            self.spawn(async move { node.peers.call_live(&member, request).await });
-        }
-    }
 }
 
 /// What the owner knows about its current standby.
@@ -132,6 +118,8 @@ struct StandbyLink {
     /// The manifest revision and time of the last update that it acknowledged.
     last_update: Option<(u64, Instant)>,
     last_batch: Instant,
+    /// Until then a standby only grants leases, which needs no open tenant.
+    load_due_at: Instant,
 }
 
 impl Owner {
@@ -199,13 +187,17 @@ impl Owner {
                 .filter(|planned| planned.target == standby),
             replica.log.lock_head().manifest.revision,
         );
+        let is_answering = node.peers.get_silence(&standby).is_zero();
+        if Instant::now() < link.load_due_at && is_answering && planned_move.is_none() {
+            return;
+        }
         let (in_flight_count, is_owner_stalled) = {
             let commits = self.commits.lock();
             (commits.count_in_flight(), commits.is_stalled())
         };
         let hot_pages = self.take_hot_pages(replica, link).await;
         let is_ready = self.replication.is_standby_ready();
-        let is_current = node.peers.get_silence(&standby).is_zero()
+        let is_current = is_answering
             && link.last_update.is_some_and(|(revision, time)| {
                 revision == manifest_revision && time.elapsed() < HEARTBEAT_INTERVAL
             });
@@ -269,9 +261,10 @@ impl Owner {
             is_usable: false,
             last_update: None,
             last_batch: Instant::now(),
+            load_due_at: Instant::now(),
         };
         let mut members = node.members.subscribe();
-        let (mut selected_at, mut announced_at) = (None::<Instant>, Instant::now());
+        let mut selected_at = None::<Instant>;
         node.announce_route(&replica);
         if self.predecessor.is_some() {
             tokio::time::sleep(REBUILD_DELAY.mul_f64(1.0 + fastrand::f64())).await;
@@ -279,8 +272,6 @@ impl Owner {
         loop {
             let has_new_members = members.has_changed().unwrap_or(false);
             members.mark_unchanged();
-            let mut is_announcement_due =
-                has_new_members || announced_at.elapsed() > ANNOUNCEMENT_INTERVAL;
             let is_lost = link.standby.is_some() && !link.is_usable;
             if is_lost
                 || has_new_members
@@ -291,14 +282,16 @@ impl Owner {
                 if standby != link.standby || selected_at.is_none() {
                     *self.replication.report.lock() = None;
                     self.replace_standby(standby.clone()).await;
-                    (link.standby, link.last_update, is_announcement_due) = (standby, None, true);
+                    (link.standby, link.last_update) = (standby, None);
+                    node.announce_route(&replica);
+                    if is_lost || (selected_at.is_none() && self.predecessor.is_some()) {
+                        let spread = REBUILD_SPREAD_PER_MEMBER * node.get_members().len() as u32;
+                        link.load_due_at = Instant::now() + spread.mul_f64(fastrand::f64());
+                    }
                 }
                 (link.is_usable, selected_at) = (true, Some(Instant::now()));
             }
-            if is_announcement_due {
-                node.announce_route(&replica);
-                announced_at = Instant::now();
-            }
+
             self.update_standby(&node, &replica, &mut link).await;
             let is_busy = link.standby.is_some()
                 && (replica.volume.has_unreported_hot_pages()

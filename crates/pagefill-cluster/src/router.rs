@@ -53,25 +53,6 @@ impl Rounds {
 }
 
 impl Node {
-    /// Returns the newest route that this server knows.
-    pub(crate) fn get_route(&self, tenant: &TenantName) -> Option<Route> {
-        let local = self.find_replica(tenant).map(|replica| replica.get_route());
-        local
-            .into_iter()
-            .chain(self.routes.lock().get(tenant).cloned())
-            .max_by_key(|route| route.position)
-    }
-
-    pub(crate) fn learn_route(&self, tenant: &TenantName, route: Route) {
-        let mut routes = self.routes.lock();
-        if routes
-            .get(tenant)
-            .is_none_or(|known| known.position < route.position)
-        {
-            routes.insert(tenant.clone(), route);
-        }
-    }
-
     /// Returns the servers to try in order: the owner, its standby, and then the members by rank.
     fn iter_candidates(
         &self,
@@ -101,7 +82,7 @@ impl Node {
 
     /// Sends `request` to the first candidate, and to the next whenever the latest fails, refuses or
     /// falls silent. Earlier calls stay open, and the first useful reply wins.
-    async fn call_candidates(
+    async fn try_candidates(
         &self,
         mut candidates: impl Iterator<Item = NodeIdentity>,
         route: Option<&Route>,
@@ -139,11 +120,7 @@ impl Node {
                         let threshold = FALLBACK_SUSPICION_SILENCE + self.peers.get_jitter_margin();
                         self.peers.wait_for_silence(peer, threshold).await
                     }
-                    Some(peer) => {
-                        self.peers
-                            .wait_for_silence(peer, self.peers.get_suspicion_silence())
-                            .await
-                    }
+                    Some(peer) => self.peers.wait_for_suspicion(peer).await,
                     None => sleep(FAILURE_SILENCE).await,
                 }
             };
@@ -164,6 +141,26 @@ impl Node {
         }
     }
 
+    /// Tries the tenant's candidates after the first `skipped_count`, unless `route` turns out to be stale.
+    async fn call_candidates(
+        &self,
+        tenant: &TenantName,
+        route: Option<&Route>,
+        skipped_count: usize,
+        request: TenantRequest,
+    ) -> Result<Option<Reply>, RequestError> {
+        let candidates = self.iter_candidates(tenant, route).skip(skipped_count);
+        let calls = self.try_candidates(candidates, route, request.address(tenant));
+        let Some(route) = route else {
+            return calls.await;
+        };
+        tokio::select! {
+            biased;
+            reply = calls => reply,
+            newer = self.find_newer_route(tenant, route) => Ok(Some(Reply::Route(newer))),
+        }
+    }
+
     /// Returns `None` if the request needs the owner after all.
     async fn route_read(
         &self,
@@ -177,14 +174,9 @@ impl Node {
             let request = TenantRequest::Read {
                 pipeline: pipeline.clone(),
                 known_route: route.clone(),
-            }
-            .address(tenant);
+            };
             match self
-                .call_candidates(
-                    self.iter_candidates(tenant, route.as_ref()),
-                    route.as_ref(),
-                    request,
-                )
+                .call_candidates(tenant, route.as_ref(), 0, request)
                 .await?
             {
                 Some(Reply::Response { body, route }) => {
@@ -214,15 +206,11 @@ impl Node {
             min_epoch,
             prefetch,
             known_route: route.clone(),
-        }
-        .address(tenant);
+        };
         let skipped_count =
             usize::from(skips_owner && route.as_ref().and_then(Route::get_owner).is_some());
-        let candidates = self
-            .iter_candidates(tenant, route.as_ref())
-            .skip(skipped_count);
         if let Some(Reply::Route(route)) = self
-            .call_candidates(candidates, route.as_ref(), request)
+            .call_candidates(tenant, route.as_ref(), skipped_count, request)
             .await?
         {
             self.learn_route(tenant, route);
@@ -239,9 +227,7 @@ impl Node {
         prefetch: Option<&Bytes>,
     ) {
         loop {
-            self.peers
-                .wait_for_silence(owner, self.peers.get_suspicion_silence())
-                .await;
+            self.peers.wait_for_suspicion(owner).await;
             _ = self.request_owner(tenant, 0, prefetch, true).await;
             if self
                 .get_route(tenant)
@@ -254,6 +240,23 @@ impl Node {
             }
             sleep(5 * RETRY_DELAY).await;
         }
+    }
+
+    /// Returns the server to send `request` to, and the message that gets it to the owner of `route`.
+    fn address_owner<'a>(
+        &self,
+        tenant: &TenantName,
+        route: &'a Route,
+        request: TenantRequest,
+    ) -> Option<(&'a NodeIdentity, Request)> {
+        let is_reachable = |peer: &&NodeIdentity| self.peers.get_silence(peer) < FAILURE_SILENCE;
+        let owner = route.get_owner()?;
+        if is_reachable(&owner) {
+            return Some((owner, request.address(tenant)));
+        }
+        // An owner that keeps the tenant although it is silent here is cut off from this server alone.
+        let relay = Request::Relay(owner.clone(), tenant.clone(), request.into());
+        Some((route.get_standby().filter(is_reachable)?, relay))
     }
 
     /// Delivers a request to the owner so that it takes effect at most once.
@@ -269,55 +272,45 @@ impl Node {
     ) -> Result<Reply, RequestError> {
         let (request_id, mut retry_after_txid) = (RequestId::generate(), None);
         let mut rounds = Rounds::new();
-        let mut has_failed = false;
+        let mut needs_lookup = !self.has_recent_route(tenant);
         let error = loop {
             if let Err(error) = rounds.start_next(tenant).await {
                 break error;
             }
-            let find_target = || {
-                let route = self
-                    .get_route(tenant)
-                    .filter(|route| route.position.epoch >= min_epoch)?;
-                Some((route.get_owner()?.clone(), route))
+            let find_route = || {
+                self.get_route(tenant)
+                    .filter(|route| route.position.epoch >= min_epoch)
             };
-            let is_suspected = |owner: &NodeIdentity| {
-                self.peers.get_silence(owner) >= self.peers.get_suspicion_silence()
+            let is_usable = |route: Route| {
+                route.get_owner().is_some_and(|owner| {
+                    self.peers.get_silence(owner) < self.peers.get_suspicion_silence()
+                })
             };
-            if (has_failed || find_target().is_none_or(|(owner, _)| is_suspected(&owner)))
+            if (needs_lookup || !find_route().is_some_and(is_usable))
                 && let Err(error) = self.request_owner(tenant, min_epoch, prefetch, false).await
             {
                 break error;
             }
-            let Some((owner, route)) = find_target() else {
-                continue;
-            };
+            let Some(route) = find_route() else { continue };
             let epoch = route.position.epoch;
             let request = create_request(Attempt {
                 epoch,
                 request_id,
                 retry_after_txid,
             });
-            // An owner that keeps the tenant although it is silent here is cut off from this server alone.
-            let is_reachable =
-                |peer: &&NodeIdentity| self.peers.get_silence(peer) < FAILURE_SILENCE;
-            let (receiver, request) = match route.get_standby().filter(is_reachable) {
-                _ if is_reachable(&&owner) => (&owner, request.address(tenant)),
-                Some(standby) => (
-                    standby,
-                    Request::Relay(owner.clone(), tenant.clone(), request.into()),
-                ),
-                None => continue,
+            let Some((receiver, request)) = self.address_owner(tenant, &route, request) else {
+                continue;
             };
             let reply = tokio::select! {
                 biased;
                 reply = self.peers.call(receiver, request) => reply,
                 () = self.wait_for_successor(tenant, receiver, epoch, prefetch) => Err(CallError::Lost),
             };
-            has_failed = true;
+            needs_lookup = true;
             match reply {
                 Ok(Reply::Route(route)) => {
                     self.learn_route(tenant, route);
-                    has_failed = false;
+                    needs_lookup = false;
                 }
                 Ok(Reply::Refused) | Err(CallError::NotSent) => {}
                 Ok(Reply::Interrupted) | Err(CallError::Lost) => {

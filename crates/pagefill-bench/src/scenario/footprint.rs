@@ -13,6 +13,8 @@ use crate::tenant::RequestKind;
 use crate::traffic::run_cold_requests;
 
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(300);
+/// All servers share one address, whose ports bound their connections to the store.
+const MAX_OPEN_COUNT: usize = 64;
 const STALL_DURATION: Duration = Duration::from_secs(1);
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 
@@ -99,7 +101,8 @@ pub async fn measure_idle(options: &Options, arguments: &IdleArguments) -> Resul
         .await?;
     let servers = deployment
         .add_servers(server_count, 0..arguments.racks.get())
-        .await?;
+        .await?
+        .with_max_concurrency(MAX_OPEN_COUNT);
     let (tenants, processes) = (&deployment.tenants, &deployment.cluster.servers);
     servers.open_tenants(tenants, false).await?;
     for tenant in tenants {

@@ -1,0 +1,161 @@
+//! What a server knows about who owns each tenant.
+//!
+//! A server visits one member after another and copies the routes of the tenants that it owns. So
+//! in a failover every server already has the route to the standby, and open connections to it.
+//! A change reaches the tenant's route holders at once, and the others within one sweep.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, stream, stream::FuturesUnordered};
+use pagefill_format::{NodeIdentity, TenantName};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Node,
+    message::{Reply, Request, Route, TenantRequest},
+    placement::{CHOICE_COUNT, rank_members},
+    replica::Replica,
+};
+
+/// A sweep of 600 members takes a minute.
+const VISIT_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_SWEEP_DURATION: Duration = Duration::from_secs(1);
+/// How many members that were never visited are visited at once.
+const FIRST_VISIT_CONCURRENCY: usize = 4;
+/// The route of a tenant that nobody owns any more is dropped after this.
+const ROUTE_EXPIRY_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A retried write is looked up among the receipts after its route's txid, and the log keeps those
+/// of about a second of the busiest tenant. A write therefore starts from a route no older than this.
+const MAX_WRITE_ROUTE_AGE: Duration = Duration::from_millis(300);
+
+/// Each tenant's newest route, and when it was last confirmed.
+#[derive(Default)]
+pub(crate) struct RouteTable(Mutex<HashMap<TenantName, (Route, Instant)>>);
+
+impl Node {
+    /// Returns the newest route that this server knows.
+    pub(crate) fn get_route(&self, tenant: &TenantName) -> Option<Route> {
+        let local = self.find_replica(tenant).map(|replica| replica.get_route());
+        let routes = self.routes.0.lock();
+        let learned = routes.get(tenant).map(|(route, _)| route.clone());
+        local
+            .into_iter()
+            .chain(learned)
+            .max_by_key(|route| route.position)
+    }
+
+    pub(crate) fn learn_route(&self, tenant: &TenantName, route: Route) {
+        let mut routes = self.routes.0.lock();
+        if (routes.get(tenant)).is_none_or(|(known, _)| known.position <= route.position) {
+            routes.insert(tenant.clone(), (route, Instant::now()));
+        }
+    }
+
+    /// Returns whether the route's txid is recent enough for a write to be retried after a failover.
+    pub(crate) fn has_recent_route(&self, tenant: &TenantName) -> bool {
+        self.find_owner(tenant).is_some()
+            || (self.routes.0.lock().get(tenant))
+                .is_some_and(|(_, learned_at)| learned_at.elapsed() < MAX_WRITE_ROUTE_AGE)
+    }
+
+    /// Returns the members that hear of a change of the tenant's route at once.
+    fn list_route_holders(&self, tenant: &TenantName) -> Vec<NodeIdentity> {
+        let members = self.get_members();
+        let ranked = rank_members(&members, tenant).into_iter();
+        ranked.take(CHOICE_COUNT).cloned().collect()
+    }
+
+    pub(crate) fn announce_route(self: &Arc<Self>, replica: &Replica) {
+        let route = replica.get_route();
+        self.learn_route(&replica.tenant, route.clone());
+        let request = TenantRequest::AnnounceRoute(route).address(&replica.tenant);
+        for holder in self.list_route_holders(&replica.tenant) {
+            let (node, request) = (self.clone(), request.clone());
+            self.spawn(async move { node.peers.call_live(&holder, request).await });
+        }
+    }
+
+    /// Once both servers of `route` are silent, asks the route holders for a newer one.
+    /// It never returns if they have none.
+    pub(crate) async fn find_newer_route(&self, tenant: &TenantName, route: &Route) -> Route {
+        for peer in [route.get_owner(), route.get_standby()]
+            .into_iter()
+            .flatten()
+        {
+            self.peers.wait_for_suspicion(peer).await;
+        }
+        let holders = self.list_route_holders(tenant);
+        let ask = |holder| {
+            self.peers
+                .call(holder, TenantRequest::GetRoute.address(tenant))
+        };
+        let mut replies: FuturesUnordered<_> = holders.iter().map(ask).collect();
+        while let Some(reply) = replies.next().await {
+            if let Ok(Reply::Route(newer)) = reply
+                && newer.supersedes(Some(route))
+            {
+                return newer;
+            }
+        }
+        std::future::pending().await
+    }
+
+    pub(crate) fn list_owned_routes(&self) -> Vec<(TenantName, Route)> {
+        let owners = self.list_owners().into_iter();
+        owners
+            .map(|(replica, _)| (replica.tenant.clone(), replica.get_route()))
+            .collect()
+    }
+
+    /// Uses the connections of both lanes to `member`, and learns its routes.
+    async fn visit_member(self: Arc<Self>, member: NodeIdentity) {
+        if self.check_member(&member).await
+            && let Ok(Reply::Routes(routes)) =
+                self.peers.call_live(&member, Request::ListRoutes).await
+        {
+            for (tenant, route) in routes {
+                self.learn_route(&tenant, route);
+            }
+        }
+    }
+
+    /// Visits the members that are not in `visited`, and makes `visited` the current members.
+    async fn visit_new_members(self: &Arc<Self>, visited: &mut BTreeSet<NodeIdentity>) {
+        let mut members = self.sample_peers(usize::MAX);
+        let known = std::mem::replace(visited, members.iter().cloned().collect());
+        members.retain(|member| !known.contains(member));
+        stream::iter(members)
+            .for_each_concurrent(FIRST_VISIT_CONCURRENCY, |member| {
+                self.clone().visit_member(member)
+            })
+            .await;
+    }
+
+    pub(crate) async fn run_route_sweeps(self: Arc<Self>) {
+        let meet_members = async {
+            let (mut members, mut visited) = (self.members.subscribe(), BTreeSet::new());
+            loop {
+                self.visit_new_members(&mut visited).await;
+                _ = members.changed().await;
+            }
+        };
+        let sweep = async {
+            loop {
+                let min_duration = sleep(MIN_SWEEP_DURATION);
+                for member in self.sample_peers(usize::MAX) {
+                    sleep(VISIT_INTERVAL).await;
+                    self.spawn(self.clone().visit_member(member));
+                }
+                min_duration.await;
+                (self.routes.0.lock())
+                    .retain(|_, (_, learned_at)| learned_at.elapsed() < ROUTE_EXPIRY_TIMEOUT);
+            }
+        };
+        tokio::join!(biased; meet_members, sweep);
+    }
+}
