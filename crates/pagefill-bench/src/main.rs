@@ -134,6 +134,8 @@ fn main() -> Result<()> {
     let mut descriptor_limit = getrlimit(Resource::Nofile);
     descriptor_limit.current = descriptor_limit.maximum;
     setrlimit(Resource::Nofile, descriptor_limit)?;
+    // Growing the descriptor table later would stall the client's connections for 20 to 40 ms.
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), 16_383));
 
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(run_guarded(command, &options));

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -16,6 +17,8 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 1100;
 const BLOCKING_THREAD_KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(120);
 /// Workers only move bytes and schedule; SQL runs on blocking threads.
 const MAX_DEFAULT_WORKER_COUNT: usize = 16;
+/// Takes 128 KiB of kernel memory.
+const DESCRIPTOR_TABLE_SLOT_COUNT: u64 = 16_384;
 
 #[derive(Args)]
 #[command(next_help_heading = "Process options")]
@@ -65,6 +68,10 @@ impl ProcessOptions {
         ) {
             tracing::warn!(%error, "cannot raise the limit on file descriptors");
         }
+        // Linux never shrinks the descriptor table. Growing it once threads exist blocks every
+        // `socket`, `accept` and `open` of the process for an RCU grace period, 20 to 40 ms.
+        let slot_count = maximum.unwrap_or(u64::MAX).min(DESCRIPTOR_TABLE_SLOT_COUNT);
+        drop(fcntl_dupfd_cloexec(io::stderr(), slot_count as i32 - 1));
         let default_worker_count = std::thread::available_parallelism()?
             .get()
             .min(MAX_DEFAULT_WORKER_COUNT);
