@@ -11,8 +11,9 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use pagefill_cluster::bind_listener;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -22,8 +23,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::AppState;
 
-/// A failover moves all clients of a rack at once, and a dropped SYN costs one second.
-const ACCEPT_BACKLOG: u32 = 8192;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeout of common clients and load balancers, so that they close first.
@@ -39,17 +38,8 @@ pub struct Listener {
 
 impl Listener {
     pub fn bind(address: SocketAddr) -> Result<Self> {
-        let bind_socket = || {
-            let socket = if address.is_ipv4() {
-                TcpSocket::new_v4()
-            } else {
-                TcpSocket::new_v6()
-            }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            socket.listen(ACCEPT_BACKLOG)
-        };
-        let socket = bind_socket().with_context(|| format!("cannot listen on {address}"))?;
+        let socket =
+            bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
         Ok(Self { socket, tls: None })
     }
 
