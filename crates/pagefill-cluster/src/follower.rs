@@ -8,7 +8,7 @@ use std::{
 use pagefill_format::{LogRecord, NodeIdentity, TenantName, envelope::Envelope};
 use pagefill_storage::StorageError;
 use pagefill_store::Priority;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -83,6 +83,10 @@ impl Replica {
 
     /// Reads what the owner's updates could not supply: missed records and new manifests.
     async fn follow_bucket(self: &Arc<Self>, last_probe: &mut Instant) -> Result<(), RequestError> {
+        if !self.follower.lock().has_caught_up {
+            // A second probe would read the whole tail again.
+            self.wait_for_last_probe().await;
+        }
         let (has_caught_up, update) = {
             let follower = self.follower.lock();
             let update = follower
@@ -281,7 +285,11 @@ impl Node {
         let mut upkeep = None;
         let mut last_probe = Instant::now();
         loop {
-            _ = timeout(CHECK_INTERVAL, replica.follower_wakeup.notified()).await;
+            _ = timeout_at(
+                self.get_next_tick(CHECK_INTERVAL),
+                replica.follower_wakeup.notified(),
+            )
+            .await;
             while replica.get_owner().is_some() {
                 upkeep = None;
                 // A deposition sends this.

@@ -10,7 +10,7 @@ use pagefill_format::TenantName;
 use pagefill_storage::{
     StorageError, TenantBucket, list_deleted_tenants, run_blocking, sweep_deleted_tenant,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use crate::{
     Node,
@@ -60,7 +60,7 @@ impl Node {
     pub(crate) async fn run_load_measurement(self: Arc<Self>) {
         loop {
             for _ in 0..RATE_INTERVAL.as_millis() / LOAD_INTERVAL.as_millis() {
-                sleep(LOAD_INTERVAL).await;
+                sleep_until(self.get_next_tick(LOAD_INTERVAL)).await;
                 let load = self.measure_load();
                 *self.load.lock() = (load, Some(tokio::time::Instant::now()));
                 metrics::gauge!("pagefill_owned_tenants").set(load.owned_count as f64);

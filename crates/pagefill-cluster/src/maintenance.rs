@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use pagefill_storage::{CompactionGoal, CompactionJob, StorageError, run_blocking};
 use pagefill_store::Priority;
 use pagefill_volume::BackgroundLimits;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
     Node, RequestError,
@@ -131,9 +131,12 @@ impl Owner {
         let mut is_paused = self.is_fill_paused.subscribe();
         loop {
             // Compaction makes new layers, whose indexes a paused tenant needs as well.
-            while timeout(POLL_INTERVAL, is_paused.wait_for(|is_paused| !*is_paused))
-                .await
-                .is_err()
+            while timeout_at(
+                node.get_next_tick(POLL_INTERVAL),
+                is_paused.wait_for(|is_paused| !*is_paused),
+            )
+            .await
+            .is_err()
             {
                 _ = replica.volume.download_indexes().await;
             }
@@ -230,7 +233,7 @@ impl Owner {
         let mut last_commit = (replica.log.get_position(), Instant::now());
         let mut snapshot_due_at = Instant::now() + node.options.snapshot_interval;
         loop {
-            _ = tokio::time::timeout_at(
+            _ = timeout_at(
                 next_round,
                 replica
                     .log

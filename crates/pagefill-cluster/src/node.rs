@@ -18,7 +18,8 @@ use pagefill_volume::{BackgroundLimits, Volume};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
-    task::JoinHandle,
+    task::JoinHandle, time::Instant,
+    time::Instant,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -68,7 +69,7 @@ pub struct Node {
     pub(crate) replicas: Mutex<BTreeMap<TenantName, Arc<Replica>>>,
     pub(crate) directory_locks: Mutex<BTreeMap<TenantName, Weak<tokio::sync::Mutex<()>>>>,
     /// What pings report, and when it was measured.
-    pub(crate) load: Mutex<(Load, Option<tokio::time::Instant>)>,
+    pub(crate) load: Mutex<(Load, Option<Instant>)>,
     /// The number of failovers to this server, and the latest of them.
     pub(crate) failovers: Mutex<(u64, VecDeque<Failover>)>,
     pub(crate) admission: Arc<Semaphore>,
@@ -77,7 +78,9 @@ pub struct Node {
     pub(crate) background_limits: Arc<BackgroundLimits>,
     pub(crate) draining: CancellationToken,
     pub(crate) stopping: CancellationToken,
-    _data_directory_lock: File,
+    started_at: Instant,
+    started_at: Instant,
+_data_directory_lock: File,
 }
 
 fn lock_data_directory(options: &mut NodeOptions) -> std::io::Result<File> {
@@ -167,7 +170,9 @@ impl Node {
             background_limits: Arc::default(),
             draining: CancellationToken::new(),
             stopping: CancellationToken::new(),
-            _data_directory_lock: lock,
+            started_at: Instant::now(),
+            started_at: Instant::now(),
+_data_directory_lock: lock,
         }))
     }
 
@@ -221,6 +226,20 @@ impl Node {
         task: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<Option<T>> {
         tokio::spawn(self.stopping.clone().run_until_cancelled_owned(task))
+    }
+
+    /// Returns the next multiple of `interval` since the server's start. Periodic checks that wait for
+    /// it share one wakeup, and wakeups are most of an idle server's CPU time.
+    pub(crate) fn get_next_tick(&self, interval: Duration) -> Instant {
+        let tick_count = self.started_at.elapsed().as_nanos() / interval.as_nanos() + 1;
+        self.started_at + Duration::from_nanos((tick_count * interval.as_nanos()) as u64)
+    }
+
+    /// Returns the next multiple of `interval` since the server's start. Periodic checks that wait for
+    /// it share one wakeup, and wakeups are most of an idle server's CPU time.
+    pub(crate) fn get_next_tick(&self, interval: Duration) -> Instant {
+        let tick_count = self.started_at.elapsed().as_nanos() / interval.as_nanos() + 1;
+        self.started_at + Duration::from_nanos((tick_count * interval.as_nanos()) as u64)
     }
 
     pub(crate) fn get_tenants_directory(&self) -> PathBuf {

@@ -25,7 +25,7 @@ use crate::{
     placement::Load,
 };
 
-/// A reply that takes longer than this starts the pings.
+/// A reply that takes longer than this, and than a small part of the threshold, starts the pings.
 const FIRST_PING_DELAY: Duration = Duration::from_millis(1);
 /// The time between pings of a peer that something waits on, once it has answered one.
 const PING_INTERVAL: Duration = Duration::from_millis(20);
@@ -309,7 +309,7 @@ impl Peers {
             return std::future::pending().await;
         }
         let mut health = self.get_health(peer).subscribe();
-        let mut delay = FIRST_PING_DELAY;
+        let mut delay = FIRST_PING_DELAY.max(threshold / 16);
         loop {
             let started_at = Instant::now();
             let silence = health.wait_for(|health| health.silence >= threshold);
@@ -318,7 +318,7 @@ impl Peers {
             }
             // A ping that another waiter started meanwhile serves this one too.
             self.start_ping(peer, started_at.elapsed());
-            delay = PING_INTERVAL;
+            delay = PING_INTERVAL.max(delay);
         }
     }
 

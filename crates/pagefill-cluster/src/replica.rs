@@ -10,7 +10,7 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, OptionFuture, Shared},
 };
 use pagefill_format::{Epoch, TenantName};
 use pagefill_sqlite::Database;
@@ -38,6 +38,7 @@ type Probe = Shared<BoxFuture<'static, Result<(), StorageError>>>;
 struct Probes {
     /// Has not sent a request yet.
     next: Option<Probe>,
+    last: Option<Probe>,
     last_start: Option<Instant>,
 }
 
@@ -133,15 +134,24 @@ impl Replica {
         probe.await
     }
 
+    /// Returns once the newest probe, if there is one, has ended.
+    pub async fn wait_for_last_probe(&self) {
+        let probe = {
+            let probes = self.probes.lock();
+            probes.next.clone().or_else(|| probes.last.clone())
+        };
+        OptionFuture::from(probe).await;
+    }
+
     fn spawn_probe(self: Arc<Self>, earliest_start: Option<Instant>) -> Probe {
         let task = tokio::spawn(async move {
             if let Some(start) = earliest_start {
                 tokio::time::sleep_until(start).await;
             }
-            *self.probes.lock() = Probes {
-                next: None,
-                last_start: Some(Instant::now()),
-            };
+            {
+                let mut probes = self.probes.lock();
+                (probes.last, probes.last_start) = (probes.next.take(), Some(Instant::now()));
+            }
             let start = self.log.get_position();
             self.log
                 .catch_up(self.probe_window.load(Relaxed), Priority::Urgent)

@@ -10,7 +10,7 @@ use pagefill_volume::HotPageBatch;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, timeout},
+    time::{Instant, timeout_at},
 };
 
 use crate::{
@@ -275,7 +275,7 @@ impl Owner {
             let is_lost = link.standby.is_some() && !link.is_usable;
             if is_lost
                 || has_new_members
-                || selected_at.is_none_or(|time| time.elapsed() >= UPDATE_INTERVAL)
+                || selected_at.is_none_or(|time| time.elapsed() >= UPDATE_INTERVAL / 2)
             {
                 let standby = self.select_standby(&node, &replica, &link).await;
                 // The first record of an epoch also tells successors that earlier owners are settled.
@@ -300,7 +300,11 @@ impl Owner {
                 true => HOT_PAGE_INTERVAL,
                 false => UPDATE_INTERVAL,
             };
-            _ = timeout(interval, self.replication.update_due.notified()).await;
+            _ = timeout_at(
+                node.get_next_tick(interval),
+                self.replication.update_due.notified(),
+            )
+            .await;
         }
     }
 }

@@ -13,7 +13,7 @@ use std::{
 use futures::{StreamExt, stream, stream::FuturesUnordered};
 use pagefill_format::{NodeIdentity, TenantName};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Node,
@@ -23,8 +23,8 @@ use crate::{
 };
 
 /// A sweep of 600 members takes a minute.
-const VISIT_INTERVAL: Duration = Duration::from_millis(100);
-const MIN_SWEEP_DURATION: Duration = Duration::from_secs(1);
+const VISIT_INTERVAL: Duration = Duration::from_secs(1);
+const MEMBERS_PER_VISIT: usize = 10;
 /// How many members that were never visited are visited at once.
 const FIRST_VISIT_CONCURRENCY: usize = 4;
 /// The route of a tenant that nobody owns any more is dropped after this.
@@ -36,6 +36,12 @@ const MAX_WRITE_ROUTE_AGE: Duration = Duration::from_millis(300);
 /// Each tenant's newest route, and when it was last confirmed.
 #[derive(Default)]
 pub(crate) struct RouteTable(Mutex<HashMap<TenantName, (Route, Instant)>>);
+
+impl RouteTable {
+    fn remove_expired_routes(&self) {
+        (self.0.lock()).retain(|_, (_, learned_at)| learned_at.elapsed() < ROUTE_EXPIRY_TIMEOUT);
+    }
+}
 
 impl Node {
     /// Returns the newest route that this server knows.
@@ -51,8 +57,10 @@ impl Node {
 
     pub(crate) fn learn_route(&self, tenant: &TenantName, route: Route) {
         let mut routes = self.routes.0.lock();
-        if (routes.get(tenant)).is_none_or(|(known, _)| known.position <= route.position) {
-            routes.insert(tenant.clone(), (route, Instant::now()));
+        match routes.get_mut(tenant) {
+            Some((known, _)) if known.position > route.position => {}
+            Some(entry) => *entry = (route, Instant::now()),
+            None => _ = routes.insert(tenant.clone(), (route, Instant::now())),
         }
     }
 
@@ -145,15 +153,17 @@ impl Node {
             }
         };
         let sweep = async {
+            let mut unvisited = Vec::new();
             loop {
-                let min_duration = sleep(MIN_SWEEP_DURATION);
-                for member in self.sample_peers(usize::MAX) {
-                    sleep(VISIT_INTERVAL).await;
+                sleep_until(self.get_next_tick(VISIT_INTERVAL)).await;
+                if unvisited.is_empty() {
+                    unvisited = self.sample_peers(usize::MAX);
+                    self.routes.remove_expired_routes();
+                }
+                for member in unvisited.split_off(unvisited.len().saturating_sub(MEMBERS_PER_VISIT))
+                {
                     self.spawn(self.clone().visit_member(member));
                 }
-                min_duration.await;
-                (self.routes.0.lock())
-                    .retain(|_, (_, learned_at)| learned_at.elapsed() < ROUTE_EXPIRY_TIMEOUT);
             }
         };
         tokio::join!(biased; meet_members, sweep);
