@@ -18,7 +18,7 @@ use pagefill_volume::{BackgroundLimits, Volume};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
-    task::JoinHandle, time::Instant,
+    task::JoinHandle,
     time::Instant,
 };
 use tokio_util::sync::CancellationToken;
@@ -80,7 +80,7 @@ pub struct Node {
     pub(crate) stopping: CancellationToken,
     started_at: Instant,
     started_at: Instant,
-_data_directory_lock: File,
+    _data_directory_lock: File,
 }
 
 fn lock_data_directory(options: &mut NodeOptions) -> std::io::Result<File> {
@@ -172,7 +172,7 @@ impl Node {
             stopping: CancellationToken::new(),
             started_at: Instant::now(),
             started_at: Instant::now(),
-_data_directory_lock: lock,
+            _data_directory_lock: lock,
         }))
     }
 

@@ -2,13 +2,29 @@
 
 use std::time::Duration;
 
+use pagefill_format::NodeIdentity;
 use pagefill_sqlite::MissStatistics;
 use tokio::time::Instant;
 
-use crate::replica::Replica;
+use crate::{message::Request, replica::Replica};
 
 const SLOW_REQUEST_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const SLOW_REQUEST_THRESHOLD: Duration = Duration::from_millis(200);
+
+fn to_ms(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1000.0
+}
+
+/// Logs, at debug level, a request that was also sent to a server after its first candidate.
+pub(crate) fn log_rerouted_request(
+    request: &Request,
+    server: &NodeIdentity,
+    [started_at, sent_at]: [Instant; 2],
+) {
+    if let Request::Tenant(tenant, _) = request {
+        tracing::debug!(%tenant, server = server.id, detection_ms = to_ms(sent_at - started_at), call_ms = to_ms(sent_at.elapsed()), "rerouted request");
+    }
+}
 
 /// Logs where the time of a slow request went, and at debug level that of every request.
 pub(crate) fn log_slow_request(
@@ -31,7 +47,6 @@ pub(crate) fn log_slow_request(
     if tracing::enabled!(tracing::Level::DEBUG)
         || (arrived_at.elapsed() >= SLOW_REQUEST_THRESHOLD && is_due())
     {
-        let to_ms = |duration: Duration| duration.as_micros() as f64 / 1000.0;
         let miss_time = misses.wait_time + misses.run_ahead_time;
         tracing::info!(
             tenant = %replica.tenant,

@@ -13,6 +13,7 @@ use crate::{
     message::{Attempt, Pipeline, Reply, Request, Route, TenantRequest},
     peers::FAILURE_SILENCE,
     placement::rank_members,
+    request_log::log_rerouted_request,
     streams::Baton,
 };
 
@@ -88,7 +89,7 @@ impl Node {
         route: Option<&Route>,
         request: Request,
     ) -> Result<Option<Reply>, RequestError> {
-        let mut calls = FuturesUnordered::new();
+        let (mut calls, started_at) = (FuturesUnordered::new(), Instant::now());
         let (mut latest, mut candidate_count) = (None::<NodeIdentity>, 0);
         loop {
             if latest.is_none() {
@@ -104,8 +105,8 @@ impl Node {
                         continue;
                     }
                     Some(peer) => calls.push({
-                        let request = request.clone();
-                        async move { (self.peers.call(&peer, request).await, peer) }
+                        let (request, sent_at) = (request.clone(), Instant::now());
+                        async move { (self.peers.call(&peer, request).await, peer, sent_at) }
                     }),
                     None if calls.is_empty() => return Ok(None),
                     None => {}
@@ -130,11 +131,16 @@ impl Node {
                 () = suspect_latest => None,
             };
             match finished {
-                Some((Ok(Reply::Failed(error)), _)) => return Err(error),
-                Some((Ok(Reply::Refused) | Err(_), peer)) => {
+                Some((Ok(Reply::Failed(error)), ..)) => return Err(error),
+                Some((Ok(Reply::Refused) | Err(_), peer, _)) => {
                     drop(latest.take_if(|latest| *latest == peer))
                 }
-                Some((Ok(reply), _)) => return Ok(Some(reply)),
+                Some((Ok(reply), peer, sent_at)) => {
+                    if candidate_count > 1 {
+                        log_rerouted_request(&request, &peer, [started_at, sent_at]);
+                    }
+                    return Ok(Some(reply));
+                }
                 None if latest.take().is_none() => return Ok(None),
                 None => {}
             }
