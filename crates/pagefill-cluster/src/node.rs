@@ -79,7 +79,6 @@ pub struct Node {
     pub(crate) draining: CancellationToken,
     pub(crate) stopping: CancellationToken,
     started_at: Instant,
-    started_at: Instant,
     _data_directory_lock: File,
 }
 
@@ -171,7 +170,6 @@ impl Node {
             draining: CancellationToken::new(),
             stopping: CancellationToken::new(),
             started_at: Instant::now(),
-            started_at: Instant::now(),
             _data_directory_lock: lock,
         }))
     }
@@ -226,13 +224,6 @@ impl Node {
         task: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<Option<T>> {
         tokio::spawn(self.stopping.clone().run_until_cancelled_owned(task))
-    }
-
-    /// Returns the next multiple of `interval` since the server's start. Periodic checks that wait for
-    /// it share one wakeup, and wakeups are most of an idle server's CPU time.
-    pub(crate) fn get_next_tick(&self, interval: Duration) -> Instant {
-        let tick_count = self.started_at.elapsed().as_nanos() / interval.as_nanos() + 1;
-        self.started_at + Duration::from_nanos((tick_count * interval.as_nanos()) as u64)
     }
 
     /// Returns the next multiple of `interval` since the server's start. Periodic checks that wait for
