@@ -250,7 +250,10 @@ impl FaultLoad<'_> {
             })
             .collect();
         let request_count = tasks.len() * self.client_count;
-        let before = self.store.get_stats().await?;
+        let before = match self.is_store_reporter {
+            true => Some(self.store.get_stats().await?),
+            false => None,
+        };
         for task in tasks {
             let (kind, spec, sample) = task.await?;
             report.add_samples(
@@ -259,7 +262,7 @@ impl FaultLoad<'_> {
             );
             report.add_samples(&kind.format_label(), [sample]);
         }
-        if self.is_store_reporter {
+        if let Some(before) = before {
             let usage = StoreUsage::between(&before, &self.store.get_stats().await?);
             report.add_store_usage(
                 "first requests (with background and fill)",
