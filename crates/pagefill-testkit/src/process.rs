@@ -1,8 +1,6 @@
 //! Child processes that log to a file and end with their handle.
 
-use std::collections::BTreeSet;
 use std::fs::{File, read_to_string};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -13,19 +11,6 @@ use rustix::process::{Pid, Signal, kill_process};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const START_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Returns a free loopback address that this process has not handed out before.
-///
-/// Ports are below the ephemeral range, so no outgoing connection takes one during a restart.
-pub fn allocate_address() -> SocketAddr {
-    static ALLOCATED_PORTS: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
-    loop {
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, fastrand::u16(10_000..32_000)));
-        if ALLOCATED_PORTS.lock().insert(address.port()) && TcpListener::bind(address).is_ok() {
-            return address;
-        }
-    }
-}
 
 /// Polls `check` until it returns `Ok(Some(value))`. An error is retried and reported on timeout.
 pub async fn wait_until<T, F: Future<Output = Result<Option<T>>>>(

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 
-use crate::process::{Process, allocate_address};
+use crate::address::allocate_address;
+use crate::process::Process;
 use crate::{AdminClient, StoreLocation};
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
