@@ -211,7 +211,7 @@ impl Servers {
             .filter(|request| keys.insert((request.tenant.rank, request.ordinal, request.kind)));
         let reads = self.run_for_each(distinct, async |request| {
             let mut read = request.clone();
-            if read.kind == RequestKind::Write {
+            if read.kind.is_write() {
                 read.kind = RequestKind::IndexedRead;
             }
             match read.send(&self.clients).await.outcome {

@@ -6,11 +6,13 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use pagefill_testkit::{Statement, StatementResult, Value};
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::dataset::{ITEMS_PER_ORDER, ORDER_COLUMNS, Template};
 
 /// Benchmark writes use the Unix time in microseconds as version, which is far above this.
 const MAX_INITIAL_VERSION: u64 = 1_000;
+const READ_BATCH_LENGTH: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RequestKind {
@@ -26,6 +28,21 @@ pub enum RequestKind {
     Write,
     /// A read-only transaction: an indexed read, the customer, and the list.
     MultiStatement,
+    /// A read-only transaction of indexed reads of unrelated orders.
+    ReadBatch,
+    /// A transaction in one request: an indexed read, and a write of that order.
+    ReadThenWrite,
+    /// The same transaction, with a request for each statement and one for the commit.
+    InteractiveWrite,
+}
+
+impl RequestKind {
+    pub fn is_write(self) -> bool {
+        matches!(
+            self,
+            Self::Write | Self::ReadThenWrite | Self::InteractiveWrite
+        )
+    }
 }
 
 /// Statements to send, with what is needed to check their results.
@@ -34,7 +51,7 @@ pub struct Request {
     kind: RequestKind,
     ordinal: u64,
     written_version: u64,
-    /// For each of the customer's orders, the newest version acknowledged before this request.
+    /// For each order that may be read, the newest version acknowledged before this request.
     minimum_versions: Vec<(u64, u64)>,
 }
 
@@ -80,6 +97,14 @@ impl Tenant {
         self.histories.lock().keys().copied().collect()
     }
 
+    /// Lists the orders that a [`RequestKind::ReadBatch`] about `ordinal` reads.
+    fn list_batch_ordinals(&self, ordinal: u64) -> impl Iterator<Item = u64> {
+        let dataset = &self.template.dataset;
+        (0..READ_BATCH_LENGTH).map(move |index| {
+            dataset.select_live_ordinal(xxh3_64_with_seed(&ordinal.to_le_bytes(), index))
+        })
+    }
+
     /// Builds a request about the live order `ordinal`. Call it immediately before sending.
     pub fn build_request(&self, kind: RequestKind, ordinal: u64) -> Request {
         let dataset = &self.template.dataset;
@@ -92,8 +117,11 @@ impl Tenant {
                 acknowledged.max(dataset.get_initial_version(ordinal)),
             )
         };
-        let ordinals = dataset.list_customer_ordinals(ordinal);
-        let minimum_versions = ordinals.map(get_minimum_version).collect();
+        let ordinals: Vec<_> = match kind {
+            RequestKind::ReadBatch => self.list_batch_ordinals(ordinal).collect(),
+            _ => dataset.list_customer_ordinals(ordinal).collect(),
+        };
+        let minimum_versions = ordinals.iter().copied().map(get_minimum_version).collect();
 
         let select = |source: &str, column: &str, argument: Value| {
             let condition = dataset.schema.format_lookup_condition(column);
@@ -103,7 +131,8 @@ impl Tenant {
             )
         };
         let customer_id = || dataset.get_customer_id(ordinal);
-        let indexed_read = || select(" FROM orders", "reference", dataset.get_reference(ordinal));
+        let indexed_read =
+            |ordinal| select(" FROM orders", "reference", dataset.get_reference(ordinal));
         let list = || select(" FROM orders", "customer_id", customer_id());
         let mut written_version = 0;
         let statements = match kind {
@@ -111,7 +140,8 @@ impl Tenant {
                 let sql = format!("SELECT {ORDER_COLUMNS} FROM orders WHERE id = ?");
                 vec![Statement::new(sql, [dataset.get_key(ordinal)])]
             }
-            RequestKind::IndexedRead => vec![indexed_read()],
+            RequestKind::IndexedRead => vec![indexed_read(ordinal)],
+            RequestKind::ReadBatch => ordinals.into_iter().map(indexed_read).collect(),
             RequestKind::List => vec![list()],
             RequestKind::Join => {
                 let source = ", position, note FROM orders JOIN items ON order_id = id";
@@ -119,14 +149,20 @@ impl Tenant {
             }
             RequestKind::MultiStatement => {
                 let sql = "SELECT id, profile FROM customers WHERE id = ?";
-                vec![indexed_read(), Statement::new(sql, [customer_id()]), list()]
+                vec![
+                    indexed_read(ordinal),
+                    Statement::new(sql, [customer_id()]),
+                    list(),
+                ]
             }
-            RequestKind::Write => {
+            RequestKind::Write | RequestKind::ReadThenWrite | RequestKind::InteractiveWrite => {
                 let versions = &mut histories.entry(ordinal).or_default().attempted_versions;
                 let next_version = versions.last().map_or(0, |version| version + 1);
                 written_version = get_unix_microseconds().max(next_version);
                 versions.push(written_version);
-                vec![dataset.build_update(ordinal, written_version)]
+                let read = (kind != RequestKind::Write).then(|| indexed_read(ordinal));
+                let update = dataset.build_update(ordinal, written_version);
+                read.into_iter().chain([update]).collect()
             }
         };
         Request {
@@ -165,20 +201,30 @@ impl Tenant {
                 self.check_rows(request, &results[0], &single_row)?;
                 self.check_rows(request, &results[2], &list_rows())
             }
-            RequestKind::Write => {
-                let version = request.written_version;
-                let mut histories = self.histories.lock();
-                let history = histories.entry(ordinal).or_default();
-                let is_superseded = history.attempted_versions.last() != Some(&version);
-                let row_count = results[0].affected_row_count;
-                ensure!(
-                    row_count == 1 || (row_count == 0 && is_superseded),
-                    "update of order {ordinal} to version {version} affected {row_count} rows"
-                );
-                history.acknowledged_version = history.acknowledged_version.max(version);
-                Ok(())
+            RequestKind::ReadBatch => (self.list_batch_ordinals(ordinal).zip(results))
+                .try_for_each(|(ordinal, result)| {
+                    self.check_rows(request, result, &[(ordinal, None)])
+                }),
+            RequestKind::Write => self.check_write(request, &results[0]),
+            RequestKind::ReadThenWrite | RequestKind::InteractiveWrite => {
+                self.check_rows(request, &results[0], &single_row)?;
+                self.check_write(request, &results[1])
             }
         }
+    }
+
+    fn check_write(&self, request: &Request, result: &StatementResult) -> Result<()> {
+        let (ordinal, version) = (request.ordinal, request.written_version);
+        let mut histories = self.histories.lock();
+        let history = histories.entry(ordinal).or_default();
+        let is_superseded = history.attempted_versions.last() != Some(&version);
+        let row_count = result.affected_row_count;
+        ensure!(
+            row_count == 1 || (row_count == 0 && is_superseded),
+            "update of order {ordinal} to version {version} affected {row_count} rows"
+        );
+        history.acknowledged_version = history.acknowledged_version.max(version);
+        Ok(())
     }
 
     /// `expected` holds each row's ordinal and, for a join, item position, in ascending order.
@@ -222,7 +268,9 @@ impl Tenant {
     fn check_version(&self, request: &Request, ordinal: u64, version: u64) -> Result<()> {
         let mut minimum_versions = request.minimum_versions.iter();
         let entry = minimum_versions.find(|entry| entry.0 == ordinal);
-        let minimum = entry.expect("requests read one customer's orders").1;
+        let minimum = entry
+            .expect("minimum_versions has every order that is read")
+            .1;
         ensure!(
             version >= minimum,
             "order {ordinal} has version {version}, but {minimum} was acknowledged"

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pagefill_testkit::HranaClient;
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 
 use crate::dataset::Dataset;
@@ -13,6 +13,7 @@ use crate::tenant::{RequestKind, Tenant};
 
 /// The rate, per second, below which no active tenant's reads or writes fall.
 const MIN_TENANT_RATE: f64 = 0.1;
+const MAX_TIMER_ERROR: Duration = Duration::from_millis(3);
 
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
 pub enum Outcome {
@@ -66,6 +67,11 @@ impl PlannedRequest {
         let request = self.tenant.build_request(self.kind, self.ordinal);
         let results = match &request.statements[..] {
             statements @ [_] => server.execute_pipeline(name, statements).await,
+            statements if self.kind == RequestKind::InteractiveWrite => {
+                server
+                    .execute_interactive_transaction(name, statements)
+                    .await
+            }
             statements => server.execute_transaction(name, statements).await,
         };
         let mut sample = Sample::finish(self.send_time, Outcome::Correct);
@@ -79,6 +85,16 @@ impl PlannedRequest {
     }
 }
 
+/// Tokio's timer fires over 1 ms late on average, which would count as the server's latency.
+async fn sleep_until_precisely(time: Instant) {
+    if time > Instant::now() + MAX_TIMER_ERROR {
+        sleep_until(time - MAX_TIMER_ERROR).await;
+    }
+    if time > Instant::now() {
+        _ = spawn_blocking(move || std::thread::sleep(time - Instant::now())).await;
+    }
+}
+
 /// Sends each request at its time, whether or not earlier ones have been answered.
 pub async fn run_schedule(
     mut schedule: Vec<PlannedRequest>,
@@ -87,9 +103,7 @@ pub async fn run_schedule(
     schedule.sort_by_key(|request| request.send_time);
     let mut tasks = JoinSet::new();
     for request in schedule {
-        if request.send_time > Instant::now() {
-            sleep_until(request.send_time).await;
-        }
+        sleep_until_precisely(request.send_time).await;
         let servers = servers.clone();
         tasks.spawn(async move {
             let sample = request.send(&servers).await;

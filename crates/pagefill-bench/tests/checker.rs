@@ -11,12 +11,13 @@ use pagefill_testkit::{Statement, StatementResult, Value};
 use rusqlite::Connection;
 use rusqlite::types::Value as SqliteValue;
 
-const READ_KINDS: [RequestKind; 5] = [
+const READ_KINDS: [RequestKind; 6] = [
     RequestKind::RowidRead,
     RequestKind::IndexedRead,
     RequestKind::List,
     RequestKind::Join,
     RequestKind::MultiStatement,
+    RequestKind::ReadBatch,
 ];
 
 struct Fixture {
@@ -96,7 +97,7 @@ fn stock_sqlite_passes_all_checks_on_every_schema() {
         }
         for kind in READ_KINDS
             .into_iter()
-            .chain([RequestKind::Write])
+            .chain([RequestKind::Write, RequestKind::ReadThenWrite])
             .chain(READ_KINDS)
         {
             let result = fixture.check_request(kind);
@@ -154,7 +155,11 @@ fn lost_acknowledged_write_is_wrong() {
     fixture.connection.execute_batch("BEGIN").unwrap();
     fixture.check_request(RequestKind::Write).unwrap();
     fixture.connection.execute_batch("ROLLBACK").unwrap();
-    for kind in READ_KINDS {
+    // A batch reads other orders.
+    for kind in READ_KINDS
+        .into_iter()
+        .filter(|&kind| kind != RequestKind::ReadBatch)
+    {
         let error = fixture.check_request(kind).unwrap_err().to_string();
         assert!(error.contains("was acknowledged"), "{error}");
     }

@@ -181,6 +181,26 @@ impl HranaClient {
         }
         Ok(results.drain(1..commit_index).collect())
     }
+
+    /// Executes `statements` in a write transaction as the libSQL clients do: a request for each
+    /// statement, the first with `BEGIN IMMEDIATE`, and one for `COMMIT`.
+    pub async fn execute_interactive_transaction(
+        &self,
+        tenant: &str,
+        statements: &[Statement],
+    ) -> Result<Vec<StatementResult>> {
+        let mut stream = self.open_stream(tenant);
+        let mut requests = vec![encode_execute(&"BEGIN IMMEDIATE".into())];
+        let mut results = Vec::new();
+        for statement in statements {
+            requests.push(encode_execute(statement));
+            let responses = stream.send_requests(std::mem::take(&mut requests)).await?;
+            results.push(decode(&responses[responses.len() - 1]["result"])?);
+        }
+        requests.extend([encode_execute(&"COMMIT".into()), json!({"type": "close"})]);
+        stream.send_requests(requests).await?;
+        Ok(results)
+    }
 }
 
 /// A sequence of requests on one server-side connection.

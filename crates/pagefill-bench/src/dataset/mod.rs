@@ -1,6 +1,7 @@
 //! Aged SQLite databases whose rows can be recomputed, so that answers need no reference copy.
 
 mod generate;
+mod held_out;
 mod rows;
 mod schema;
 

@@ -5,6 +5,8 @@ use std::ops::Range;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
+use super::held_out;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Schema {
@@ -26,6 +28,8 @@ pub enum Schema {
     LargePages,
     /// WITHOUT ROWID rows of up to 2.5 kB: 8 KiB pages, pointer maps, blob keys, descending indexes.
     WideRows,
+    /// Never tune against this one.
+    HeldOut,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +38,7 @@ pub(super) enum KeyType {
     SparseInteger,
     Text,
     Blob,
+    HeldOut,
 }
 
 const FULL_TEXT_SQL: &str = "
@@ -62,6 +67,7 @@ impl Schema {
             Self::SmallPages => 1024,
             Self::LargePages => 32768,
             Self::WideRows => 8192,
+            Self::HeldOut => held_out::PAGE_SIZE,
             _ => 4096,
         }
     }
@@ -71,6 +77,7 @@ impl Schema {
             Self::TextKeys | Self::WithoutRowid => KeyType::Text,
             Self::SparseRowids => KeyType::SparseInteger,
             Self::WideRows => KeyType::Blob,
+            Self::HeldOut => KeyType::HeldOut,
             _ => KeyType::DenseInteger,
         }
     }
@@ -80,6 +87,7 @@ impl Schema {
             Self::Overflow => 2_000..40_000,
             Self::WithoutRowid => 50..500,
             Self::WideRows => 20..2_500,
+            Self::HeldOut => held_out::BODY_LENGTH_RANGE,
             _ => 200..1_000,
         }
     }
@@ -90,6 +98,7 @@ impl Schema {
             Self::Fts5 => {
                 format!("id IN (SELECT rowid FROM search WHERE search MATCH '{column}:' || ?1)")
             }
+            Self::HeldOut => held_out::format_lookup_condition(column),
             _ => format!("{column} = ?1"),
         }
     }
@@ -100,6 +109,7 @@ impl Schema {
             KeyType::DenseInteger | KeyType::SparseInteger => "INTEGER",
             KeyType::Text => "TEXT",
             KeyType::Blob => "BLOB",
+            KeyType::HeldOut => return held_out::format_creation_sql(),
         };
         let (auto_vacuum, direction) = match self {
             Self::WideRows => ("INCREMENTAL", "DESC"),

@@ -7,7 +7,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::environment::{Environment, Options};
-use crate::report::Report;
+use crate::report::{Report, StoreUsage};
 use crate::tenant::RequestKind;
 use crate::traffic::{Outcome, PlannedRequest, run_cold_requests};
 
@@ -22,6 +22,12 @@ pub struct Arguments {
     /// Duration of each phase
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
+}
+
+fn add_commit_cost(report: &mut Report, name: &str, usage: StoreUsage, commit_count: usize) {
+    report.add_store_usage(name, usage, commit_count);
+    let put_count = usage.put_count / commit_count as f64;
+    report.add_value(&format!("{name}: PUTs per commit"), put_count);
 }
 
 pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
@@ -43,7 +49,7 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
         let writes = run_cold_requests(tenants, RequestKind::Write, rate, count, &servers.clients);
         let (samples, usage) = environment.measure_store_usage(writes).await?;
         report.add_samples(&name, samples);
-        report.add_store_usage(&name, usage, count);
+        add_commit_cost(&mut report, &name, usage, count);
     }
 
     let start = Instant::now();
@@ -74,7 +80,7 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
         &format!("{name}: commits/s"),
         commit_count as f64 / start.elapsed().as_secs_f64(),
     );
-    report.add_store_usage(&name, usage, samples.len());
+    add_commit_cost(&mut report, &name, usage, samples.len());
     report.add_samples(&name, samples);
     report.add_samples(
         "read-back of written rows",

@@ -26,6 +26,9 @@ pub enum FirstRequest {
     HotJoin,
     ColdWrite,
     MultiStatement,
+    ReadBatch,
+    ReadThenWrite,
+    InteractiveWrite,
 }
 
 impl FirstRequest {
@@ -36,6 +39,9 @@ impl FirstRequest {
             Self::ColdJoin | Self::HotJoin => RequestKind::Join,
             Self::ColdWrite => RequestKind::Write,
             Self::MultiStatement => RequestKind::MultiStatement,
+            Self::ReadBatch => RequestKind::ReadBatch,
+            Self::ReadThenWrite => RequestKind::ReadThenWrite,
+            Self::InteractiveWrite => RequestKind::InteractiveWrite,
         }
     }
 
@@ -150,7 +156,7 @@ impl FaultLoad<'_> {
             } else {
                 "other"
             };
-            let operation = if request.kind == RequestKind::Write {
+            let operation = if request.kind.is_write() {
                 "writes"
             } else {
                 "reads"
