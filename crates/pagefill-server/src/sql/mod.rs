@@ -11,7 +11,8 @@ mod websocket_stream;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
-use axum::routing::{get, post};
+use axum::http::StatusCode;
+use axum::routing::{any, get, post};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
@@ -28,7 +29,9 @@ pub(crate) fn build_router() -> Router<AppState> {
         .route("/v3", get(|| async { "Hrana 3 is supported\n" }))
         .route("/v2/pipeline", post(http::serve_pipeline))
         .route("/v3/pipeline", post(http::serve_pipeline))
-        .route("/v3/cursor", post(http::serve_cursor));
+        .route("/v3/cursor", post(http::serve_cursor))
+        .route("/v3-protobuf", any(reject_protobuf))
+        .route("/v3-protobuf/{*endpoint}", any(reject_protobuf));
     Router::new()
         .nest("/t/{tenant}", endpoints.clone())
         .merge(endpoints)
@@ -39,6 +42,13 @@ pub(crate) fn build_router() -> Router<AppState> {
         .route("/t/v3/pipeline", post(tenant::reject_missing_slash))
         .route("/t/v3/cursor", post(tenant::reject_missing_slash))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+}
+
+/// Clients that probe for Protobuf fall back to JSON on this status.
+async fn reject_protobuf() -> ApiError {
+    let message = "Hrana's Protobuf encoding is not supported; use JSON, at v2/pipeline or \
+                   v3/pipeline, or with WebSocket subprotocol hrana2 or hrana3";
+    ApiError::new(StatusCode::NOT_FOUND, "PROTOBUF_UNSUPPORTED", message)
 }
 
 /// Parses a client's message, whatever its `Content-Type`: several clients send none.
@@ -53,9 +63,5 @@ async fn parse_json<T: DeserializeOwned + Send + 'static>(json: Bytes) -> Result
 }
 
 fn create_internal_error(error: impl ToString) -> ApiError {
-    ApiError::new(
-        axum::http::StatusCode::INTERNAL_SERVER_ERROR,
-        "INTERNAL",
-        error,
-    )
+    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "INTERNAL", error)
 }

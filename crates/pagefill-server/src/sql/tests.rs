@@ -126,6 +126,7 @@ impl Server {
             .parse()
             .unwrap();
         let request = ClientRequestBuilder::new(uri)
+            .with_sub_protocol("hrana3-protobuf")
             .with_sub_protocol("hrana2")
             .with_sub_protocol("hrana3");
         let (socket, response) = tokio_tungstenite::connect_async(request).await.unwrap();
@@ -223,6 +224,7 @@ async fn invalid_requests_get_errors_that_name_the_cause() {
             400,
             "must end with a slash",
         ),
+        ("/t/acme/v3-protobuf/pipeline", "", 404, "Protobuf"),
         ("/v2/pipeline", &valid_body, 400, "names no tenant"),
         ("/t/a.b/v2/pipeline", &valid_body, 400, "a.b"),
         ("/t/acme/v2/pipeline", "{}", 400, "missing field `requests`"),
@@ -386,6 +388,31 @@ async fn websocket_keeps_only_autocommit_streams_alive_and_closes_all_on_disconn
     server
         .wait_until(|backend| backend.sessions.lock().is_empty())
         .await;
+}
+
+#[tokio::test]
+async fn websocket_keeps_a_stream_alive_after_a_cursor_ends_its_transaction() {
+    let server = Server::start(Authenticator::disabled());
+    let (mut client, _) = server.connect(None).await;
+    client.open_stream(1).await;
+    client.run_sql(1, "BEGIN").await;
+    let batch = json!({"steps": [{"stmt": {"sql": "COMMIT"}}]});
+    let request = json!({"type": "open_cursor", "stream_id": 1, "cursor_id": 2, "batch": batch});
+    assert_eq!(client.send_request(request).await["type"], "response_ok");
+    let baton_count = *server.backend.baton_count.lock();
+    server
+        .wait_until(|backend| *backend.baton_count.lock() > baton_count)
+        .await;
+}
+
+#[tokio::test]
+async fn websocket_that_offers_only_protobuf_is_refused() {
+    let server = Server::start(Authenticator::disabled());
+    let uri = format!("{}/t/acme", server.url.replace("http", "ws"));
+    let request =
+        ClientRequestBuilder::new(uri.parse().unwrap()).with_sub_protocol("hrana3-protobuf");
+    let error = tokio_tungstenite::connect_async(request).await.unwrap_err();
+    assert!(error.to_string().contains("404"), "{error}");
 }
 
 #[tokio::test]

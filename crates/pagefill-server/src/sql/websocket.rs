@@ -80,9 +80,14 @@ pub(super) async fn accept_upgrade(
             "expected a WebSocket handshake, or a POST to v2/pipeline: {rejection}"
         ))
     })?;
+    let upgrade = upgrade.protocols(["hrana3", "hrana2", "hrana1"]);
+    if upgrade.selected_protocol().is_none()
+        && (upgrade.requested_protocols()).any(|protocol| protocol == "hrana3-protobuf")
+    {
+        return Err(super::reject_protobuf().await);
+    }
     let task_token = state.tasks.token();
     Ok(upgrade
-        .protocols(["hrana3", "hrana2", "hrana1"])
         .read_buffer_size(16 << 10)
         .max_message_size(MAX_REQUEST_BYTES)
         .max_frame_size(MAX_REQUEST_BYTES)
