@@ -162,6 +162,17 @@ pub(crate) fn classify_statement(statement: &str) -> StatementKind<'_> {
     }
 }
 
+/// Returns whether `statement` rolls back a whole transaction, and not to a savepoint.
+pub(crate) fn is_full_rollback(statement: &str) -> bool {
+    let mut tokens = Tokens {
+        remainder: statement,
+    };
+    tokens
+        .next()
+        .is_some_and(|token| is_any_keyword(token, &["ROLLBACK"]))
+        && !tokens.any(|token| is_any_keyword(token, &["TO"]))
+}
+
 fn parse_pragma(mut tokens: Tokens<'_>) -> StatementKind<'_> {
     let (mut name, mut next_token) = (tokens.next(), tokens.next());
     if next_token == Some(".") {

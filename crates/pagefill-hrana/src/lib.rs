@@ -17,6 +17,7 @@ mod sandbox;
 mod session;
 mod statement;
 mod stored_sql;
+mod temporary_file;
 mod value;
 
 pub use counters::Counters;
@@ -27,4 +28,5 @@ pub use protocol::*;
 pub use sandbox::Access;
 pub use session::Session;
 pub use stored_sql::StoredSql;
+pub use temporary_file::TemporaryFile;
 pub use value::Value;

@@ -16,6 +16,14 @@ pub struct Limits {
         value_parser = humantime::parse_duration
     )]
     pub statement_timeout: Duration,
+    /// Longest time for which a transaction may start statements
+    #[arg(
+        long,
+        env = "PAGEFILL_TRANSACTION_TIMEOUT",
+        default_value = "5m",
+        value_parser = humantime::parse_duration
+    )]
+    pub transaction_timeout: Duration,
     /// Largest result of one pipeline request
     #[arg(long, env = "PAGEFILL_MAX_RESPONSE_SIZE", default_value = "32MiB")]
     pub max_response_size: ByteSize,
@@ -31,6 +39,9 @@ pub struct Limits {
     /// Most memory that SQLite may allocate in this process, page caches included
     #[arg(long, env = "PAGEFILL_MAX_SQLITE_HEAP_SIZE", default_value = "4GiB")]
     pub max_sqlite_heap_size: ByteSize,
+    /// Most space in TMPDIR for sorts, temporary tables and cursors; one file may use a quarter
+    #[arg(long, env = "PAGEFILL_MAX_TEMPORARY_SIZE", default_value = "16GiB")]
+    pub max_temporary_size: ByteSize,
 }
 
 impl Default for Limits {

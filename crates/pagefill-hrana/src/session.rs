@@ -46,6 +46,7 @@ impl Session {
     pub fn execute(&mut self, requests: &[StreamRequest], access: Access) -> Vec<StreamResult> {
         self.executor.access = access;
         self.executor.sandbox.lock().pacer = Default::default();
+        self.executor.enforce_transaction_timeout();
         self.response_bytes = 0;
         requests
             .iter()
@@ -92,9 +93,7 @@ impl Session {
                                 let _ = executor.set_lenient(true);
                             }
                             // An error in an earlier statement may have ended the transaction.
-                            if executor.connection.is_autocommit()
-                                && executor.run_internal_sql("BEGIN").is_err()
-                            {
+                            if executor.connection.is_autocommit() && executor.begin().is_err() {
                                 continue;
                             }
                         }
@@ -125,7 +124,7 @@ impl Session {
     }
 
     pub fn is_in_transaction(&self) -> bool {
-        !self.executor.connection.is_autocommit()
+        !self.executor.connection.is_autocommit() || self.executor.is_transaction_timed_out
     }
 
     /// Returns whether a later request could tell this session from a new one, other than by

@@ -10,9 +10,10 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, Row, Statement};
 
 use crate::counters::CounterOffsets;
-use crate::lexer::{StatementKind, classify_statement, split_statements};
+use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_statements};
 use crate::pragma::PragmaKind;
 use crate::sandbox::{Activity, Sandbox};
+use crate::temporary_file::take_temporary_file_error;
 use crate::{Access, Changes, Col, DescribeParam, DescribeResult, Error, Limits, Stmt, Value};
 
 const STATEMENT_CACHE_CAPACITY: usize = 64;
@@ -33,6 +34,11 @@ pub(crate) struct Executor {
     pub limits: Limits,
     pub access: Access,
     is_read_only_transaction: bool,
+    /// When the last statement outside a transaction began, and so when an open transaction did.
+    transaction_start: Instant,
+    /// The transaction was rolled back for its age. To the client it stays open and refuses
+    /// statements, so that its remainder cannot run in autocommit mode.
+    pub is_transaction_timed_out: bool,
     take_io_error: Box<dyn Fn() -> Option<String> + Send>,
 }
 
@@ -52,6 +58,8 @@ impl Executor {
             limits,
             access: Access::ReadOnly,
             is_read_only_transaction: false,
+            transaction_start: Instant::now(),
+            is_transaction_timed_out: false,
             take_io_error,
         })
     }
@@ -63,8 +71,15 @@ impl Executor {
         stmt: &Stmt,
         sink: Option<&mut dyn RowSink>,
     ) -> Result<Changes, Error> {
+        self.enforce_transaction_timeout();
+        if self.is_transaction_timed_out {
+            return self.run_after_timeout(sql);
+        }
         let kind = classify_statement(sql);
         let was_autocommit = self.connection.is_autocommit();
+        if was_autocommit {
+            self.transaction_start = Instant::now();
+        }
         self.is_read_only_transaction &= !was_autocommit;
         self.start_activity(match kind {
             StatementKind::Pragma { .. } => Activity::Pragma,
@@ -102,6 +117,29 @@ impl Executor {
             },
             last_insert_rowid: Some(self.connection.last_insert_rowid().to_string()),
         })
+    }
+
+    /// Rolls back a transaction that is older than transaction-timeout, which releases its locks.
+    pub fn enforce_transaction_timeout(&mut self) {
+        if !self.connection.is_autocommit()
+            && self.transaction_start.elapsed() > self.limits.transaction_timeout
+        {
+            // If this fails, the next call tries again.
+            let _ = self.roll_back();
+            self.is_transaction_timed_out = true;
+        }
+    }
+
+    fn run_after_timeout(&mut self, sql: &str) -> Result<Changes, Error> {
+        if !is_full_rollback(sql) {
+            let message = format!(
+                "the transaction exceeded transaction-timeout {:?} and cannot commit; send ROLLBACK",
+                self.limits.transaction_timeout
+            );
+            return Err(Error::new("TRANSACTION_TIMEOUT", message));
+        }
+        self.roll_back()?;
+        Ok(Changes::default())
     }
 
     /// SQLite compiles against its cached schema, and checks it after some errors only. Others,
@@ -206,8 +244,14 @@ impl Executor {
         self.connection.execute_batch(sql)
     }
 
+    pub fn begin(&mut self) -> rusqlite::Result<()> {
+        self.transaction_start = Instant::now();
+        self.run_internal_sql("BEGIN")
+    }
+
     /// Rolls back the open transaction, if there is one.
-    pub fn roll_back(&self) -> rusqlite::Result<()> {
+    pub fn roll_back(&mut self) -> rusqlite::Result<()> {
+        self.is_transaction_timed_out = false;
         if self.connection.is_autocommit() {
             Ok(())
         } else {
@@ -255,7 +299,9 @@ impl Executor {
         }
         let limits = &self.limits;
         let cause = match error.code.as_str() {
-            "SQLITE_IOERR" | "SQLITE_FULL" | "SQLITE_BUSY" => (self.take_io_error)(),
+            "SQLITE_IOERR" | "SQLITE_FULL" | "SQLITE_BUSY" => {
+                (self.take_io_error)().or(take_temporary_file_error())
+            }
             "SQLITE_INTERRUPT" => Some(format!(
                 "statement-timeout is {:?}",
                 limits.statement_timeout

@@ -9,6 +9,7 @@ mod live_file;
 mod miss;
 mod placeholder;
 mod run_ahead;
+mod temporary_file;
 mod transaction;
 mod tree_tracker;
 mod vfs;

@@ -1,6 +1,6 @@
 //! The SQLite VFS: all of the crate's foreign-function code.
 //!
-//! It forwards the main database file to a `DatabaseFile`, and temporary files to the default VFS.
+//! It forwards the main database file and each temporary file to a `DatabaseFile`.
 
 use std::{
     cell::Cell,
@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use pagefill_hrana::TemporaryFile;
 use pagefill_volume::VolumeError;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags, ffi};
@@ -32,6 +33,10 @@ pub enum FileError {
     NotOwner,
     #[error("the transaction changes more than max-transaction-size, {0} bytes")]
     TransactionTooLarge(u64),
+    #[error("no space is left for temporary files")]
+    TemporarySpaceFull,
+    #[error("cannot use a temporary file: {0}")]
+    TemporaryFile(String),
     #[error("SQLite made an unsupported call: {0}")]
     Unsupported(&'static str),
     #[error("run-ahead has reached a limit")]
@@ -74,10 +79,9 @@ static REGISTRATION: LazyLock<c_int> = LazyLock::new(|| {
     unsafe {
         let default_vfs = ffi::sqlite3_vfs_find(ptr::null());
         let vfs = ffi::sqlite3_vfs {
-            szOsFile: (*default_vfs).szOsFile.max(size_of::<OpenFile>() as c_int),
+            szOsFile: size_of::<OpenFile>() as c_int,
             pNext: ptr::null_mut(),
             zName: VFS_NAME.as_ptr(),
-            pAppData: default_vfs.cast(),
             xOpen: Some(open_file),
             xDelete: Some(delete_file),
             xAccess: Some(check_access),
@@ -103,37 +107,33 @@ pub(crate) fn open_connection(file: SharedFile) -> rusqlite::Result<Connection> 
 }
 
 unsafe extern "C" fn open_file(
-    vfs: *mut ffi::sqlite3_vfs,
+    _: *mut ffi::sqlite3_vfs,
     name: ffi::sqlite3_filename,
     handle: *mut ffi::sqlite3_file,
     flags: c_int,
     output_flags: *mut c_int,
 ) -> c_int {
-    // SAFETY: SQLite passes our VFS, whose `pAppData` is the default VFS, and `szOsFile` writable,
-    // 8-byte aligned bytes at `handle`, enough for either kind of file. `output_flags` is null or valid.
+    // Only temporary files have no name, so no SQL can reach a path on the server.
+    let create_temporary_file = || Arc::new(Mutex::new(TemporaryFile::default())) as SharedFile;
+    let file = OPENING_FILE
+        .take()
+        .or_else(|| name.is_null().then(create_temporary_file));
+    // SAFETY: SQLite passes `szOsFile` writable, 8-byte aligned bytes at `handle`.
+    // `output_flags` is null or valid.
     unsafe {
-        (*handle).pMethods = ptr::null();
-        let default_vfs = (*vfs).pAppData.cast::<ffi::sqlite3_vfs>();
-        match (OPENING_FILE.take(), (*default_vfs).xOpen) {
-            (Some(file), _) => {
-                handle.cast::<OpenFile>().write(OpenFile {
-                    base: ffi::sqlite3_file {
-                        pMethods: &IO_METHODS,
-                    },
-                    file,
-                });
-                if let Some(output_flags) = output_flags.as_mut() {
-                    *output_flags = flags;
-                }
-                ffi::SQLITE_OK
-            }
-            // Only temporary files have no name, so no SQL can reach a path on the server.
-            (None, Some(open)) if name.is_null() => {
-                open(default_vfs, name, handle, flags, output_flags)
-            }
-            (None, _) => ffi::SQLITE_CANTOPEN,
+        let Some(file) = file else {
+            (*handle).pMethods = ptr::null();
+            return ffi::SQLITE_CANTOPEN;
+        };
+        let base = ffi::sqlite3_file {
+            pMethods: &IO_METHODS,
+        };
+        handle.cast::<OpenFile>().write(OpenFile { base, file });
+        if let Some(output_flags) = output_flags.as_mut() {
+            *output_flags = flags;
         }
     }
+    ffi::SQLITE_OK
 }
 
 extern "C" fn delete_file(_: *mut ffi::sqlite3_vfs, _: *const c_char, _: c_int) -> c_int {
@@ -179,7 +179,9 @@ unsafe fn call_file(
         Ok(Err(error)) => {
             let code = match error {
                 FileError::StaleSnapshot | FileError::LockTimeout(_) => ffi::SQLITE_BUSY,
-                FileError::TransactionTooLarge(_) => ffi::SQLITE_FULL,
+                FileError::TransactionTooLarge(_) | FileError::TemporarySpaceFull => {
+                    ffi::SQLITE_FULL
+                }
                 _ => error_code,
             };
             file.record_error(error);

@@ -236,3 +236,51 @@ fn response_limit_counts_escape_sequences_and_column_names() {
     let results = session.execute(&vec![request; 100], Access::ReadOnly);
     assert!(serde_json::to_vec(&results).unwrap().len() < 30_000);
 }
+
+#[test]
+fn transaction_past_its_timeout_is_rolled_back_and_refuses_statements_until_rollback() {
+    let database = Database::new();
+    let transaction_timeout = Duration::from_millis(500);
+    let mut session = database.open_limited_session(Limits {
+        transaction_timeout,
+        ..Limits::default()
+    });
+    let begin = StreamRequest::Sequence("SAVEPOINT s; DELETE FROM t".into());
+    send_request(&mut session, begin, Access::ReadWrite).unwrap();
+    std::thread::sleep(transaction_timeout);
+
+    // Even a request without a statement releases the write lock.
+    let response = send_request(
+        &mut session,
+        StreamRequest::GetAutocommit,
+        Access::ReadWrite,
+    );
+    let is_autocommit = false;
+    assert_eq!(
+        response,
+        Ok(StreamResponse::GetAutocommit { is_autocommit })
+    );
+    run_sql(
+        &mut database.open_session(),
+        "INSERT INTO t VALUES (3, 'c')",
+    )
+    .unwrap();
+    for sql in [
+        "DELETE FROM t",
+        "COMMIT",
+        "ROLLBACK TO s",
+        "RELEASE s",
+        "SELECT 1",
+    ] {
+        assert_eq!(get_error_code(&mut session, sql), "TRANSACTION_TIMEOUT");
+    }
+    assert!(session.has_stream_state());
+    run_sql(&mut session, "rollback transaction").unwrap();
+    assert!(!session.has_stream_state());
+    assert_eq!(database.count_rows(), 3);
+
+    // The next transaction has a timeout of its own.
+    let transaction = StreamRequest::Sequence("BEGIN; DELETE FROM t; COMMIT".into());
+    send_request(&mut session, transaction, Access::ReadWrite).unwrap();
+    assert_eq!(database.count_rows(), 0);
+}

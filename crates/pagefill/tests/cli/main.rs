@@ -4,5 +4,6 @@ mod backup;
 mod dev;
 mod fixture;
 mod import;
+mod limits;
 mod operate;
 mod security;

@@ -1,0 +1,94 @@
+//! The limits that need a whole server.
+
+use std::time::Duration;
+
+use pagefill_testkit::{HranaClient, Value};
+
+use crate::fixture::{Fixture, TIMEOUT};
+
+/// Returns a query for `megabytes` MB of random rows.
+fn format_row_query(megabytes: u32) -> String {
+    format!(
+        "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT {megabytes}000)
+         SELECT i, randomblob(1000) AS padding FROM n"
+    )
+}
+
+#[tokio::test]
+async fn temporary_files_are_limited_singly_and_together() {
+    let fixture = Fixture::new().await;
+    let cluster = (fixture.start_cluster(1, &["--max-temporary-size=64MB"])).await;
+    cluster.servers[0]
+        .admin()
+        .create_tenant("acme")
+        .await
+        .unwrap();
+    let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
+    let sort = async |megabytes| {
+        let rows = format_row_query(megabytes);
+        let sql = format!("SELECT sum(i) FROM (SELECT i FROM ({rows}) GROUP BY padding)");
+        client.execute("acme", sql.as_str()).await
+    };
+    let error = sort(30).await.unwrap_err();
+    assert_eq!(error.get_code().unwrap(), "SQLITE_FULL");
+    assert!(
+        error.to_string().contains("quarter of max-temporary-size"),
+        "{error}"
+    );
+
+    let create_table = format!("CREATE TEMP TABLE t AS {}", format_row_query(14));
+    let mut streams = Vec::new();
+    let error = loop {
+        assert!(streams.len() <= 5, "the tables exceed the limit");
+        let mut stream = client.open_stream("acme");
+        match stream.execute(create_table.as_str()).await {
+            Ok(_) => streams.push(stream),
+            Err(error) => break error,
+        }
+    };
+    assert!(
+        error
+            .to_string()
+            .contains("files exceed max-temporary-size"),
+        "{error}"
+    );
+
+    let expected_rows = [[Value::Integer((1..=14_000).sum())]];
+    for mut stream in streams {
+        let result = stream.execute("SELECT sum(i) FROM t").await;
+        assert_eq!(result.unwrap().rows, expected_rows);
+        stream.close().await.unwrap();
+    }
+    assert_eq!(sort(14).await.unwrap().rows, expected_rows);
+}
+
+#[tokio::test]
+async fn busy_transaction_loses_the_write_lock_at_its_timeout() {
+    let fixture = Fixture::new().await;
+    let arguments = ["--transaction-timeout=1s", "--transaction-idle-timeout=60s"];
+    let cluster = fixture.start_cluster(1, &arguments).await;
+    cluster.servers[0]
+        .admin()
+        .create_tenant("acme")
+        .await
+        .unwrap();
+    let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
+    client.execute("acme", "CREATE TABLE t (a)").await.unwrap();
+    let mut stream = client.open_stream("acme");
+    stream.execute("BEGIN IMMEDIATE").await.unwrap();
+    let error = loop {
+        match stream.execute("INSERT INTO t VALUES (1)").await {
+            Ok(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error.get_code().unwrap(), "TRANSACTION_TIMEOUT");
+    client
+        .execute("acme", "INSERT INTO t VALUES (2)")
+        .await
+        .unwrap();
+    stream.execute("COMMIT").await.unwrap_err();
+    stream.execute("ROLLBACK").await.unwrap();
+    let result = stream.execute("SELECT a FROM t").await.unwrap();
+    assert_eq!(result.rows, [[Value::Integer(2)]]);
+}
