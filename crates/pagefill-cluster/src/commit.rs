@@ -30,6 +30,10 @@ const GROUP_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_RESIDENT_BYTES: u64 = 4 << 20;
 /// So few pages compress faster than a switch of threads.
 const MAX_INLINE_ENCODING_PAGE_COUNT: usize = 16;
+/// A tenant that writes less than about 10 times a second rarely has this many records in flight.
+const MIN_EARLIER_COUNT_FOR_DUPLICATE: u64 = 2;
+/// The copy of a larger record would delay it on the link about as much as it gains.
+const MAX_DUPLICATED_RECORD_BYTES: usize = 256 << 10;
 
 /// Writes are refused once the bucket has not taken a record for this long.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
@@ -71,6 +75,17 @@ impl CommitQueue {
 /// Returns the time allowed for uploading `byte_count` bytes, beyond that of a small request.
 pub(crate) fn get_upload_allowance(byte_count: u64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / 10e6)
+}
+
+/// A commit waits for the slowest record before it, so the records of a busy tenant are sent
+/// twice. `earlier_count` records are still in flight. See `journal/commit-latency.md`.
+fn select_priority(earlier_count: u64, byte_count: usize) -> Priority {
+    if earlier_count >= MIN_EARLIER_COUNT_FOR_DUPLICATE && byte_count <= MAX_DUPLICATED_RECORD_BYTES
+    {
+        Priority::PipelinedCommit
+    } else {
+        Priority::Commit
+    }
 }
 
 /// The pages of a large group, over the volume as a layout hint.
@@ -207,6 +222,7 @@ impl Owner {
         group: Group,
     ) {
         let (log, standby) = (&replica.log, group.standby);
+        let (started_at, request_count) = (Instant::now(), group.receipts.len());
         let layer = self.encode_layer(&replica, &group.changes).await;
         let record = LogRecord::Commit(Commit {
             timestamp_ms: get_unix_time_ms(),
@@ -216,15 +232,27 @@ impl Owner {
             standby: standby.clone(),
         });
         let bytes = record.encode();
+        let earlier_count = (position.slot).saturating_sub(log.count_durable_slots(self.epoch));
+        let (priority, sent_at) = (select_priority(earlier_count, bytes.len()), Instant::now());
         let conflicting_record = self
-            .retry_forever(|| log.create_record(position, &bytes, Priority::Commit))
+            .retry_forever(|| log.create_record(position, &bytes, priority))
             .await;
+        let stored_at = Instant::now();
         if let Some(slot) = position.slot.checked_sub(1) {
             log.wait_past(Position { slot, ..position }).await;
         }
         if conflicting_record.is_some() || log.apply(position, record).is_err() {
             return replica.depose(self.epoch);
         }
+        tracing::debug!(
+            tenant = %replica.tenant,
+            request_count,
+            byte_count = bytes.len(),
+            encode_us = (sent_at - started_at).as_micros(),
+            put_us = (stored_at - sent_at).as_micros(),
+            order_wait_us = stored_at.elapsed().as_micros(),
+            "a record is durable"
+        );
         metrics::counter!("pagefill_log_bytes_total").increment(bytes.len() as u64);
         {
             let mut queue = self.commits.lock();

@@ -72,16 +72,18 @@ impl Budgets {
         }
     }
 
-    pub fn take_immediate_duplicate(&mut self, flow: u64) -> bool {
+    pub fn allows_duplicates(&self) -> bool {
         Instant::now() >= self.suspended_until
+    }
+
+    pub fn take_immediate_duplicate(&mut self, flow: u64) -> bool {
+        self.allows_duplicates()
             && self.immediate_by_flow[flow as usize % FLOW_BUDGET_COUNT].take_token()
             && self.immediate.take_token()
     }
 
     pub fn take_late_duplicate(&mut self) -> bool {
-        Instant::now() >= self.suspended_until
-            && !self.is_latest_reply_late
-            && self.late.take_token()
+        self.allows_duplicates() && !self.is_latest_reply_late && self.late.take_token()
     }
 
     pub fn take_retry(&mut self) -> bool {

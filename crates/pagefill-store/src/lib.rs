@@ -27,6 +27,8 @@ pub use store::{CreateOutcome, ListEntry, Object, ReadOutcome, Store, Version};
 pub enum Priority {
     /// A client waits for it. Small requests are sent twice at once, within a budget.
     Urgent,
+    /// The same rank as `Urgent`, and always sent twice. The caller limits its rate.
+    PipelinedCommit,
     /// The same rank as `Urgent`, but duplicated only when the reply is late.
     Commit,
     /// A query will need it within milliseconds.
@@ -55,7 +57,7 @@ impl Priority {
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Urgent => "urgent",
-            Self::Commit => "commit",
+            Self::PipelinedCommit | Self::Commit => "commit",
             Self::Prefetch => "prefetch",
             Self::Upkeep => "upkeep",
             Self::Fill => "fill",

@@ -274,6 +274,10 @@ impl Request {
                 self.acquire_duplicate(|budgets| budgets.take_immediate_duplicate(self.flow));
             attempts.extend(permit.map(start_attempt));
         }
+        if self.priority == Priority::PipelinedCommit {
+            let permit = self.acquire_duplicate(|budgets| budgets.allows_duplicates());
+            attempts.extend(permit.map(start_attempt));
+        }
         let transfer_time = Duration::from_secs_f64(self.size as f64 / MINIMUM_STREAM_BYTES_PER_S);
         let late_threshold = self.client.budgets.lock().get_late_threshold();
         let late_timer = sleep(late_threshold + transfer_time);

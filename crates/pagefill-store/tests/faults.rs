@@ -1,6 +1,6 @@
 //! The client over HTTP against a stand-in store that injects faults.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -47,7 +47,7 @@ async fn conditional_writes_recognize_their_own_object() {
         InternalError,
         Unavailable,
     ] {
-        for priority in [Urgent, Commit] {
+        for priority in [Urgent, PipelinedCommit, Commit] {
             let key = format!("{KEY}{}", fastrand::u64(..));
             let inject_faults =
                 || stand_in.set_faults(vec![Fault::new(kind).with_method("PUT").with_count(2)]);
@@ -171,6 +171,22 @@ async fn unconditional_writes_are_never_duplicated() {
     store.put(KEY, "new".into(), Urgent).await.unwrap();
     tokio::time::sleep(Duration::from_millis(500)).await;
     assert_eq!(store.get(KEY, Urgent).await.unwrap().unwrap().bytes, "new");
+}
+
+#[tokio::test]
+async fn pipelined_commits_are_always_sent_twice() {
+    let (stand_in, store) = start_store().await;
+    // More than one tenant's budget for immediate duplicates.
+    for index in 0..300 {
+        let key = format!("{KEY}{index}");
+        let outcome = store.create(&key, "record".into(), PipelinedCommit).await;
+        assert_eq!(outcome, Ok(CreateOutcome::Created));
+    }
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while stand_in.get_stats().put_count < 600 {
+        assert!(Instant::now() < deadline, "some records were sent once");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
 }
 
 #[test]
