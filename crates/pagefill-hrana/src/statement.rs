@@ -1,5 +1,6 @@
 //! Runs single statements inside the sandbox.
 
+use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
@@ -369,10 +370,14 @@ fn bind_arguments(statement: &mut Statement<'_>, stmt: &Stmt) -> Result<(), Erro
     let mut is_bound: Vec<bool> = (0..=parameter_count)
         .map(|index| index <= argument_count)
         .collect();
+    // SQLite finds a name by comparing it with every other, and a statement can have 32,766.
+    let indexes: HashMap<_, _> = (1..=parameter_count)
+        .filter_map(|index| Some((statement.parameter_name(index)?.to_owned(), index)))
+        .collect();
     for argument in &stmt.named_args {
         let mut is_used = false;
         for prefix in ["", ":", "@", "$", "?"] {
-            if let Some(index) = statement.parameter_index(&format!("{prefix}{}", argument.name))? {
+            if let Some(&index) = indexes.get(&format!("{prefix}{}", argument.name)) {
                 statement.raw_bind_parameter(index, argument.value.as_sqlite_value())?;
                 (is_bound[index], is_used) = (true, true);
             }
