@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use tempfile::SpooledTempFile;
 
 use crate::statement::RowSink;
-use crate::temporary_file::Reservation;
+use crate::temporary_file::TemporarySpace;
 use crate::{Col, CursorChunk, CursorEntry, Error, Value};
 
 /// A chunk ends with the line that contains this offset. A result that fits uses no file.
@@ -16,7 +16,7 @@ pub(crate) struct SpoolWriter {
     file: BufWriter<SpooledTempFile>,
     line: Vec<u8>,
     written_bytes: u64,
-    reservation: Reservation,
+    space: TemporarySpace,
     max_size: ByteSize,
     /// Index of the batch step whose rows are being written.
     pub step: usize,
@@ -29,7 +29,7 @@ impl SpoolWriter {
             file,
             line: Vec::new(),
             written_bytes: 0,
-            reservation: Reservation::default(),
+            space: TemporarySpace::default(),
             max_size,
             step: 0,
         }
@@ -53,7 +53,7 @@ impl SpoolWriter {
         Ok(SpoolReader {
             file: BufReader::new(file),
             unread_bytes: self.written_bytes,
-            _reservation: self.reservation,
+            _space: self.space,
         })
     }
 }
@@ -75,7 +75,7 @@ impl RowSink for SpoolWriter {
             return Err(Error::new("RESPONSE_TOO_LARGE", message));
         }
         if self.file.get_ref().is_rolled() {
-            let result = self.reservation.extend_to(self.written_bytes);
+            let result = self.space.extend_to(self.written_bytes);
             result.map_err(|error| Error::new("SQLITE_FULL", error.to_string()))?;
         }
         self.write_entry(&CursorEntry::Row { row })
@@ -85,7 +85,7 @@ impl RowSink for SpoolWriter {
 pub(crate) struct SpoolReader {
     file: BufReader<SpooledTempFile>,
     unread_bytes: u64,
-    _reservation: Reservation,
+    _space: TemporarySpace,
 }
 
 impl SpoolReader {

@@ -28,5 +28,5 @@ pub use protocol::*;
 pub use sandbox::Access;
 pub use session::Session;
 pub use stored_sql::StoredSql;
-pub use temporary_file::TemporaryFile;
+pub use temporary_file::{TemporaryFile, TemporarySpace, set_temporary_size_limit};
 pub use value::Value;

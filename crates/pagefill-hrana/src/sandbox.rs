@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::Limits;
 use crate::pacing::Pacer;
 use crate::pragma::{PragmaKind, classify_pragma};
-use crate::temporary_file::set_temporary_size_limit;
 
 /// Virtual machine instructions between two checks for a timeout or a stop request.
 const PROGRESS_INTERVAL: i32 = 250;
@@ -68,7 +67,6 @@ impl Sandbox {
         let heap_bytes = i64::try_from(limits.max_sqlite_heap_size.as_u64()).unwrap_or(i64::MAX);
         // SAFETY: the function takes no pointer and synchronizes on SQLite's allocator mutex.
         unsafe { rusqlite::ffi::sqlite3_hard_heap_limit64(heap_bytes) };
-        set_temporary_size_limit(limits.max_temporary_size);
 
         let sandbox = Arc::new(Mutex::new(Self::default()));
         let shared = sandbox.clone();

@@ -19,7 +19,8 @@ thread_local! {
     static LAST_ERROR: Cell<Option<String>> = const { Cell::new(None) };
 }
 
-pub(crate) fn set_temporary_size_limit(limit: ByteSize) {
+/// Sets the limit, which is absent until then.
+pub fn set_temporary_size_limit(limit: ByteSize) {
     MAX_TOTAL_BYTES.store(limit.as_u64(), Relaxed);
 }
 
@@ -30,9 +31,9 @@ pub(crate) fn take_temporary_file_error() -> Option<String> {
 
 /// The bytes of one file that count toward the limit.
 #[derive(Default)]
-pub(crate) struct Reservation(u64);
+pub struct TemporarySpace(u64);
 
-impl Reservation {
+impl TemporarySpace {
     /// Fails with `ErrorKind::QuotaExceeded` if `length` would exceed a limit.
     pub fn extend_to(&mut self, length: u64) -> io::Result<()> {
         let (added_bytes, max_bytes) =
@@ -54,7 +55,7 @@ impl Reservation {
     }
 }
 
-impl Drop for Reservation {
+impl Drop for TemporarySpace {
     fn drop(&mut self) {
         TOTAL_BYTES.fetch_sub(self.0, Relaxed);
     }
@@ -66,7 +67,7 @@ impl Drop for Reservation {
 pub struct TemporaryFile {
     file: Option<File>,
     length: u64,
-    reservation: Reservation,
+    space: TemporarySpace,
 }
 
 impl TemporaryFile {
@@ -97,7 +98,7 @@ impl TemporaryFile {
         new_length: u64,
         modify: impl FnOnce(&File) -> io::Result<()>,
     ) -> io::Result<()> {
-        let result = self.reservation.extend_to(new_length).and_then(|()| {
+        let result = self.space.extend_to(new_length).and_then(|()| {
             let file = self.file.take().map_or_else(tempfile::tempfile, Ok)?;
             modify(self.file.insert(file))
         });

@@ -139,6 +139,7 @@ impl ServeArgs {
             .security
             .load_credentials(self.listen, self.node.peer_listen)?;
         let listener = self.security.bind_listener(self.listen)?;
+        pagefill_hrana::set_temporary_size_limit(self.node.limits.max_temporary_size);
         let metrics = install_metrics_recorder()?;
         let store = Store::connect(&self.store, self.node.get_store_tuning())?;
         let node = Node::start(store, self.node, key.derive_cluster_key()).await?;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use pagefill_format::TenantName;
-use pagefill_hrana::{Access, Batch, CursorChunk, PipelineRequest, StreamRequest};
+use pagefill_hrana::{Access, Batch, CursorChunk, PipelineRequest, StreamRequest, TemporarySpace};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::fs::File;
 use tokio::io::{AsyncBufRead, AsyncSeekExt, AsyncWriteExt, BufReader};
+use tokio_util::io::InspectReader;
 
 use super::create_internal_error;
 use crate::{ApiError, Backend};
@@ -77,13 +78,20 @@ impl BackendStream {
         let convert_error =
             |error| create_internal_error(format!("cannot spool the cursor: {error}"));
         let mut file = File::from_std(tempfile::tempfile().map_err(convert_error)?);
+        let (mut space, mut length) = (TemporarySpace::default(), 0);
         loop {
+            length += chunk.lines.len() as u64;
+            space
+                .extend_to(length)
+                .map_err(|error| ApiError::new(StatusCode::BAD_REQUEST, "CURSOR_FAILED", error))?;
             file.write_all(chunk.lines.as_bytes())
                 .await
                 .map_err(convert_error)?;
             if chunk.is_last {
                 file.flush().await.map_err(convert_error)?;
                 file.rewind().await.map_err(convert_error)?;
+                // The closure holds the space for as long as the reader holds the file.
+                let file = InspectReader::new(file, move |_| _ = &space);
                 return Ok(Box::new(BufReader::with_capacity(256 << 10, file)));
             }
             chunk = self.fetch_chunk(StreamRequest::ReadSpool, access).await?;

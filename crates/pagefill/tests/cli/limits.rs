@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use pagefill_testkit::{HranaClient, Value};
+use pagefill_testkit::{HranaClient, Value, build_http_client};
+use serde_json::json;
 
 use crate::fixture::{Fixture, TIMEOUT};
 
@@ -91,4 +92,27 @@ async fn busy_transaction_loses_the_write_lock_at_its_timeout() {
     stream.execute("ROLLBACK").await.unwrap();
     let result = stream.execute("SELECT a FROM t").await.unwrap();
     assert_eq!(result.rows, [[Value::Integer(2)]]);
+}
+
+#[tokio::test]
+async fn unread_cursors_count_toward_the_limit_on_temporary_files() {
+    let fixture = Fixture::new().await;
+    let cluster = (fixture.start_cluster(1, &["--max-temporary-size=128MB"])).await;
+    let server = &cluster.servers[0];
+    server.admin().create_tenant("acme").await.unwrap();
+    // About 28 MB of JSON, which is more than the sockets can buffer.
+    let body = json!({"batch": {"steps": [{"stmt": {"sql": format_row_query(20)}}]}});
+    let url = format!("{}/t/acme/v3/cursor", server.url());
+    let open_cursor = || build_http_client(TIMEOUT).post(&url).json(&body).send();
+    let mut responses = Vec::new();
+    for _ in 0..5 {
+        responses.push(open_cursor().await.unwrap());
+    }
+    let mut texts = Vec::new();
+    for response in responses {
+        texts.push(response.text().await.unwrap());
+    }
+    texts.push(open_cursor().await.unwrap().text().await.unwrap());
+    let is_refused = |index: usize| texts[index].contains("max-temporary-size");
+    assert_eq!([0, 4, 5].map(is_refused), [false, true, false]);
 }
