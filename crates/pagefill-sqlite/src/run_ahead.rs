@@ -351,6 +351,7 @@ impl RunAhead {
         if !self.is_enabled() {
             return Findings::default();
         }
+        let started_at = std::time::Instant::now();
         let idle = self.idle_speculators.lock().pop();
         let Speculator { file, session } = idle.unwrap_or_else(|| {
             let file = SpeculativeFile {
@@ -384,6 +385,16 @@ impl RunAhead {
         }
         let findings = std::mem::take(&mut file.lock().trace).findings;
         let session = session.and_then(|mut session| session.reset().then_some(session));
+        tracing::trace!(
+            tenant = %self.volume.get_tenant(),
+            intent = ?workload.intent,
+            tree_pages = ?findings.tree_pages,
+            other_pages = ?findings.other_pages,
+            is_scan = findings.scan.is_some(),
+            is_over_budget = findings.is_over_miss_budget || findings.is_over_step_budget,
+            elapsed_ms = started_at.elapsed().as_secs_f64() * 1000.0,
+            "run-ahead pass"
+        );
         let mut idle_speculators = self.idle_speculators.lock();
         if idle_speculators.len() < MAX_IDLE_SPECULATOR_COUNT {
             idle_speculators.push(Speculator { file, session });

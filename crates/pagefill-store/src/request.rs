@@ -48,7 +48,7 @@ pub(crate) struct Client {
     pub is_keepalive_running: AtomicBool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Operation {
     Get,
     List,
@@ -185,9 +185,18 @@ impl Request {
         T: Send + 'static,
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        let request = self.clone();
-        self.run_task(async move { request.retry(send).await })
-            .await
+        let (request, started_at) = (self.clone(), Instant::now());
+        let result = self.run_task(async move { request.retry(send).await });
+        let result = result.await;
+        tracing::trace!(
+            key = self.key,
+            operation = ?self.operation,
+            priority = self.priority.as_str(),
+            size = self.size,
+            elapsed_ms = started_at.elapsed().as_secs_f64() * 1000.0,
+            "object store call"
+        );
+        result
     }
 
     async fn retry<T, F>(self: &Arc<Self>, send: impl Fn(Attempt) -> F) -> Result<T, StoreError>

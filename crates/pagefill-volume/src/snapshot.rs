@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use pagefill_format::{PageNumber, Txid};
+use pagefill_format::{PageNumber, TenantName, Txid};
 
 use parking_lot::RwLockReadGuard;
 
@@ -34,6 +34,10 @@ pub struct Snapshot {
 }
 
 impl Volume {
+    pub fn get_tenant(&self) -> &TenantName {
+        &self.log.bucket.tenant
+    }
+
     /// Returns the newest state, which on an owner includes commits that are not durable yet.
     pub fn begin_snapshot(self: &Arc<Self>) -> Snapshot {
         let state = self.state.read();
@@ -138,7 +142,7 @@ impl Snapshot {
             if !std::mem::replace(&mut has_failed, true) {
                 continue;
             }
-            let tenant = &self.volume.log.bucket.tenant;
+            let tenant = self.volume.get_tenant();
             tracing::warn!(%tenant, page_number, "a local page is damaged and will be fetched again");
             metrics::counter!("pagefill_damaged_local_pages_total").increment(1);
             self.volume.state.write().present.remove(page_number);
