@@ -13,7 +13,9 @@ use crate::{
     FileError, MissStatistics, Workload,
     live_file::{LOCK_TIMEOUT, LiveFile},
     miss::{MissResolver, fetch_findings},
-    run_ahead::{Budget, RunAhead},
+    run_ahead::RunAhead,
+    set_heap_limit,
+    trace::Budget,
     vfs::open_connection,
 };
 
@@ -79,6 +81,7 @@ pub struct Execution {
 
 impl Database {
     pub fn new(volume: Arc<Volume>, options: DatabaseOptions) -> Arc<Self> {
+        set_heap_limit(options.limits.max_sqlite_heap_size.as_u64());
         let run_ahead = Arc::new(RunAhead::new(volume.clone(), options.clone()));
         Arc::new(Self {
             volume,

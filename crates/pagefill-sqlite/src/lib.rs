@@ -5,16 +5,19 @@
 //! volume as one change. So readers never block the writer, and there is no WAL to capture.
 
 mod database;
+mod heap;
 mod live_file;
 mod miss;
 mod placeholder;
 mod run_ahead;
 mod temporary_file;
+mod trace;
 mod transaction;
 mod tree_tracker;
 mod vfs;
 
 pub use database::{Connection, Database, DatabaseOptions, Execution, WriteAccess, WriteGuard};
+pub use heap::{install_allocator, set_heap_limit};
 pub use miss::MissStatistics;
 pub use run_ahead::Workload;
 pub use vfs::FileError;

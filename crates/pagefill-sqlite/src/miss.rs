@@ -9,7 +9,10 @@ use pagefill_format::{PageNumber, PageSource, btree::BtreePage};
 use pagefill_storage::block_on;
 use pagefill_volume::{FetchOptions, Scan, Volume, VolumeError};
 
-use crate::run_ahead::{Budget, Findings, RunAhead, Workload};
+use crate::{
+    run_ahead::{RunAhead, Workload},
+    trace::{Budget, Findings},
+};
 
 const MIN_READ_AHEAD_BYTES: u64 = 64 << 10;
 const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;

@@ -3,21 +3,16 @@
 //! The request runs on a separate connection whose file answers each miss with a placeholder. The
 //! only thing that leaves that connection is `Findings`, which holds page numbers and no contents.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    sync::Arc,
-};
+use std::{sync::Arc, time::Instant};
 
-use pagefill_format::{PageNumber, btree::DatabaseHeader};
 use pagefill_hrana::{Intent, Session, StoredSql, StreamRequest};
-use pagefill_volume::{ScanDirection, Snapshot, Volume};
+use pagefill_volume::Volume;
 use parking_lot::Mutex;
 
 use crate::{
     DatabaseOptions, FileError,
-    placeholder::{write_overflow_placeholder, write_tree_placeholder},
+    trace::{Budget, Findings, Trace},
     transaction::{Transaction, require_transaction},
-    tree_tracker::{Location, TreeTracker},
     vfs::{DatabaseFile, open_connection},
 };
 
@@ -25,239 +20,12 @@ const MAX_IDLE_SPECULATOR_COUNT: usize = 2;
 const MAX_WRITTEN_BYTES: u64 = 16 << 20;
 /// Where SQLite reads the change counter to validate its page cache.
 const CHANGE_COUNTER_OFFSET: u64 = 24;
-/// A run of neighbouring misses becomes a scan at this cost.
-const SCAN_COST: usize = 96;
-/// What a missing lowest interior page, which is read with its leaves, counts toward a scan and a budget.
-const SUBTREE_SCAN_COST: usize = 24;
-const SUBTREE_BUDGET_COST: usize = 3;
 
 /// The statements of one request.
 pub struct Workload {
     pub requests: Vec<StreamRequest>,
     pub stored_sql: StoredSql,
     pub intent: Intent,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Budget {
-    miss_cost: usize,
-    /// Counts page reads and progress callbacks, each a few microseconds, so load does not change it.
-    step_count: usize,
-}
-
-impl Budget {
-    pub const INITIAL: Self = Self {
-        miss_cost: 128,
-        step_count: 8000,
-    };
-    const MAXIMUM: Self = Self {
-        miss_cost: 8192,
-        step_count: 400_000,
-    };
-
-    /// Each round starts the request again, so geometric growth keeps the total work linear.
-    pub fn grow(self, findings: &Findings) -> Self {
-        let (cost_factor, step_factor) = match findings {
-            Findings {
-                is_over_miss_budget: true,
-                ..
-            } => (8, 3),
-            Findings {
-                is_over_step_budget: true,
-                ..
-            } => (1, 3),
-            _ => (1, 1),
-        };
-        Self {
-            miss_cost: (self.miss_cost * cost_factor).min(Self::MAXIMUM.miss_cost),
-            step_count: (self.step_count * step_factor).min(Self::MAXIMUM.step_count),
-        }
-    }
-}
-
-pub(crate) struct FoundScan {
-    /// From the tree's root to the lowest interior page where the run of misses began.
-    pub path: Vec<PageNumber>,
-    pub direction: ScanDirection,
-    pub pages: BTreeSet<PageNumber>,
-    pub usable_size: usize,
-}
-
-#[derive(Default)]
-pub(crate) struct Findings {
-    pub tree_pages: Vec<PageNumber>,
-    /// Overflow and freelist pages.
-    pub other_pages: Vec<PageNumber>,
-    pub scan: Option<FoundScan>,
-    pub is_over_miss_budget: bool,
-    pub is_over_step_budget: bool,
-}
-
-/// Consecutive reads of neighbouring pages on one level of one tree.
-struct Run {
-    last: Location,
-    cost: usize,
-    scan: FoundScan,
-}
-
-impl Run {
-    fn find_direction(&self, next: &Location) -> Option<ScanDirection> {
-        let is_same_parent = self.last.parent.page_number == next.parent.page_number;
-        let is_last_child =
-            |location: &Location| location.child_index + 1 == location.parent.children.len();
-        let precedes = |left: &Location, right: &Location| match is_same_parent {
-            true => left.child_index + 1 == right.child_index,
-            false => is_last_child(left) && right.child_index == 0,
-        };
-        precedes(&self.last, next)
-            .then_some(ScanDirection::Forward)
-            .or(precedes(next, &self.last).then_some(ScanDirection::Backward))
-    }
-}
-
-/// What one speculation has seen so far.
-#[derive(Default)]
-struct Trace {
-    remaining_cost: usize,
-    remaining_step_count: usize,
-    fetches_siblings: bool,
-    usable_size: usize,
-    tracker: TreeTracker,
-    /// By root page and depth.
-    runs: HashMap<(PageNumber, usize), Run>,
-    missed_pages: BTreeSet<PageNumber>,
-    findings: Findings,
-}
-
-impl Trace {
-    /// Counts one step, and returns whether the speculation is to end.
-    fn take_step(&mut self) -> bool {
-        self.remaining_step_count = self.remaining_step_count.saturating_sub(1);
-        self.findings.is_over_step_budget = self.remaining_step_count == 0;
-        self.findings.is_over_step_budget
-            || self.findings.is_over_miss_budget
-            || self.findings.scan.is_some()
-    }
-
-    /// `miss_cost` is zero for a present page.
-    fn extend_run(&mut self, page_number: PageNumber, location: &Location, miss_cost: usize) {
-        let mut path = location.list_path();
-        let key = (path[0], path.len());
-        path.extend((miss_cost == SUBTREE_SCAN_COST).then_some(page_number));
-        let previous = self.runs.remove(&key).filter(|run| run.cost > 0);
-        let (cost, mut scan) =
-            match previous.and_then(|run| Some((run.find_direction(location)?, run))) {
-                Some((direction, run)) => (
-                    run.cost + miss_cost,
-                    FoundScan {
-                        direction,
-                        ..run.scan
-                    },
-                ),
-                None => (
-                    miss_cost,
-                    FoundScan {
-                        path,
-                        direction: ScanDirection::Forward,
-                        pages: BTreeSet::new(),
-                        usable_size: self.usable_size,
-                    },
-                ),
-            };
-        scan.pages.extend((miss_cost > 0).then_some(page_number));
-        match cost >= SCAN_COST {
-            true => self.findings.scan = Some(scan),
-            false => drop(self.runs.insert(
-                key,
-                Run {
-                    last: location.clone(),
-                    cost,
-                    scan,
-                },
-            )),
-        }
-    }
-
-    fn record_miss(&mut self, page_number: PageNumber, is_tree_page: bool, cost: usize) {
-        if self.missed_pages.insert(page_number) {
-            match is_tree_page {
-                true => self.findings.tree_pages.push(page_number),
-                false => self.findings.other_pages.push(page_number),
-            }
-            self.remaining_cost = self.remaining_cost.saturating_sub(cost);
-            self.findings.is_over_miss_budget = self.remaining_cost == 0;
-        }
-    }
-
-    fn read_page(
-        &mut self,
-        volume: &Volume,
-        snapshot: &Snapshot,
-        page_number: PageNumber,
-        page: &mut [u8],
-    ) -> Result<(), FileError> {
-        if self.take_step() {
-            return Err(FileError::SpeculationEnded);
-        }
-        let is_present = snapshot.read_page(page_number, page)?.is_some();
-        if page_number == 1 && is_present {
-            self.usable_size = DatabaseHeader::parse(page)
-                .map_or(page.len(), |header| header.usable_size)
-                .min(page.len());
-        }
-        let location = self.tracker.locate(page_number);
-        let is_subtree = !is_present && volume.is_subtree_root(page_number);
-        if let Some(location) = &location {
-            self.extend_run(
-                page_number,
-                location,
-                if is_subtree {
-                    SUBTREE_SCAN_COST
-                } else {
-                    usize::from(!is_present)
-                },
-            );
-        }
-        if is_present {
-            self.tracker
-                .observe_page(page_number, &page[..self.usable_size], location);
-            return Ok(());
-        }
-        self.record_miss(
-            page_number,
-            location.is_some(),
-            if is_subtree { SUBTREE_BUDGET_COST } else { 1 },
-        );
-        page.fill(0);
-        match location {
-            // A fabricated schema would outlive this speculation in the connection's cache.
-            _ if page_number == 1 => return Err(FileError::SpeculationEnded),
-            Some(location) if location.list_path()[0] == 1 => {
-                return Err(FileError::SpeculationEnded);
-            }
-            Some(location) => {
-                let is_index = location
-                    .parent
-                    .parse()
-                    .is_some_and(|parent| !parent.is_table());
-                if (self.fetches_siblings || is_index) && !is_subtree {
-                    // A write may split or merge this leaf, and an index range may run past it.
-                    // The siblings are stored beside it, so they take no further request.
-                    let siblings = location
-                        .parent
-                        .children
-                        .iter()
-                        .skip(location.child_index.saturating_sub(1))
-                        .take(3);
-                    siblings.for_each(|sibling| self.record_miss(*sibling, true, 0));
-                }
-                write_tree_placeholder(&mut page[..self.usable_size], &location, &self.tracker)
-                    .ok_or(FileError::SpeculationEnded)?;
-            }
-            None => write_overflow_placeholder(page, page_number),
-        }
-        Ok(())
-    }
 }
 
 struct SpeculativeFile {
@@ -351,7 +119,7 @@ impl RunAhead {
         if !self.is_enabled() {
             return Findings::default();
         }
-        let started_at = std::time::Instant::now();
+        let started_at = Instant::now();
         let idle = self.idle_speculators.lock().pop();
         let Speculator { file, session } = idle.unwrap_or_else(|| {
             let file = SpeculativeFile {
@@ -364,12 +132,7 @@ impl RunAhead {
                 session: None,
             }
         });
-        file.lock().trace = Trace {
-            remaining_cost: budget.miss_cost,
-            remaining_step_count: budget.step_count,
-            fetches_siblings: workload.intent == Intent::Write,
-            ..Trace::default()
-        };
+        file.lock().trace = Trace::new(budget, workload.intent);
         let mut session = session.or_else(|| {
             let connection = open_connection(file.clone()).ok()?;
             Session::new(connection, self.options.limits.clone(), Box::new(|| None)).ok()

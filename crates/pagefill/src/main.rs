@@ -90,6 +90,8 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    // SAFETY: no other thread exists yet.
+    unsafe { pagefill_sqlite::install_allocator() }.expect("SQLite is not initialized yet");
     // A variable can hold a secret, so `--help` shows no variable's value.
     let hide_values = |command: clap::Command| command.mut_args(|arg| arg.hide_env_values(true));
     let matches = Cli::command().mut_subcommands(hide_values).get_matches();
