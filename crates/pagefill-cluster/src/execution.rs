@@ -3,8 +3,9 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use pagefill_format::{Epoch, RequestId, TenantName, Txid};
-use pagefill_hrana::{Access, Intent, StreamRequest, classify_requests};
+use pagefill_hrana::{Intent, StreamRequest, classify_requests};
 use pagefill_sqlite::{Connection, Workload};
 use pagefill_storage::{ReceiptLookup, StorageError};
 use pagefill_store::Priority;
@@ -18,7 +19,7 @@ use crate::{
     owner::{DURABILITY_TIMEOUT, GateError, Owner},
     replica::Replica,
     request_log::log_slow_request,
-    streams::report_expired_stream,
+    streams::{Baton, report_expired_stream},
     takeover::TakeoverCause,
 };
 
@@ -40,6 +41,41 @@ fn parse_workload(
         requests,
         stored_sql,
     }))
+}
+
+/// Resumes the pipeline's stream, or checks that there is room for one that it may leave open.
+fn create_owner_job(
+    replica: &Arc<Replica>,
+    owner: &Arc<Owner>,
+    pipeline: &Pipeline,
+    request_id: RequestId,
+) -> Result<Job, RequestError> {
+    let connection = owner.streams.resume(&pipeline.baton)?;
+    let workload = parse_workload(&pipeline.requests, connection.as_ref())?;
+    if connection.is_none()
+        && workload.intent != Intent::ReadOnly
+        && !matches!(workload.requests.last(), Some(StreamRequest::Close))
+    {
+        owner.streams.check_capacity()?;
+    }
+    Ok(Job {
+        replica: replica.clone(),
+        owner: Some((owner.clone(), request_id)),
+        workload,
+        baton: pipeline.baton,
+        access: pipeline.access,
+        connection,
+    })
+}
+
+/// Fails if a request that did not commit may have read discarded commits. A deposition discards
+/// those that are not known to be durable. The request can then run again, unless it is in a stream.
+fn check_expiry(owner: &Owner, baton: &Baton, is_expired: bool) -> Result<(), GateError> {
+    match (is_expired || owner.deposed.is_cancelled(), baton.stream) {
+        (false, _) => Ok(()),
+        (true, Some(_)) => Err(GateError::Failed(report_expired_stream())),
+        (true, None) => Err(GateError::Deposed),
+    }
 }
 
 /// Waits until `txid` is durable. `has_committed` says whether the request itself committed.
@@ -98,95 +134,54 @@ impl Node {
         request_id: RequestId,
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RequestError> {
-        let connection = owner.streams.resume(&pipeline.baton)?;
-        let workload = parse_workload(&pipeline.requests, connection.as_ref())?;
-        if connection.is_none()
-            && workload.intent != Intent::ReadOnly
-            && !matches!(workload.requests.last(), Some(StreamRequest::Close))
-        {
-            owner.streams.check_capacity()?;
-        }
-        let needs_write_lock = workload.intent == Intent::Write
-            && pipeline.access == Access::ReadWrite
-            && !connection
-                .as_ref()
-                .is_some_and(Connection::holds_write_lock);
+        let job = create_owner_job(replica, owner, pipeline, request_id)?;
+        let needs_write_lock = job.needs_write_lock();
         if needs_write_lock {
             owner.check_write_backlog(&replica.volume)?;
             // Writers fetch their pages concurrently, and only then queue for the write lock.
-            replica.database.prefetch(&workload).await;
+            replica.database.prefetch(&job.workload).await;
         }
-        let (is_read_only, started_at) = (workload.intent == Intent::ReadOnly, Instant::now());
-        let (baton, access) = (pipeline.baton, pipeline.access);
-        let job = Job {
-            replica: replica.clone(),
-            owner: Some((owner.clone(), request_id)),
-            workload,
-            baton,
-            access,
-            connection,
-        };
+        let (is_read_only, started_at) = (job.workload.intent == Intent::ReadOnly, Instant::now());
+        let confirm = || owner.confirm_ownership(self, replica);
+        let confirm_early = OptionFuture::from(is_read_only.then(confirm));
         let run = async {
-            let outcome = if needs_write_lock {
-                owner.run_write_job(job).await
-            } else {
-                self.run_job(job).await
+            let outcome = match needs_write_lock {
+                true => owner.run_write_job(job).await,
+                false => self.run_job(job).await,
             };
             (outcome, Instant::now())
-        };
-        let confirm = || owner.confirm_ownership(self, replica);
-        let confirm_early = async {
-            if is_read_only {
-                Some(confirm().await)
-            } else {
-                None
-            }
         };
         let (confirmation, (outcome, executed_at)) = tokio::join!(biased; confirm_early, run);
         let outcome = match outcome {
             Err(_) if owner.deposed.is_cancelled() => return Ok(None),
             outcome => outcome?,
         };
-
-        if !outcome.has_committed {
-            // A commit proves ownership by entering the log. Anything else needs a lease or a probe.
-            let confirmation = match confirmation {
-                Some(confirmation) => confirmation,
-                None => confirm().await,
-            };
-            match (
-                confirmation,
-                // A deposition discards commits that are not known to be durable, but that a follower may have read.
-                outcome.is_expired || owner.deposed.is_cancelled(),
-            ) {
-                (Ok(()), false) => {}
-                (Ok(()), true) if baton.stream.is_some() => return Err(report_expired_stream()),
-                (Ok(()), true) | (Err(GateError::Deposed), _) => return Ok(None),
-                (Err(GateError::Failed(error)), _) => return Err(error),
-            }
-        }
         let has_committed = outcome.has_committed;
-        match wait_for_dependency(replica, owner, outcome.dependency_txid, has_committed).await {
+        let gate = async {
+            // A commit proves ownership by entering the log. Anything else needs a lease or a probe.
+            if !has_committed {
+                match confirmation {
+                    Some(confirmation) => confirmation?,
+                    None => confirm().await?,
+                }
+                check_expiry(owner, &pipeline.baton, outcome.is_expired)?;
+            }
+            wait_for_dependency(replica, owner, outcome.dependency_txid, has_committed).await
+        };
+        match gate.await {
             Ok(()) => {}
             Err(GateError::Deposed) => return Ok(has_committed.then_some(Reply::Interrupted)),
             Err(GateError::Failed(error)) => return Err(error),
         }
         if let Some((stream_id, connection)) = outcome.stream {
-            owner
-                .streams
-                .suspend(stream_id, connection, self.options.transaction_idle_timeout);
+            let timeout = self.options.transaction_idle_timeout;
+            owner.streams.suspend(stream_id, connection, timeout);
             owner.stream_opened.notify_one();
         }
-        log_slow_request(
-            replica,
-            "owner",
-            [arrived_at, started_at, executed_at],
-            outcome.misses,
-        );
-        Ok(Some(Reply::Response {
-            body: outcome.body,
-            route: replica.get_route(),
-        }))
+        let times = [arrived_at, started_at, executed_at];
+        log_slow_request(replica, "owner", times, outcome.misses);
+        let (body, route) = (outcome.body, replica.get_route());
+        Ok(Some(Reply::Response { body, route }))
     }
 
     /// Answers from a state that was the end of the log after the request arrived. No ownership is needed.

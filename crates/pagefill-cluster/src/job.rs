@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use pagefill_format::{Receipt, RequestId, Txid};
-use pagefill_hrana::{Access, PipelineResponse};
+use pagefill_hrana::{Access, Intent, PipelineResponse};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::run_blocking;
 use parking_lot::Mutex;
@@ -44,6 +44,16 @@ type QueuedWriter = Arc<Mutex<Option<(Job, oneshot::Sender<Result<Outcome, Reque
 pub(crate) struct WriterQueue(Mutex<VecDeque<QueuedWriter>>);
 
 impl Job {
+    fn holds_write_lock(&self) -> bool {
+        (self.connection.as_ref()).is_some_and(Connection::holds_write_lock)
+    }
+
+    pub fn needs_write_lock(&self) -> bool {
+        self.workload.intent == Intent::Write
+            && self.access == Access::ReadWrite
+            && !self.holds_write_lock()
+    }
+
     /// Takes `write_guard` if there is one, and puts back any guard that the request has finished with.
     fn run(self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
         let database = &self.replica.database;
@@ -158,12 +168,8 @@ impl Owner {
 impl Node {
     pub(crate) async fn run_job(&self, job: Job) -> Result<Outcome, RequestError> {
         // The holder of the write lock takes no permit, as the holders of permits may be waiting for it.
-        let holds_write_lock = job
-            .connection
-            .as_ref()
-            .is_some_and(Connection::holds_write_lock);
         let threads = job.replica.threads.clone();
-        let _permits = if holds_write_lock {
+        let _permits = if job.holds_write_lock() {
             None
         } else {
             Some((threads.acquire().await, self.threads.acquire().await))
