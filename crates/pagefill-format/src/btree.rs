@@ -215,6 +215,10 @@ pub struct Column<'a> {
 }
 
 impl Column<'_> {
+    pub fn is_blob_or_null(self) -> bool {
+        self.serial_type == 0 || (self.serial_type >= 12 && self.serial_type.is_multiple_of(2))
+    }
+
     pub fn to_integer(self) -> Option<i64> {
         match self.serial_type {
             1..=6 => {

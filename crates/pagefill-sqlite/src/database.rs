@@ -1,6 +1,9 @@
 //! Connections to one volume, and the execution of a request on one of them.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use pagefill_format::Txid;
 use pagefill_hrana::{Access, Limits, Session, StreamResult};
@@ -12,10 +15,9 @@ use tokio::sync::OwnedMutexGuard;
 use crate::{
     FileError, MissStatistics, Workload,
     live_file::{LOCK_TIMEOUT, LiveFile},
-    miss::{MissResolver, fetch_findings},
+    miss::MissResolver,
     run_ahead::RunAhead,
     set_heap_limit,
-    trace::Budget,
     vfs::open_connection,
 };
 
@@ -60,6 +62,8 @@ pub struct Database {
     options: DatabaseOptions,
     run_ahead: Arc<RunAhead>,
     idle_connections: Mutex<Vec<Connection>>,
+    /// Whether a connection was opened since the idle ones were last dropped.
+    has_connection: AtomicBool,
 }
 
 pub struct Connection {
@@ -88,6 +92,7 @@ impl Database {
             options,
             run_ahead,
             idle_connections: Mutex::default(),
+            has_connection: AtomicBool::new(false),
         })
     }
 
@@ -102,14 +107,26 @@ impl Database {
             if self.volume.count_missing_pages() == 0 {
                 return;
             }
-            let (run_ahead, workload) = (self.run_ahead.clone(), workload.clone());
-            let findings =
-                run_blocking(move || run_ahead.speculate(&workload, Budget::INITIAL)).await;
+            let findings = self.run_ahead.run_pass(workload).await;
+            self.warm_connection();
             let is_bounded = findings.scan.is_none() && !findings.is_over_miss_budget;
-            let has_misses = !findings.tree_pages.is_empty() || !findings.other_pages.is_empty();
-            if !(is_bounded && has_misses && fetch_findings(&self.volume, findings, 0).await) {
+            let has_misses = !findings.list_missed_pages().is_empty();
+            let round = self.run_ahead.fetch_round(Some(workload), findings, 0);
+            if !(is_bounded && has_misses && round.await) {
                 return;
             }
+        }
+    }
+
+    /// Opens the first connection in the background, while its request waits for the store.
+    fn warm_connection(self: &Arc<Self>) {
+        if !self.has_connection.swap(true, Relaxed) {
+            let database = self.clone();
+            tokio::spawn(run_blocking(move || {
+                if let Ok(connection) = database.acquire_connection() {
+                    database.release_connection(connection);
+                }
+            }));
         }
     }
 
@@ -121,6 +138,7 @@ impl Database {
         if let Some(connection) = idle {
             return Ok(connection);
         }
+        self.has_connection.store(true, Relaxed);
         let file = Arc::new(Mutex::new(LiveFile::new(
             self.volume.clone(),
             self.create_miss_resolver(None),
@@ -159,6 +177,7 @@ impl Database {
 
     /// Frees the page caches of a database that is not in use.
     pub fn drop_idle_connections(&self) {
+        self.has_connection.store(false, Relaxed);
         std::mem::take(&mut *self.idle_connections.lock());
         self.run_ahead.drop_idle_connections();
     }

@@ -9,6 +9,7 @@ mod heap;
 mod live_file;
 mod miss;
 mod placeholder;
+mod round;
 mod run_ahead;
 mod temporary_file;
 mod trace;

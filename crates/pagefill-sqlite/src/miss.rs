@@ -10,11 +10,11 @@ use pagefill_storage::block_on;
 use pagefill_volume::{FetchOptions, Scan, Volume, VolumeError};
 
 use crate::{
+    round::MIN_READ_AHEAD_BYTES,
     run_ahead::{RunAhead, Workload},
     trace::{Budget, Findings},
 };
 
-const MIN_READ_AHEAD_BYTES: u64 = 64 << 10;
 const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
 const MAX_SCAN_COUNT: usize = 4;
 
@@ -38,20 +38,6 @@ pub(crate) struct MissResolver {
     read_ahead_bytes: u64,
     scans: Vec<Scan>,
     pub statistics: MissStatistics,
-}
-
-/// Fetches what run-ahead found. Failures are left to the connection that really needs the page.
-pub(crate) async fn fetch_findings(
-    volume: &Arc<Volume>,
-    findings: Findings,
-    read_ahead_bytes: u64,
-) -> bool {
-    let options = FetchOptions {
-        read_ahead_bytes: read_ahead_bytes.max(MIN_READ_AHEAD_BYTES),
-        read_behind_bytes: 0,
-    };
-    let tree_pages = volume.fetch_pages(findings.tree_pages, FetchOptions::default());
-    tokio::try_join!(biased; tree_pages, volume.fetch_pages(findings.other_pages, options)).is_ok()
 }
 
 impl MissResolver {
@@ -112,8 +98,8 @@ impl MissResolver {
             None => Findings::default(),
         };
         self.budget = self.budget.grow(&findings);
-        let is_predicted = findings.tree_pages.contains(&page_number)
-            || findings.other_pages.contains(&page_number);
+        let is_predicted =
+            findings.predicts_tree_page(page_number) || findings.other_pages.contains(&page_number);
         self.unpredicted_count = if is_predicted {
             0
         } else {
@@ -127,7 +113,8 @@ impl MissResolver {
         page_number: PageNumber,
         mut findings: Findings,
     ) -> Result<(), VolumeError> {
-        let is_tree_page = findings.tree_pages.contains(&page_number);
+        let is_tree_page = findings.predicts_tree_page(page_number);
+        let workload = self.workload.clone().filter(|_| findings.scan.is_none());
         if let Some(found) = findings.scan.take()
             && !self.scans.iter().any(|scan| {
                 found
@@ -169,7 +156,9 @@ impl MissResolver {
                 0
             },
         };
-        let others = fetch_findings(&self.volume, findings, self.read_ahead_bytes);
+        let others = self
+            .run_ahead
+            .fetch_round(workload.as_ref(), findings, self.read_ahead_bytes);
         tokio::join!(biased; others, self.volume.fetch_pages(vec![page_number], options)).1?;
 
         let is_overflow =

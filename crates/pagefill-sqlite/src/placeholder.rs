@@ -14,6 +14,8 @@ use crate::tree_tracker::{Location, TreeTracker};
 const LEAF_HEADER_BYTES: usize = 8;
 /// Enough rows for a typical LIMIT, so that it does not run on through further placeholders.
 const TYPICAL_ROW_COUNT: usize = 64;
+/// A cell's pointer, payload length and rowid.
+const MAX_CELL_OVERHEAD_BYTES: usize = 14;
 /// A record of one NULL. SQLite gives the missing columns their defaults.
 const NULL_RECORD: [u8; 2] = [2, 0];
 
@@ -76,6 +78,10 @@ fn choose_rowids(location: &Location, tracker: &TreeTracker, capacity: usize) ->
         .filter(|rowid| (first..=last).contains(rowid))
         .take(capacity)
         .collect();
+    // A divider is a rowid that the page held when it was last balanced.
+    if rowids.len() < capacity {
+        rowids.insert(last);
+    }
     rowids.extend((first..=last).take(TYPICAL_ROW_COUNT.min(capacity - rowids.len())));
     rowids
 }
@@ -88,15 +94,13 @@ pub(crate) fn write_tree_placeholder(
 ) -> Option<()> {
     let parent = location.parent.parse()?;
     if parent.is_table() {
-        let rowids = choose_rowids(location, tracker, page.len() / 32);
-        let encode_cell = |rowid: i64| {
-            [
-                &[NULL_RECORD.len() as u8][..],
-                &encode_varint(rowid as u64),
-                &NULL_RECORD,
-            ]
-            .concat()
-        };
+        // A virtual table fails on a NULL in its storage, but accepts a copy of another row.
+        let sample = tracker.get_sample_record(location);
+        let record = sample.unwrap_or(&NULL_RECORD);
+        let capacity = (page.len() / 2 / (record.len() + MAX_CELL_OVERHEAD_BYTES)).max(1);
+        let length = encode_varint(record.len() as u64);
+        let encode_cell = |rowid: i64| [&length, &encode_varint(rowid as u64), record].concat();
+        let rowids = choose_rowids(location, tracker, capacity);
         write_leaf(page, TABLE_LEAF, rowids.into_iter().map(encode_cell));
     } else {
         let divider =

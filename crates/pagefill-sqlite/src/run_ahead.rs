@@ -92,7 +92,7 @@ struct Speculator {
 }
 
 pub(crate) struct RunAhead {
-    volume: Arc<Volume>,
+    pub volume: Arc<Volume>,
     options: DatabaseOptions,
     idle_speculators: Mutex<Vec<Speculator>>,
 }

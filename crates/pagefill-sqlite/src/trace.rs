@@ -1,6 +1,6 @@
 //! One pass of run-ahead: answers each miss with a placeholder, and records what to fetch.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use pagefill_format::{PageNumber, btree::DatabaseHeader};
 use pagefill_hrana::Intent;
@@ -66,11 +66,32 @@ pub(crate) struct FoundScan {
 #[derive(Default)]
 pub(crate) struct Findings {
     pub tree_pages: Vec<PageNumber>,
+    /// For a missed leaf, the neighbours that the request may need next.
+    pub siblings: BTreeMap<PageNumber, Vec<PageNumber>>,
     /// Overflow and freelist pages.
     pub other_pages: Vec<PageNumber>,
     pub scan: Option<FoundScan>,
     pub is_over_miss_budget: bool,
     pub is_over_step_budget: bool,
+}
+
+impl Findings {
+    pub fn list_missed_pages(&self) -> Vec<PageNumber> {
+        [&self.tree_pages[..], &self.other_pages].concat()
+    }
+
+    pub fn predicts_tree_page(&self, page_number: PageNumber) -> bool {
+        let mut pages = self
+            .tree_pages
+            .iter()
+            .chain(self.siblings.values().flatten());
+        pages.any(|page| *page == page_number)
+    }
+
+    /// Returns whether the pass reached the end of the request.
+    pub fn is_complete(&self) -> bool {
+        self.scan.is_none() && !self.is_over_miss_budget && !self.is_over_step_budget
+    }
 }
 
 /// Consecutive reads of neighbouring pages on one level of one tree.
@@ -221,7 +242,7 @@ impl Trace {
         match location {
             // A fabricated schema would outlive this speculation in the connection's cache.
             _ if page_number == 1 => return Err(FileError::SpeculationEnded),
-            Some(location) if location.list_path()[0] == 1 => {
+            Some(location) if location.get_root() == 1 => {
                 return Err(FileError::SpeculationEnded);
             }
             Some(location) => {
@@ -231,14 +252,10 @@ impl Trace {
                     .is_some_and(|parent| !parent.is_table());
                 if (self.fetches_siblings || is_index) && !is_subtree {
                     // A write may split or merge this leaf, and an index range may run past it.
-                    // The siblings are stored beside it, so they take no further request.
-                    let siblings = location
-                        .parent
-                        .children
-                        .iter()
-                        .skip(location.child_index.saturating_sub(1))
-                        .take(3);
-                    siblings.for_each(|sibling| self.record_miss(*sibling, true, 0));
+                    // The siblings are stored beside it, so they seldom take a further request.
+                    self.findings
+                        .siblings
+                        .insert(page_number, location.list_siblings());
                 }
                 write_tree_placeholder(&mut page[..self.usable_size], &location, &self.tracker)
                     .ok_or(FileError::SpeculationEnded)?;

@@ -1,10 +1,13 @@
 //! Works out, from the pages that a connection has read, where in its B-tree the next page is.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+};
 
 use pagefill_format::{
     PageNumber,
-    btree::{BtreePage, iter_columns},
+    btree::{BtreePage, Cell, iter_columns},
 };
 
 /// More than SQLite's page cache holds, so the parent of any page that it asks for is still known.
@@ -38,6 +41,24 @@ impl Location {
         std::iter::successors(Some(self), |location| location.parent.location.as_ref())
     }
 
+    /// Returns the two pages with which SQLite balances this one: its neighbours, or the nearest two.
+    pub fn list_siblings(&self) -> Vec<PageNumber> {
+        let children = &self.parent.children;
+        let start = (self.child_index.saturating_sub(1)).min(children.len().saturating_sub(3));
+        (start..children.len().min(start + 3))
+            .filter(|index| *index != self.child_index)
+            .map(|index| children[index])
+            .collect()
+    }
+
+    pub fn get_root(&self) -> PageNumber {
+        self.iter_ancestry()
+            .last()
+            .unwrap_or(self)
+            .parent
+            .page_number
+    }
+
     /// Returns the pages from the root down to the parent.
     pub fn list_path(&self) -> Vec<PageNumber> {
         let mut path: Vec<_> = self
@@ -54,9 +75,29 @@ pub(crate) struct TreeTracker {
     /// Most recently used first.
     nodes: VecDeque<Arc<Node>>,
     recent_index_pages: VecDeque<(PageNumber, Vec<u8>)>,
+    /// By root page, an opaque record from the leaf of that table that was read last.
+    sample_records: HashMap<PageNumber, Vec<u8>>,
+}
+
+/// Returns the longest record of a table page, if it holds blobs and NULLs only.
+fn find_opaque_record(page: BtreePage<'_>) -> Option<&[u8]> {
+    let is_opaque = |cell: &Cell| {
+        let mut columns = iter_columns(cell.local_payload);
+        cell.first_overflow_page.is_none() && columns.all(|column| column.is_blob_or_null())
+    };
+    let cells = page.iter_cells().take_while(is_opaque);
+    cells
+        .map(|cell| cell.local_payload)
+        .max_by_key(|record| record.len())
 }
 
 impl TreeTracker {
+    pub fn get_sample_record(&self, location: &Location) -> Option<&[u8]> {
+        self.sample_records
+            .get(&location.get_root())
+            .map(Vec::as_slice)
+    }
+
     pub fn locate(&mut self, page_number: PageNumber) -> Option<Location> {
         let node_index = self
             .nodes
@@ -88,6 +129,14 @@ impl TreeTracker {
                 .truncate(MAX_RECENT_INDEX_PAGE_COUNT - 1);
             self.recent_index_pages
                 .push_front((page_number, page.to_vec()));
+        }
+        if let Some(location) = location
+            .as_ref()
+            .filter(|_| parsed.is_table() && !parsed.is_interior())
+            && let Some(record) = find_opaque_record(parsed)
+        {
+            self.sample_records
+                .insert(location.get_root(), record.to_vec());
         }
         // The depth limit is SQLite's own, and keeps a cyclic tree from making a long chain.
         if parsed.is_interior()

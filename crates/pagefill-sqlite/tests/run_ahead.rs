@@ -1,11 +1,14 @@
 //! Run-ahead must change no result, and must bring serial misses down to a query's dependency depth.
 
+mod gated_store;
+
 use std::{path::Path, sync::Arc};
 
+use gated_store::GatedStore;
 use pagefill_hrana::{Access, Limits, Session, Stmt, StreamRequest, classify_requests};
 use pagefill_sqlite::{Database, DatabaseOptions, Execution, Workload, WriteAccess};
 use pagefill_storage::{Log, TenantBucket, import_database, run_blocking};
-use pagefill_store::{Priority, Store};
+use pagefill_store::{Priority, Store, Tuning};
 use pagefill_volume::Volume;
 use tempfile::TempDir;
 
@@ -29,6 +32,7 @@ const SCHEMA: &str = "
 
 struct Fixture {
     directory: TempDir,
+    backend: Arc<GatedStore>,
     store: Store,
 }
 
@@ -55,21 +59,25 @@ fn execute_in_stock_sqlite(path: &Path, workload: &Workload) -> serde_json::Valu
 }
 
 impl Fixture {
-    async fn new() -> Self {
-        let (directory, store) = (TempDir::new().unwrap(), Store::new_in_memory());
+    async fn new(schema: &str) -> Self {
+        let (directory, backend) = (TempDir::new().unwrap(), Arc::<GatedStore>::default());
+        let store = Store::from_object_store(backend.clone(), Tuning::default());
         let path = directory.path().join("source.db");
         rusqlite::Connection::open(&path)
             .unwrap()
-            .execute_batch(SCHEMA)
+            .execute_batch(schema)
             .unwrap();
         import_database(&store, &"shop".parse().unwrap(), &path, &|_, _| {})
             .await
             .unwrap();
-        Self { directory, store }
+        Self {
+            directory,
+            backend,
+            store,
+        }
     }
 
-    /// Executes `statements` on a new standby, checks the results, and returns the pages that it fetched.
-    async fn execute(&self, statements: &[&str], is_run_ahead_disabled: bool) -> (Execution, u64) {
+    async fn open_standby(&self, is_run_ahead_disabled: bool) -> Arc<Database> {
         let log = Log::open(
             TenantBucket::new(&self.store, &"shop".parse().unwrap()),
             Priority::Urgent,
@@ -84,16 +92,19 @@ impl Fixture {
         .await
         .unwrap();
         volume.maintain_working_set().await.unwrap();
-        let initial_page_count = volume.count_present_pages();
         let options = DatabaseOptions {
             limits: Limits::default(),
             max_transaction_bytes: 1 << 30,
             is_run_ahead_disabled,
         };
-        let (database, workload) = (
-            Database::new(volume.clone(), options),
-            create_workload(statements),
-        );
+        Database::new(volume, options)
+    }
+
+    /// Executes `statements` on a new standby, checks the results, and returns the pages that it fetched.
+    async fn execute(&self, statements: &[&str], is_run_ahead_disabled: bool) -> (Execution, u64) {
+        let database = self.open_standby(is_run_ahead_disabled).await;
+        let (volume, workload) = (database.volume.clone(), create_workload(statements));
+        let initial_page_count = volume.count_present_pages();
         let expected = execute_in_stock_sqlite(&self.directory.path().join("source.db"), &workload);
         let execution = run_blocking(move || {
             let write_access = Some(WriteAccess::new(&database.volume));
@@ -125,7 +136,7 @@ impl Fixture {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn serial_misses_follow_the_dependency_depth() {
-    let fixture = Fixture::new().await;
+    let fixture = Fixture::new(SCHEMA).await;
     let join = "SELECT orders.note, products.name FROM orders JOIN items ON order_id = orders.id
         JOIN products ON products.id = product WHERE customer = 77";
     let cases: [(&[&str], u32); 8] = [
@@ -170,7 +181,7 @@ async fn serial_misses_follow_the_dependency_depth() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_limit_does_not_fetch_the_table() {
-    let fixture = Fixture::new().await;
+    let fixture = Fixture::new(SCHEMA).await;
     for sql in [
         "SELECT * FROM orders LIMIT 10",
         "SELECT * FROM orders ORDER BY id DESC LIMIT 10",
@@ -186,7 +197,7 @@ async fn a_limit_does_not_fetch_the_table() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn scans_and_bulk_writes_match_stock_sqlite() {
-    let fixture = Fixture::new().await;
+    let fixture = Fixture::new(SCHEMA).await;
     let cases: [&[&str]; 9] = [
         &["DELETE FROM orders WHERE id % 3 = 0"],
         &["UPDATE documents SET body = id"],
@@ -210,6 +221,52 @@ async fn scans_and_bulk_writes_match_stock_sqlite() {
             fetched_page_count > 100 * u64::from(execution.misses.wait_count),
             "{statements:?}: {:?}",
             execution.misses
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_page_delays_only_its_own_dependents() {
+    let fixture = Fixture::new(SCHEMA).await;
+    // Two chains, each of an index leaf and then a table leaf.
+    let workload = create_workload(&[
+        "SELECT note FROM orders WHERE code = printf('%x', 777 * 2654435761 % 4294967291)",
+        "SELECT note FROM orders WHERE code = printf('%x', 31000 * 2654435761 % 4294967291)",
+    ]);
+    let database = fixture.open_standby(false).await;
+    fixture.backend.stall_next_range();
+    let observe_reads = async {
+        fixture.backend.wait_for_ranges(3).await;
+        fixture.backend.release_range();
+    };
+    tokio::join!(database.prefetch(&workload), observe_reads);
+    assert_eq!(fixture.backend.count_ranges(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_text_lookup_fetches_its_segments_together() {
+    let mut schema = "PRAGMA synchronous = OFF;
+        CREATE VIRTUAL TABLE search USING fts5(word, content = '');
+        INSERT INTO search (search, rank) VALUES ('automerge', 0);"
+        .to_owned();
+    for segment_index in 0..12 {
+        schema += &format!(
+            "WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 10000)
+             INSERT INTO search (rowid, word)
+             SELECT n + {segment_index}0000, printf('%x', (n + {segment_index}0000) * 2654435761 % 4294967291) FROM series;"
+        );
+    }
+    let fixture = Fixture::new(&schema).await;
+    for rowid in [5, 55_555, 111_111] {
+        let word = rowid * 2_654_435_761_u64 % 4_294_967_291;
+        let sql = format!("SELECT rowid FROM search WHERE search MATCH '{word:x}'");
+        let (with_run_ahead, _) = fixture.execute(&[&sql], false).await;
+        let (without_run_ahead, _) = fixture.execute(&[&sql], true).await;
+        let wait_counts = [with_run_ahead, without_run_ahead].map(|run| run.misses.wait_count);
+        println!("{wait_counts:?} {sql}");
+        assert!(
+            wait_counts[0] <= 5 && wait_counts[1] > 12,
+            "{sql}: {wait_counts:?}"
         );
     }
 }

@@ -250,7 +250,7 @@ impl Volume {
     }
 
     /// Returns once no page of `pages` needs a fetch, whoever fetches it.
-    pub(crate) async fn wait_for_pages(&self, mut pages: &[PageNumber]) {
+    pub async fn wait_for_pages(&self, mut pages: &[PageNumber]) {
         loop {
             let arrival = self.pages_arrived.notified();
             {

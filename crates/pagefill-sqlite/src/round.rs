@@ -1,0 +1,97 @@
+//! Fetches what a pass of run-ahead found, and follows each page's dependents as it arrives.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::future::try_join_all;
+use pagefill_format::PageNumber;
+use pagefill_storage::run_blocking;
+use pagefill_volume::{FetchOptions, Volume};
+
+use crate::{
+    run_ahead::{RunAhead, Workload},
+    trace::{Budget, Findings},
+};
+
+pub(crate) const MIN_READ_AHEAD_BYTES: u64 = 64 << 10;
+/// Up to this many pages are fetched separately, so that the store duplicates each request.
+const MAX_SEPARATE_FETCH_COUNT: usize = 6;
+/// Pages that arrive within this time share a pass. It doubles after a pass that finds nothing new.
+const MIN_PASS_DELAY: Duration = Duration::from_millis(4);
+
+/// Returns whether the missed pages are readable; their siblings may still be in flight.
+/// Failures are left to the connection that really needs the page.
+async fn fetch_findings(volume: Arc<Volume>, findings: Findings, read_ahead_bytes: u64) -> bool {
+    let missed_pages = findings.list_missed_pages();
+    let add_siblings = |page_number: &PageNumber| {
+        let siblings = findings.siblings.get(page_number);
+        [vec![*page_number], siblings.cloned().unwrap_or_default()].concat()
+    };
+    let mut groups: Vec<_> = findings.tree_pages.iter().map(add_siblings).collect();
+    if groups.len() > MAX_SEPARATE_FETCH_COUNT {
+        groups = vec![BTreeSet::from_iter(groups.concat()).into_iter().collect()];
+    }
+    let chain_options = FetchOptions {
+        read_ahead_bytes: read_ahead_bytes.max(MIN_READ_AHEAD_BYTES),
+        read_behind_bytes: 0,
+    };
+    let fetches = groups
+        .into_iter()
+        .map(|pages| volume.fetch_pages(pages, FetchOptions::default()))
+        .chain([volume.fetch_pages(findings.other_pages, chain_options)]);
+    tokio::select! {
+        biased;
+        result = try_join_all(fetches) => result.is_ok(),
+        () = volume.wait_for_pages(&missed_pages) => true,
+    }
+}
+
+impl RunAhead {
+    pub async fn run_pass(self: &Arc<Self>, workload: &Arc<Workload>) -> Findings {
+        let (run_ahead, workload) = (self.clone(), workload.clone());
+        run_blocking(move || run_ahead.speculate(&workload, Budget::INITIAL)).await
+    }
+
+    /// Fetches the pages of `findings`, and meanwhile starts to fetch those that they lead to.
+    /// Returns whether `workload` can proceed.
+    pub async fn fetch_round(
+        self: &Arc<Self>,
+        workload: Option<&Arc<Workload>>,
+        findings: Findings,
+        read_ahead_bytes: u64,
+    ) -> bool {
+        let missed_pages = findings.list_missed_pages();
+        let workload = workload.filter(|_| findings.is_complete());
+        tokio::select! {
+            biased;
+            is_fetched = fetch_findings(self.volume.clone(), findings, read_ahead_bytes) => is_fetched,
+            Some(()) = async { self.fetch_dependents(workload?, missed_pages).await } => true,
+        }
+    }
+
+    /// Runs a pass whenever some of `missed_pages` have arrived, so that one slow page delays only
+    /// its own dependents. Returns `Some` once nothing is missing, and `None` if a pass is cut short.
+    async fn fetch_dependents(
+        self: &Arc<Self>,
+        workload: &Arc<Workload>,
+        mut missed_pages: Vec<PageNumber>,
+    ) -> Option<()> {
+        let mut requested_pages = BTreeSet::from_iter(missed_pages.clone());
+        let mut delay = MIN_PASS_DELAY;
+        while !missed_pages.is_empty() {
+            self.volume.wait_for_any_page(&missed_pages).await;
+            tokio::time::sleep(delay).await;
+            let mut findings = Some(self.run_pass(workload).await).filter(Findings::is_complete)?;
+            missed_pages = findings.list_missed_pages();
+            for pages in [&mut findings.tree_pages, &mut findings.other_pages] {
+                pages.retain(|page_number| requested_pages.insert(*page_number));
+            }
+            if findings.list_missed_pages().is_empty() {
+                delay *= 2;
+            } else {
+                delay = MIN_PASS_DELAY;
+                tokio::spawn(fetch_findings(self.volume.clone(), findings, 0));
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,106 @@
+//! An in-memory store that counts the distinct ranges read, and can stall the reads of one.
+
+use std::{fmt, time::Duration};
+
+use futures::stream::BoxStream;
+use object_store::{
+    CopyOptions, GetOptions, GetRange, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory,
+    path::Path,
+};
+use tokio::sync::watch;
+
+#[derive(Debug, Default)]
+struct Gate {
+    ranges: Vec<Option<GetRange>>,
+    is_first_range_stalled: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct GatedStore {
+    objects: InMemory,
+    gate: watch::Sender<Gate>,
+}
+
+impl GatedStore {
+    /// Restarts the count, and stalls every read of the next range until `release_range`.
+    pub fn stall_next_range(&self) {
+        self.gate.send_replace(Gate {
+            ranges: Vec::new(),
+            is_first_range_stalled: true,
+        });
+    }
+
+    pub fn release_range(&self) {
+        (self.gate).send_modify(|gate| gate.is_first_range_stalled = false);
+    }
+
+    pub fn count_ranges(&self) -> usize {
+        self.gate.borrow().ranges.len()
+    }
+
+    pub async fn wait_for_ranges(&self, count: usize) {
+        let mut gate = self.gate.subscribe();
+        let wait = gate.wait_for(|gate| gate.ranges.len() >= count);
+        let result = tokio::time::timeout(Duration::from_secs(8), wait).await;
+        assert!(result.is_ok(), "fewer than {count} ranges were read");
+    }
+}
+
+impl fmt::Display for GatedStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("GatedStore")
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for GatedStore {
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.gate.send_modify(|gate| {
+            if !gate.ranges.contains(&options.range) {
+                gate.ranges.push(options.range.clone());
+            }
+        });
+        let is_open = |gate: &Gate| {
+            !gate.is_first_range_stalled || gate.ranges.first() != Some(&options.range)
+        };
+        _ = self.gate.subscribe().wait_for(is_open).await;
+        self.objects.get_opts(path, options).await
+    }
+
+    async fn put_opts(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        self.objects.put_opts(path, payload, options).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(path, options).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.objects.copy_opts(from, to, options).await
+    }
+}
