@@ -19,6 +19,10 @@ use crate::{
     scheduler::{Lane, Permit, SMALL_REQUEST_BYTES},
 };
 
+/// Once a larger reply begins, the other copies of the request are cancelled: their bytes would
+/// cost more than their connections.
+const MAX_REDUNDANT_REPLY_BYTES: u64 = 256 << 10;
+
 /// One copy of a request, admitted by the scheduler.
 pub(crate) struct Attempt {
     pub request: Arc<Request>,
@@ -63,8 +67,17 @@ impl Attempt {
             .with_range(range.clone())
             .with_if_none_match(known_version.map(|version| version.0));
         let reply = self.start_request("get").get_opts(self.get_path(), options);
-        let reply = self.await_progress(reply).await??;
+        let reply = tokio::select! {
+            biased;
+            reply = self.await_progress(reply) => reply??,
+            () = self.request.large_reply_started.notified() => {
+                return Err(Failure::Transient("another copy is being received".to_owned()));
+            }
+        };
         if self.request.operation == Operation::Get {
+            if reply.range.end - reply.range.start > MAX_REDUNDANT_REPLY_BYTES {
+                self.request.large_reply_started.notify_waiters();
+            }
             self.permit.record_first_byte();
             self.record_latency(sent_at);
         }

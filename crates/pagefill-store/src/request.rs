@@ -13,7 +13,10 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use metrics::counter;
 use object_store::{ObjectStore, path::Path};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -71,6 +74,7 @@ pub(crate) struct Request {
     /// Admits the first attempt, for a part of a divided read.
     permit: Mutex<Option<Permit>>,
     pub is_finished: AtomicBool,
+    pub large_reply_started: Notify,
 }
 
 impl Request {
@@ -93,6 +97,7 @@ impl Request {
             lane: Lane::select(priority, size, operation != Operation::Get),
             flow: hasher.finish(),
             is_finished: AtomicBool::new(false),
+            large_reply_started: Notify::new(),
             permit: Mutex::new(None),
         }))
     }
@@ -112,6 +117,7 @@ impl Request {
             size: permit.size,
             permit: Mutex::new(Some(permit)),
             is_finished: AtomicBool::new(false),
+            large_reply_started: Notify::new(),
             ..*self
         })
     }

@@ -285,3 +285,15 @@ fn equal_seeds_give_equal_schedules() {
     }
     assert_eq!(run_workload(), run_workload());
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_one_copy_of_a_large_urgent_read_crosses_the_link() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    for _ in 0..20 {
+        let bytes = stores[0].get_range("a/a", 0..READ_BYTES, Urgent).await;
+        assert!(bytes.unwrap() == CONTENTS[..READ_BYTES as usize]);
+    }
+    let network = network.lock();
+    assert!(network.request_count >= 40);
+    assert!(network.sent_bytes < 24 * READ_BYTES, "{network:?}");
+}

@@ -59,6 +59,7 @@ pub struct Network {
     pub extra_latency: Duration,
     pub request_count: u64,
     pub throttled_count: u64,
+    pub sent_bytes: u64,
 }
 
 impl Network {
@@ -70,6 +71,7 @@ impl Network {
             extra_latency: Duration::ZERO,
             request_count: 0,
             throttled_count: 0,
+            sent_bytes: 0,
         }))
     }
 
@@ -111,6 +113,7 @@ impl SimulatedBackend {
     }
 
     fn transmit(&self, size: u64) -> Instant {
+        self.network.lock().sent_bytes += size;
         let arrival = self.network.lock().link.transmit(Instant::now(), size);
         self.link.lock().transmit(arrival, size)
     }
