@@ -27,6 +27,9 @@ const INITIAL_BACKGROUND_BYTES: f64 = 128e3;
 const INITIAL_PREFETCH_BYTES: f64 = 32e6;
 /// Fewer bytes than this in flight build no lasting queue on a link of 1 Gbit/s or more.
 const NEGLIGIBLE_BYTES: f64 = 1.5e6;
+/// A reservation lasts until the reads that depend on the reserving one have been sent.
+const RESERVED_ROUND_TRIP_COUNT: f64 = 1.5;
+const MINIMUM_UNRESERVED_SHARE: f64 = 0.25;
 /// Pacing sets the rate. Bytes in flight may exceed the window by this factor.
 const IN_FLIGHT_FACTOR: f64 = 1.15;
 /// A read is divided so that about this many parts fill a window.
@@ -76,6 +79,8 @@ pub(crate) struct CongestionControl {
     /// Enlarges parts after throttling, which limits requests and not bytes.
     part_scale: f64,
     throttled_at: Instant,
+    /// Until then the background leaves most of the link to reads that a client waits for.
+    reserved_until: Instant,
 }
 
 impl CongestionControl {
@@ -93,6 +98,7 @@ impl CongestionControl {
             capacity: None,
             part_scale: 1.0,
             throttled_at: Instant::now(),
+            reserved_until: Instant::now(),
         }
     }
 
@@ -100,6 +106,20 @@ impl CongestionControl {
         match traffic {
             Traffic::Prefetch => &mut self.prefetch,
             Traffic::Background => &mut self.background,
+        }
+    }
+
+    pub fn reserve_link(&mut self) {
+        let duration_s = RESERVED_ROUND_TRIP_COUNT * self.baseline.get_latency();
+        self.reserved_until = Instant::now() + Duration::from_secs_f64(duration_s);
+    }
+
+    /// Returns the share of its window that a reservation leaves to the background at `time`.
+    fn get_unreserved_share(&self, time: Instant) -> f64 {
+        match time < self.reserved_until {
+            true => (NEGLIGIBLE_BYTES / self.background.window.get_bytes())
+                .clamp(MINIMUM_UNRESERVED_SHARE, 1.0),
+            false => 1.0,
         }
     }
 
@@ -119,8 +139,11 @@ impl CongestionControl {
         }
         let share = match traffic {
             Traffic::Background if !self.baseline.is_established() => 0.25,
-            Traffic::Background if self.baseline.is_calibrating(now) => 0.5,
-            _ => 1.0,
+            Traffic::Background if self.baseline.is_calibrating(now) => {
+                self.get_unreserved_share(now).min(0.5)
+            }
+            Traffic::Background => self.get_unreserved_share(now),
+            Traffic::Prefetch => 1.0,
         };
         let part_count = (size as f64 / self.compute_part_size(traffic, now)).round();
         let size = size.div_ceil(if is_divisible { part_count as u64 } else { 1 }.max(1));
@@ -243,8 +266,10 @@ impl CongestionControl {
         let supported_bytes = bytes_per_s * 1.3 * self.baseline.get_latency();
         // The absence of delay under a reduced window says nothing about the full one.
         let is_established = self.baseline.is_established();
-        let is_calibrating =
-            is_background && (!is_established || self.baseline.is_calibrating(now - latency));
+        let is_calibrating = is_background
+            && (!is_established
+                || self.baseline.is_calibrating(now - latency)
+                || self.get_unreserved_share(now - latency) < 1.0);
         let channel = self.get_channel(traffic);
         let is_in_use = (channel.bytes_in_flight + size) as f64 >= 0.6 * channel.window.get_bytes();
         if is_in_use {

@@ -252,6 +252,10 @@ impl Scheduler {
         }
     }
 
+    pub fn reserve_link(&self) {
+        self.0.lock().congestion.reserve_link();
+    }
+
     /// Returns a permit for a duplicate, unless it would take a connection that others need.
     pub fn try_acquire_spare_permit(&self, lane: Lane) -> Option<Permit> {
         let mut state = self.0.lock();

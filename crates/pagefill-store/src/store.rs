@@ -131,6 +131,12 @@ impl Store {
         Self { client }
     }
 
+    /// Slows `Upkeep` and `Fill` reads for a round trip or two, so that the link has no queue when
+    /// the large reads of a waiting client arrive. See `journal/cold-open.md`.
+    pub fn reserve_link(&self) {
+        self.client.scheduler.reserve_link();
+    }
+
     /// Reads a whole object. Its size is unknown in advance, so it is scheduled as a small one.
     pub async fn get(&self, key: &str, priority: Priority) -> Result<Option<Object>, StoreError> {
         Request::new(&self.client, Operation::Get, key, 0, priority)?

@@ -287,6 +287,27 @@ fn equal_seeds_give_equal_schedules() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reservation_slows_the_fill_only_while_it_is_renewed() {
+    let (_, stores) = create_servers(1, Tuning::default());
+    let reader = Reader::start(&stores[0], "a/a", Fill, 32);
+    sleep(Duration::from_secs(5)).await;
+    let renew_reservation = async {
+        for _ in 0..100 {
+            stores[0].reserve_link();
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let (reserved_rate, ()) = tokio::join!(reader.measure_mb_per_s(5), renew_reservation);
+    assert!(
+        (15.0..50.0).contains(&reserved_rate),
+        "{reserved_rate} MB/s"
+    );
+    sleep(Duration::from_secs(1)).await;
+    let rate = reader.measure_mb_per_s(10).await;
+    assert!(rate >= 100.0, "{rate} MB/s");
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_one_copy_of_a_large_urgent_read_crosses_the_link() {
     let (network, stores) = create_servers(1, Tuning::default());
     for _ in 0..20 {
