@@ -105,7 +105,7 @@ pub struct BtreePage<'a> {
     /// The usable part of the page.
     bytes: &'a [u8],
     header_offset: usize,
-    page_type: u8,
+    pub(crate) page_type: u8,
     pub cell_count: usize,
 }
 
@@ -208,9 +208,9 @@ impl<'a> BtreePage<'a> {
 }
 
 /// One column of a record.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Column<'a> {
-    serial_type: u64,
+    pub(crate) serial_type: u64,
     pub bytes: &'a [u8],
 }
 

@@ -1,85 +1,39 @@
 //! Turns pages into the byte stream of a layer, in bounded memory.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{HashMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
 
 use crate::{
-    FormatError, LayerDescriptor, LayerId, LayerImage, LayerSummary, PageNumber, PageSize,
-    PageSource, SEGMENT_BYTES, Subtree, Txid,
+    Divisions, FormatError, LayerDescriptor, LayerId, LayerImage, LayerSummary, PageNumber,
+    PageSize, PageSource, SEGMENT_BYTES, Subtree, Txid,
     btree::is_interior_page,
+    division::{DivisionInput, Extent, divide_trees, join_ranges},
     envelope::Envelope,
     frame::{encode_frame, get_pages_per_frame},
-    layout::{Layout, list_overflow_pages},
-    page_index::{encode_index, pack_entry},
+    layout::{Layout, TreeReader, list_overflow_pages},
+    page_index::{encode_index, pack_entry, unpack_entry},
 };
 
-/// A layer of at most this many pages has its index in the trailer.
-const MAX_RESIDENT_INDEX_PAGE_COUNT: u64 = 8192;
-/// A layer of at most this many pages is not worth a walk of the lowest interior level.
-const MAX_UNORDERED_PAGE_COUNT: u64 = 1024;
+/// An index of at most this many entries is in the trailer.
+const MAX_RESIDENT_ENTRY_COUNT: usize = 8192;
+/// A layer of at most this many pages is compressed on one thread. It is in B-tree order only if
+/// it has a page for every `SUBTREES_PER_ORDERED_PAGE` subtrees: a smaller one seldom holds the
+/// leaf of a descent, and is not worth a walk of the lowest interior level.
+const MAX_SMALL_LAYER_PAGE_COUNT: u64 = 1024;
+const SUBTREES_PER_ORDERED_PAGE: u64 = 8;
+/// The index locates overflow chains if at least one page in this many has any.
+const PAGES_PER_INDEXED_CHAIN: usize = 50;
+const MAX_INDEXED_CHAIN_BYTES: u64 = 256 << 10;
 const FRAMES_PER_BATCH: usize = 2048;
-const MIN_FRAMES_PER_THREAD: usize = 32;
+pub(crate) const MIN_FRAMES_PER_THREAD: usize = 32;
 const SUBTREES_PER_BATCH: usize = 64;
-
-/// Encodes a layer whose trailer is the whole layer, to travel inside a log record.
-pub fn encode_resident_layer<'a>(
-    id: LayerId,
-    first_txid: Txid,
-    database_page_count: u32,
-    page_size: PageSize,
-    pages: impl IntoIterator<Item = (PageNumber, &'a [u8])>,
-) -> LayerImage {
-    let mut summary = LayerSummary {
-        nonce: id.nonce,
-        ..LayerSummary::default()
-    };
-    let (page_numbers, contents): (Vec<_>, Vec<_>) = pages.into_iter().unzip();
-    summary.pages.extend(&page_numbers);
-    let skeleton = page_numbers
-        .iter()
-        .zip(&contents)
-        .filter(|(number, page)| **number == 1 || is_interior_page(page));
-    summary
-        .skeleton_pages
-        .extend(skeleton.map(|(page_number, _)| page_number));
-
-    let pages_per_frame = get_pages_per_frame(page_size);
-    let frames: Vec<_> = page_numbers
-        .chunks(pages_per_frame)
-        .zip(contents.chunks(pages_per_frame))
-        .collect();
-    let encode = |(page_numbers, contents): &(&[PageNumber], &[&[u8]])| {
-        encode_frame(id, page_numbers, &contents.concat())
-    };
-    let frames: Vec<_> = match frames.len() < 2 * MIN_FRAMES_PER_THREAD {
-        true => frames.iter().map(encode).collect(),
-        false => frames
-            .par_iter()
-            .with_min_len(MIN_FRAMES_PER_THREAD)
-            .map(encode)
-            .collect(),
-    };
-    let mut trailer = frames.concat();
-    let summary_offset = trailer.len() as u64;
-    trailer.extend(summary.encode());
-    let length = trailer.len() as u64;
-    let descriptor = LayerDescriptor {
-        id,
-        origin: None,
-        first_txid,
-        database_page_count,
-        trailer_offset: 0,
-        summary_offset,
-        length,
-    };
-    LayerImage {
-        descriptor,
-        trailer: trailer.into(),
-    }
-}
 
 #[derive(Clone, Copy)]
 enum Section {
@@ -97,9 +51,14 @@ pub struct LayerEncoder {
     descriptor: LayerDescriptor,
     summary: LayerSummary,
     boot_pages: Vec<PageNumber>,
-    /// Lowest interior pages are stored twice: beside their leaves for a cold descent, and
-    /// together for a standby. The index names the second copy.
+    /// Interior pages are stored twice: beside their leaves for a cold descent, and together for
+    /// a standby. The index names the second copy.
     interior_pages: Vec<PageNumber>,
+    /// The index entries of the first copies.
+    first_entries: HashMap<PageNumber, u64>,
+    /// The first and last overflow page of each B-tree page that has any.
+    chain_ends: HashMap<PageNumber, [PageNumber; 2]>,
+    older_divisions: Vec<Arc<Divisions>>,
     /// Pages that no section has taken yet.
     unclaimed_pages: RoaringBitmap,
     next_subtree_index: usize,
@@ -124,9 +83,15 @@ impl LayerEncoder {
     ) -> Self {
         pages.optimize();
         let mut layout = Layout::plan(&*source);
-        if pages.len() <= MAX_UNORDERED_PAGE_COUNT {
+        if pages.len() <= MAX_SMALL_LAYER_PAGE_COUNT
+            && pages.len() * SUBTREES_PER_ORDERED_PAGE < layout.subtree_roots.len() as u64
+        {
             layout.subtree_roots.clear();
+            layout.trees.clear();
         }
+        let mut interior_pages: Vec<_> = layout.ancestors.values().flatten().copied().collect();
+        interior_pages.sort_unstable();
+        interior_pages.extend(&layout.subtree_roots);
         let mut unclaimed_pages = pages.clone();
         let mut claim_pages = |pages: &[PageNumber]| -> Vec<_> {
             pages
@@ -137,7 +102,7 @@ impl LayerEncoder {
         };
         let (boot_pages, interior_pages) = (
             claim_pages(&layout.boot_pages),
-            claim_pages(&layout.subtree_roots),
+            claim_pages(&interior_pages),
         );
         Self {
             source,
@@ -161,6 +126,9 @@ impl LayerEncoder {
             },
             boot_pages,
             interior_pages,
+            first_entries: HashMap::new(),
+            chain_ends: HashMap::new(),
+            older_divisions: Vec::new(),
             unclaimed_pages,
             next_subtree_index: 0,
             planned_frames: VecDeque::new(),
@@ -168,6 +136,14 @@ impl LayerEncoder {
             output_offset: 0,
             encoded_page_count: 0,
             trailer: None,
+        }
+    }
+
+    /// Makes the layer divide its trees as the layers below it do. `divisions` is oldest first.
+    pub fn with_older_divisions(self, divisions: Vec<Arc<Divisions>>) -> Self {
+        Self {
+            older_divisions: divisions,
+            ..self
         }
     }
 
@@ -245,20 +221,36 @@ impl LayerEncoder {
         let plan_subtree = |root: &PageNumber| {
             let mut leaves = self.layout.list_leaves(&*self.source, *root);
             leaves.retain(|leaf| self.unclaimed_pages.contains(*leaf));
+            let ancestors = self.layout.ancestors.get(root).into_iter().flatten();
+            let mut interior_pages: Vec<_> = ancestors.chain([root]).copied().collect();
+            interior_pages.retain(|page| self.summary.pages.contains(*page));
             let mut visited = RoaringBitmap::new();
-            let claim = |page| self.unclaimed_pages.contains(page) && visited.insert(page);
-            let overflow_pages =
-                list_overflow_pages(&*self.source, self.layout.usable_size, &leaves, claim);
-            (*root, leaves, overflow_pages)
+            let list_chains = |page: &PageNumber| {
+                let claim = |page| self.unclaimed_pages.contains(page) && visited.insert(page);
+                let usable_size = self.layout.usable_size;
+                let chains = list_overflow_pages(&*self.source, usable_size, &[*page], claim);
+                (*page, chains)
+            };
+            let chains: Vec<_> = interior_pages
+                .iter()
+                .chain(&leaves)
+                .map(list_chains)
+                .collect();
+            (*root, interior_pages, leaves, chains)
         };
         let subtrees: Vec<_> = roots.par_iter().map(plan_subtree).collect();
-        for (root, mut leaves, mut overflow_pages) in subtrees {
+        for (root, interior_pages, mut leaves, chains) in subtrees {
             leaves.retain(|page| self.unclaimed_pages.remove(*page));
-            if self.summary.pages.contains(root) {
-                leaves.insert(0, root);
-            }
+            leaves.splice(..0, interior_pages);
             if !leaves.is_empty() {
-                overflow_pages.retain(|page| self.unclaimed_pages.remove(*page));
+                let mut overflow_pages = Vec::new();
+                for (page, mut chains) in chains {
+                    chains.retain(|page| self.unclaimed_pages.remove(*page));
+                    if let (Some(first), Some(last)) = (chains.first(), chains.last()) {
+                        self.chain_ends.insert(page, [*first, *last]);
+                    }
+                    overflow_pages.extend(chains);
+                }
                 let index = self.summary.subtrees.len();
                 self.summary.subtrees.push(Subtree {
                     root,
@@ -306,7 +298,7 @@ impl LayerEncoder {
             Ok((self.encode_pages(pages)?, ranks))
         };
         let frames: Result<Vec<_>, FormatError> =
-            match self.summary.pages.len() <= MAX_UNORDERED_PAGE_COUNT {
+            match self.summary.pages.len() <= MAX_SMALL_LAYER_PAGE_COUNT {
                 true => batch.iter().map(encode).collect(),
                 false => batch
                     .par_iter()
@@ -314,11 +306,12 @@ impl LayerEncoder {
                     .map(encode)
                     .collect(),
             };
-        for ((section, _), ((frame, interior_pages), ranks)) in batch.iter().zip(frames?) {
+        for ((section, pages), ((frame, interior_pages), ranks)) in batch.iter().zip(frames?) {
             let entry = pack_entry(self.get_offset(), frame.len());
-            ranks
-                .iter()
-                .for_each(|rank| self.index_entries[*rank] = entry);
+            for (page, rank) in pages.iter().zip(&ranks) {
+                let first_entry = std::mem::replace(&mut self.index_entries[*rank], entry);
+                (self.first_entries).extend((first_entry != 0).then_some((*page, first_entry)));
+            }
             self.encoded_page_count += ranks.len() as u64;
             self.summary.skeleton_pages.extend(interior_pages);
             match *section {
@@ -335,6 +328,70 @@ impl LayerEncoder {
         Ok(())
     }
 
+    /// Returns the frame of the first copy of a page, or an empty range.
+    fn locate_first_copy(&self, page_number: PageNumber) -> Range<u64> {
+        let pages = &self.summary.pages;
+        unpack_entry(match self.first_entries.get(&page_number) {
+            Some(entry) => *entry,
+            None if !pages.contains(page_number) => 0,
+            None => self.index_entries[pages.rank(page_number) as usize - 1],
+        })
+    }
+
+    /// Returns the frames of the overflow chains of a page, or an empty range.
+    fn locate_chains(&self, page_number: PageNumber) -> Range<u64> {
+        let ends = self.chain_ends.get(&page_number).into_iter().flatten();
+        ends.fold(0..0, |range, page| {
+            join_ranges(&range, &self.locate_first_copy(*page))
+        })
+    }
+
+    fn divide_trees(&self) -> Divisions {
+        let mut end = 0;
+        let mut take_range = |length| {
+            end += length;
+            end - length..end
+        };
+        let locate_subtree = |subtree: &Subtree| {
+            let (tree, overflow) = (
+                take_range(subtree.leaf_length),
+                take_range(subtree.overflow_length),
+            );
+            (subtree.root, Extent { tree, overflow })
+        };
+        let subtrees: HashMap<_, _> = self.summary.subtrees.iter().map(locate_subtree).collect();
+        let input = DivisionInput {
+            reader: TreeReader {
+                source: &*self.source,
+                usable_size: self.layout.usable_size,
+            },
+            boot_pages: self.layout.boot_pages.iter().collect(),
+            locate_page: &|page_number| Extent {
+                tree: self.locate_first_copy(page_number),
+                overflow: self.locate_chains(page_number),
+            },
+            locate_subtree: &|root| subtrees.get(&root).cloned().unwrap_or_default(),
+            older_divisions: &self.older_divisions,
+            frame_bytes: self.get_offset(),
+        };
+        divide_trees(input, &self.layout.trees)
+    }
+
+    /// Returns the second half of the index, which is empty if few pages have overflow chains.
+    fn list_chain_entries(&self) -> Vec<u64> {
+        if self.chain_ends.len() * PAGES_PER_INDEXED_CHAIN < self.index_entries.len() {
+            return Vec::new();
+        }
+        let pack_chains = |range: Range<u64>| match range.end - range.start {
+            length @ 1..=MAX_INDEXED_CHAIN_BYTES => pack_entry(range.start, length as usize),
+            _ => 0,
+        };
+        let pages = self.summary.pages.iter();
+        pages
+            .map(|page| pack_chains(self.locate_chains(page)))
+            .collect()
+    }
+
     fn encode_trailer(&mut self) -> Result<(), FormatError> {
         // Invariant: whatever the layout walk read, every page is in a frame.
         let boot_pages: RoaringBitmap = self.boot_pages.iter().collect();
@@ -349,11 +406,11 @@ impl LayerEncoder {
             });
         }
         self.summary.index_offset = self.get_offset();
-        encode_index(
-            self.descriptor.id,
-            &std::mem::take(&mut self.index_entries),
-            &mut self.output,
-        );
+        self.summary.divisions = self.divide_trees();
+        let chain_entries = self.list_chain_entries();
+        let mut entries = std::mem::take(&mut self.index_entries);
+        entries.extend(chain_entries);
+        encode_index(self.descriptor.id, &entries, &mut self.output);
         self.summary.boot_offset = self.get_offset();
         for pages in self.boot_pages.chunks(get_pages_per_frame(self.page_size)) {
             self.output.extend(self.encode_pages(pages)?.0);
@@ -361,11 +418,10 @@ impl LayerEncoder {
         self.descriptor.summary_offset = self.get_offset();
         self.output.extend(self.summary.encode());
         self.descriptor.length = self.get_offset();
-        self.descriptor.trailer_offset =
-            match self.summary.pages.len() <= MAX_RESIDENT_INDEX_PAGE_COUNT {
-                true => self.summary.index_offset,
-                false => self.summary.boot_offset,
-            };
+        self.descriptor.trailer_offset = match entries.len() <= MAX_RESIDENT_ENTRY_COUNT {
+            true => self.summary.index_offset,
+            false => self.summary.boot_offset,
+        };
         let trailer_start = (self.descriptor.trailer_offset - self.output_offset) as usize;
         self.trailer = Some(Bytes::copy_from_slice(&self.output[trailer_start..]));
         Ok(())

@@ -19,6 +19,11 @@ pub trait Envelope: Serialize + DeserializeOwned {
         Ok(())
     }
 
+    /// Converts a body of an earlier `version` into one of `VERSION`.
+    fn upgrade_body(_version: u8, _body: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
     fn encode(&self) -> Bytes {
         let header = [&Self::MAGIC[..], &[Self::VERSION]].concat();
         let mut bytes =
@@ -48,13 +53,18 @@ pub trait Envelope: Serialize + DeserializeOwned {
                 format!("unexpected magic {magic:02x?}"),
             ));
         }
-        if version != Self::VERSION {
-            return Err(FormatError::UnsupportedVersion {
-                structure: Self::NAME,
-                supported: Self::VERSION,
-                actual: version,
-            });
-        }
+        let upgraded_body;
+        let body = if version == Self::VERSION {
+            body
+        } else {
+            upgraded_body =
+                Self::upgrade_body(version, body).ok_or(FormatError::UnsupportedVersion {
+                    structure: Self::NAME,
+                    supported: Self::VERSION,
+                    actual: version,
+                })?;
+            &upgraded_body
+        };
         let value: Self = postcard::from_bytes(body)
             .map_err(|error| FormatError::malformed(Self::NAME, error))?;
         value.validate().map(|()| value)

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, FormatError, PageNumber, TenantName, Txid, envelope::Envelope};
+use crate::{Divisions, Epoch, FormatError, PageNumber, TenantName, Txid, envelope::Envelope};
 
 /// A layer is stored as objects of this size, the last one shorter.
 pub const SEGMENT_BYTES: u64 = 16 << 20;
@@ -127,7 +127,8 @@ pub struct LayerImage {
     pub trailer: Bytes,
 }
 
-/// The frames of one lowest interior page, its leaves, and then their overflow pages.
+/// The frames of one lowest interior page and its leaves, and then those of their overflow pages.
+/// The upper pages whose first descendant it is come first, unless they are boot pages.
 /// Subtrees are contiguous from offset 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subtree {
@@ -146,10 +147,16 @@ pub struct LayerSummary {
     /// The index ends at `boot_offset`. It is empty when every page is a boot page.
     pub index_offset: u64,
     pub boot_offset: u64,
+    pub divisions: Divisions,
 }
 
 impl Envelope for LayerSummary {
     const NAME: &'static str = "layer summary";
     const MAGIC: [u8; 4] = *b"PFLS";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+
+    /// Version 1 lacks the three lists of `divisions`.
+    fn upgrade_body(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| [body, &[0; 3]].concat())
+    }
 }

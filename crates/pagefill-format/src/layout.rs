@@ -3,6 +3,8 @@
 //! Layout is a hint. The walk tolerates absent, stale and malformed pages, and the encoder stores
 //! whatever the walk did not reach in page-number order.
 
+use std::collections::HashMap;
+
 use roaring::RoaringBitmap;
 
 use crate::{
@@ -12,6 +14,12 @@ use crate::{
 
 const MAX_TREE_HEIGHT: usize = 20;
 const MAX_BOOT_BYTES: usize = 8 << 20;
+/// An upper level of a tree holds boot pages if it is no larger than this, and than
+/// `BOOT_LEVEL_BYTES_PER_CHILD` times its fan-out. Wide keys cost far less as outlines.
+const MAX_BOOT_LEVEL_BYTES: usize = 512 << 10;
+const BOOT_LEVEL_BYTES_PER_CHILD: usize = 4 << 10;
+/// A search that compares with a key of an interior page reads the key's overflow pages too.
+const MAX_BOOT_OVERFLOW_BYTES_PER_TREE: usize = 128 << 10;
 /// Statistics tables are read whole when a connection loads the schema.
 const MAX_STATISTICS_PAGE_COUNT: usize = 256;
 
@@ -21,13 +29,13 @@ pub trait PageSource: Send + Sync {
 }
 
 /// A page source viewed as B-trees.
-struct TreeReader<'a> {
-    source: &'a dyn PageSource,
-    usable_size: usize,
+pub(crate) struct TreeReader<'a> {
+    pub source: &'a dyn PageSource,
+    pub usable_size: usize,
 }
 
 impl TreeReader<'_> {
-    fn with_page<T>(
+    pub fn with_page<T>(
         &self,
         page_number: PageNumber,
         read: impl FnOnce(BtreePage) -> T,
@@ -36,7 +44,7 @@ impl TreeReader<'_> {
         BtreePage::parse(page_number, &page, self.usable_size).map(read)
     }
 
-    fn list_children(&self, page_number: PageNumber) -> Vec<PageNumber> {
+    pub fn list_children(&self, page_number: PageNumber) -> Vec<PageNumber> {
         self.with_page(page_number, |page| page.list_children())
             .unwrap_or_default()
     }
@@ -165,14 +173,18 @@ pub fn list_tree_level(
 #[derive(Debug, Default)]
 pub(crate) struct Layout {
     pub(crate) usable_size: usize,
-    /// Header, schema, statistics, roots and all interior levels but the lowest.
+    /// Header, schema, statistics, roots and the small upper interior levels.
     pub(crate) boot_pages: Vec<PageNumber>,
     /// The lowest interior pages of every tree, in key order.
     pub(crate) subtree_roots: Vec<PageNumber>,
+    /// The other interior pages, from the top down, by the first subtree root below them.
+    pub(crate) ancestors: HashMap<PageNumber, Vec<PageNumber>>,
+    /// The root of each tree, and its number of interior levels.
+    pub(crate) trees: Vec<(PageNumber, usize)>,
 }
 
 impl Layout {
-    /// Reads the schema and the upper levels of every tree: about 0.003% of a large database.
+    /// Reads the schema and the upper levels of every tree: about 0.003% of a database with short keys.
     pub fn plan(source: &dyn PageSource) -> Self {
         let Some(header) = source
             .read_page(1)
@@ -185,38 +197,64 @@ impl Layout {
             source,
             usable_size: header.usable_size,
         };
-        let mut boot_pages = reader.list_tree(1);
-        let mut visited: RoaringBitmap = boot_pages.iter().collect();
-        let mut subtree_roots = Vec::new();
-        for (root, is_statistics) in reader.list_roots(&boot_pages) {
+        let page_size = header.page_size.get();
+        let mut layout = Self {
+            usable_size: header.usable_size,
+            boot_pages: reader.list_tree(1),
+            ..Self::default()
+        };
+        let mut visited: RoaringBitmap = layout.boot_pages.iter().collect();
+        for (root, is_statistics) in reader.list_roots(&layout.boot_pages) {
             if !visited.insert(root) {
                 continue;
             }
-            boot_pages.push(root);
             if is_statistics {
-                boot_pages.extend(
-                    reader
-                        .list_tree(root)
-                        .into_iter()
-                        .take(MAX_STATISTICS_PAGE_COUNT),
-                );
+                let pages = reader.list_tree(root).into_iter();
+                (layout.boot_pages).extend(pages.take(MAX_STATISTICS_PAGE_COUNT));
             }
-            let height = reader.measure_height(root);
-            let mut level = vec![root];
-            for _ in 1..height {
+            layout.add_tree(&reader, root, page_size, &mut visited);
+        }
+        layout.boot_pages.truncate(MAX_BOOT_BYTES / page_size);
+        layout
+    }
+
+    fn add_tree(
+        &mut self,
+        reader: &TreeReader,
+        root: PageNumber,
+        page_size: usize,
+        visited: &mut RoaringBitmap,
+    ) {
+        let height = reader.measure_height(root);
+        let (mut level, mut boot_pages, mut is_boot_level) = (vec![root], vec![root], true);
+        for depth in 1..height {
+            let children: Vec<_> = (level.iter())
+                .map(|page| reader.descend(&[*page], visited))
+                .collect();
+            let next_level = children.concat();
+            let fan_out = next_level.len() / level.len().max(1);
+            let max_bytes = (fan_out * BOOT_LEVEL_BYTES_PER_CHILD).min(MAX_BOOT_LEVEL_BYTES);
+            is_boot_level &= depth == 1 || level.len() * page_size <= max_bytes;
+            if !is_boot_level {
+                for (page, children) in level.iter().zip(&children) {
+                    let mut ancestors = self.ancestors.remove(page).unwrap_or_default();
+                    ancestors.push(*page);
+                    (self.ancestors).extend(children.first().map(|child| (*child, ancestors)));
+                }
+            } else if depth > 1 {
                 boot_pages.extend(&level);
-                level = reader.descend(&level, &mut visited);
             }
-            if height > 0 {
-                subtree_roots.extend(level);
-            }
+            level = next_level;
         }
-        boot_pages.truncate(MAX_BOOT_BYTES / header.page_size.get());
-        Self {
-            usable_size: header.usable_size,
-            boot_pages,
-            subtree_roots,
+        if height > 0 {
+            self.trees.push((root, height));
+            self.subtree_roots.extend(level);
+            let mut page_counts = 0..MAX_BOOT_OVERFLOW_BYTES_PER_TREE / page_size;
+            let claim = |page| page_counts.next().is_some() && visited.insert(page);
+            let chains = list_overflow_pages(reader.source, self.usable_size, &boot_pages, claim);
+            boot_pages.extend(chains);
         }
+        self.boot_pages.extend(boot_pages);
     }
 
     pub(crate) fn list_leaves(

@@ -4,6 +4,7 @@
 //! in proportion to the input.
 
 pub mod btree;
+mod division;
 mod encoder;
 pub mod envelope;
 mod error;
@@ -12,10 +13,13 @@ mod layer;
 mod layout;
 mod log;
 mod manifest;
+mod outline;
 pub mod page_index;
+mod resident;
 mod types;
 
-pub use encoder::{LayerEncoder, encode_resident_layer};
+pub use division::{Divisions, Part};
+pub use encoder::LayerEncoder;
 pub use error::FormatError;
 pub use layer::{
     LayerDescriptor, LayerId, LayerImage, LayerKind, LayerSummary, SEGMENT_BYTES, Subtree,
@@ -26,4 +30,6 @@ pub use log::{
     RequestId, Seal, Successor,
 };
 pub use manifest::{BootPack, ForkPin, Manifest, RestorePoint, TenantLifecycle};
+pub use outline::Outline;
+pub use resident::encode_resident_layer;
 pub use types::{Epoch, PageNumber, PageSize, TenantName, Txid, compute_checksum};

@@ -2,6 +2,9 @@
 //!
 //! Entry N belongs to the page of rank N in the layer's page set. Entries are grouped in
 //! checksummed blocks of equal size, so a lookup reads one block and needs no directory.
+//!
+//! A layer with many overflow pages has twice the entries. Those of the second half locate the
+//! overflow chains of each page, and are zero for a page that has none.
 
 use std::ops::Range;
 
@@ -18,9 +21,14 @@ pub(crate) fn pack_entry(offset: u64, length: usize) -> u64 {
     offset << LENGTH_BITS | length as u64
 }
 
-/// Returns the length of the index of a layer that stores `page_count` pages.
-pub fn get_index_length(page_count: u64) -> u64 {
-    page_count * ENTRY_BYTES + page_count.div_ceil(ENTRIES_PER_BLOCK) * CHECKSUM_BYTES
+pub(crate) fn unpack_entry(entry: u64) -> Range<u64> {
+    let offset = entry >> LENGTH_BITS;
+    offset..offset + (entry & ((1 << LENGTH_BITS) - 1))
+}
+
+/// Returns the length of an index of `entry_count` entries.
+pub fn get_index_length(entry_count: u64) -> u64 {
+    entry_count * ENTRY_BYTES + entry_count.div_ceil(ENTRIES_PER_BLOCK) * CHECKSUM_BYTES
 }
 
 fn compute_block_checksum(layer_id: LayerId, block_number: u64, entries: &[u8]) -> u32 {
@@ -64,13 +72,13 @@ impl<'a> IndexBlock<'a> {
             .0
             .get((rank % ENTRIES_PER_BLOCK) as usize)
             .map_or(0, |bytes| u64::from_le_bytes(*bytes));
-        let (offset, length) = (entry >> LENGTH_BITS, entry & ((1 << LENGTH_BITS) - 1));
-        if length == 0 || offset + length > index_offset {
+        let range = unpack_entry(entry);
+        if range.is_empty() || range.end > index_offset {
             return Err(FormatError::malformed(
                 NAME,
                 format!("no valid entry for rank {rank}"),
             ));
         }
-        Ok(offset..offset + length)
+        Ok(range)
     }
 }

@@ -132,6 +132,7 @@ impl MissResolver {
             self.scans
                 .drain(..self.scans.len().saturating_sub(MAX_SCAN_COUNT - 1));
             self.scans.push(scan);
+            findings.edges.clear();
             findings
                 .tree_pages
                 .retain(|page_number| !found.pages.contains(page_number));

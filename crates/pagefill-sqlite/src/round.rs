@@ -21,6 +21,7 @@ const MIN_PASS_DELAY: Duration = Duration::from_millis(4);
 /// Returns whether the missed pages are readable; their siblings may still be in flight.
 /// Failures are left to the connection that really needs the page.
 async fn fetch_findings(volume: Arc<Volume>, findings: Findings, read_ahead_bytes: u64) -> bool {
+    volume.start_part_reads(&findings.edges);
     let missed_pages = findings.list_missed_pages();
     let add_siblings = |page_number: &PageNumber| {
         let siblings = findings.siblings.get(page_number);

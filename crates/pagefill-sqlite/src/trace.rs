@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use pagefill_format::{PageNumber, btree::DatabaseHeader};
 use pagefill_hrana::Intent;
-use pagefill_volume::{ScanDirection, Snapshot, Volume};
+use pagefill_volume::{Edge, ScanDirection, Snapshot, Volume};
 
 use crate::{
     FileError,
@@ -17,6 +17,8 @@ const SCAN_COST: usize = 96;
 /// What a missing lowest interior page, which is read with its leaves, counts toward a scan and a budget.
 const SUBTREE_SCAN_COST: usize = 24;
 const SUBTREE_BUDGET_COST: usize = 3;
+/// Each edge may cause the read of a part.
+const MAX_EDGE_COUNT: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
@@ -70,6 +72,8 @@ pub(crate) struct Findings {
     pub siblings: BTreeMap<PageNumber, Vec<PageNumber>>,
     /// Overflow and freelist pages.
     pub other_pages: Vec<PageNumber>,
+    /// The steps to missing pages, and from outlines.
+    pub edges: Vec<Edge>,
     pub scan: Option<FoundScan>,
     pub is_over_miss_budget: bool,
     pub is_over_step_budget: bool,
@@ -188,6 +192,13 @@ impl Trace {
         }
     }
 
+    fn record_edge(&mut self, parent: PageNumber, child: PageNumber) {
+        let edges = &mut self.findings.edges;
+        if edges.len() < MAX_EDGE_COUNT && edges.iter().all(|edge| edge.child != child) {
+            edges.push(Edge { parent, child });
+        }
+    }
+
     fn record_miss(&mut self, page_number: PageNumber, is_tree_page: bool, cost: usize) {
         if self.missed_pages.insert(page_number) {
             match is_tree_page {
@@ -228,29 +239,45 @@ impl Trace {
                 },
             );
         }
+        // A missing parent was read as its outline, whose children stand for whole runs.
+        let parent = location
+            .as_ref()
+            .map(|location| location.parent.page_number);
+        let is_anchor = parent.is_some_and(|parent| self.missed_pages.contains(&parent));
+        if let Some(parent) = parent.filter(|_| is_anchor || !is_present) {
+            self.record_edge(parent, page_number);
+        }
         if is_present {
             self.tracker
                 .observe_page(page_number, &page[..self.usable_size], location);
             return Ok(());
         }
-        self.record_miss(
-            page_number,
-            location.is_some(),
-            if is_subtree { SUBTREE_BUDGET_COST } else { 1 },
-        );
         page.fill(0);
+        let has_outline =
+            location.is_some() && volume.read_outline(page_number, &mut page[..self.usable_size]);
+        if has_outline || !is_anchor {
+            self.record_miss(
+                page_number,
+                location.is_some(),
+                if is_subtree { SUBTREE_BUDGET_COST } else { 1 },
+            );
+        }
         match location {
             // A fabricated schema would outlive this speculation in the connection's cache.
             _ if page_number == 1 => return Err(FileError::SpeculationEnded),
             Some(location) if location.get_root() == 1 => {
                 return Err(FileError::SpeculationEnded);
             }
+            Some(_) if has_outline => {
+                self.tracker
+                    .observe_page(page_number, &page[..self.usable_size], location)
+            }
             Some(location) => {
                 let is_index = location
                     .parent
                     .parse()
                     .is_some_and(|parent| !parent.is_table());
-                if (self.fetches_siblings || is_index) && !is_subtree {
+                if (self.fetches_siblings || is_index) && !is_subtree && !is_anchor {
                     // A write may split or merge this leaf, and an index range may run past it.
                     // The siblings are stored beside it, so they seldom take a further request.
                     self.findings

@@ -5,8 +5,8 @@
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use pagefill_format::{
-    BootPack, Epoch, LayerDescriptor, LayerId, LayerKind, LogState, Manifest, PageSource,
-    TenantLifecycle, Txid, envelope::Envelope,
+    BootPack, Divisions, Epoch, LayerDescriptor, LayerId, LayerKind, LogState, Manifest,
+    PageSource, TenantLifecycle, Txid, envelope::Envelope,
 };
 use pagefill_store::Priority;
 use parking_lot::Mutex;
@@ -64,6 +64,7 @@ pub struct CompactionJob {
     compactor: Arc<Compactor>,
     output_id: LayerId,
     input: LayerStack,
+    older_divisions: Vec<Arc<Divisions>>,
     /// The new floor, when the input includes the tail.
     floor: Option<LogState>,
     tail_record_count: u64,
@@ -197,6 +198,9 @@ impl Compactor {
                 page_size: stack.page_size,
                 layers,
             },
+            older_divisions: (stack.layers[..first].iter())
+                .map(|layer| layer.divisions.clone())
+                .collect(),
             floor: includes_tail.then(|| state.clone()),
             // A tail that is compacted before it is due says nothing about the next one.
             tail_record_count: if goal == CompactionGoal::DueTail {
@@ -276,6 +280,7 @@ impl CompactionJob {
         )
         .await?;
         image.layout_hint = Some(compactor.layout_hint.clone());
+        image.older_divisions = self.older_divisions.clone();
         image.apply(&self.input, priority, &|_, _| {}).await?;
         let merged = image
             .upload(bucket, self.output_id, first_txid, priority, &|_, _| {})

@@ -14,7 +14,8 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_format::{
-    FormatError, LayerEncoder, LayerId, LayerImage, PageNumber, PageSize, PageSource, Txid,
+    Divisions, FormatError, LayerEncoder, LayerId, LayerImage, PageNumber, PageSize, PageSource,
+    Txid,
 };
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
@@ -188,6 +189,8 @@ pub(crate) struct Image {
     pub pages: RoaringBitmap,
     /// Consulted for pages outside `pages`, which steer the layout and are never stored.
     pub layout_hint: Option<Arc<dyn PageSource>>,
+    /// Those of the layers that the uploaded layer will lie on, oldest first.
+    pub older_divisions: Vec<Arc<Divisions>>,
 }
 
 impl Image {
@@ -200,6 +203,7 @@ impl Image {
             page_count: 0,
             pages: RoaringBitmap::new(),
             layout_hint: None,
+            older_divisions: Vec::new(),
         }
     }
 
@@ -272,8 +276,11 @@ impl Image {
             self.check_completeness()?;
         }
         let (page_size, page_count, pages) = (self.page_size, self.page_count, self.pages.clone());
-        let create_encoder =
-            move || LayerEncoder::new(id, first_txid, page_count, page_size, pages, Arc::new(self));
+        let older_divisions = self.older_divisions.clone();
+        let create_encoder = move || {
+            LayerEncoder::new(id, first_txid, page_count, page_size, pages, Arc::new(self))
+                .with_older_divisions(older_divisions)
+        };
         let report_pages = |done: u64, total: u64| {
             progress(
                 page_size.to_byte_count(done),

@@ -15,6 +15,7 @@ const READ_CONCURRENCY: usize = 128;
 /// Reads every byte of `layer`, and reports the number of pages read so far.
 async fn verify_layer(layer: &Layer, report_pages: impl Fn(u64)) -> Result<(), StorageError> {
     layer.verify_stored_trailer(Priority::Bulk).await?;
+    layer.verify_index(Priority::Bulk).await?;
     let mut ranges = layer.plan_bulk_reads(&layer.pages, Priority::Bulk).await?;
     // Between the planned reads lie the second copies of interior pages, which no index entry names.
     let (mut offset, frames_end) = (0, layer.get_frame_range().end);

@@ -14,12 +14,6 @@ use roaring::RoaringBitmap;
 
 use crate::{Volume, VolumeError, state::State};
 
-/// A missing lowest interior page is read together with its leaves, up to this size.
-const MAX_DESCENT_BYTES: u64 = 2 << 20;
-/// A descent saves round trips with bytes. Past this much on a server the bytes cost more, and misses use the index.
-pub(crate) const MAX_DESCENT_BYTES_IN_FLIGHT: usize = 12 << 20;
-/// Descents are sent twice while those in flight hold less than this.
-const MAX_DUPLICATED_DESCENT_BYTES: usize = 2 << 20;
 pub(crate) const MAX_READ_BYTES: u64 = 2 << 20;
 /// More misses than this at once are a bulk access: they are coalesced widely and sent as prefetch.
 const MAX_URGENT_PAGE_COUNT: usize = 128;
@@ -41,7 +35,7 @@ pub(crate) struct PendingReads(Mutex<BTreeMap<(LayerId, u64, u64), PendingRead>>
 
 impl PendingReads {
     /// Returns a read that covers `range`, if one starts at or just before it.
-    fn find(&self, layer_id: LayerId, range: &Range<u64>) -> Option<PendingRead> {
+    pub fn find(&self, layer_id: LayerId, range: &Range<u64>) -> Option<PendingRead> {
         let reads = self.0.lock();
         let mut earlier_reads = reads
             .range((layer_id, 0, 0)..=(layer_id, range.start, u64::MAX))
@@ -154,56 +148,20 @@ impl Volume {
         read
     }
 
-    /// Starts reading the subtree of `root` in every layer that has part of it. That takes no index,
-    /// and brings the leaf that the query reads next.
-    fn start_descent(
+    /// Starts reading the overflow chains of `pages`, which a query would miss a round trip later.
+    /// An older version of a page names most of the same chains, so every layer is asked.
+    fn start_chain_reads(
         self: &Arc<Self>,
         stack: &LayerStack,
-        root: PageNumber,
-    ) -> Option<Vec<PendingRead>> {
-        let is_small = |start: u64, end: u64| end - start <= MAX_DESCENT_BYTES;
-        let find_range = |layer: &Layer| {
-            let extent = layer
-                .find_subtree(root)
-                .filter(|extent| is_small(extent.start, extent.leaf_end))?;
-            Some(
-                extent.start..if is_small(extent.start, extent.end) {
-                    extent.end
-                } else {
-                    extent.leaf_end
-                },
-            )
-        };
-        let ranges: Vec<_> = stack
-            .layers
-            .iter()
-            .filter_map(|layer| Some((layer, find_range(layer)?)))
-            .collect();
-        let mut reads = Vec::new();
-        for (layer, range) in &ranges {
-            let pending = self.pending_reads.find(layer.get_id(), range);
-            let read = pending.or_else(|| {
-                let budget = self.limits.descent_bytes.clone();
-                let permit = budget
-                    .clone()
-                    .try_acquire_many_owned((range.end - range.start) as u32)
-                    .ok()?;
-                let is_duplicated = MAX_DESCENT_BYTES_IN_FLIGHT - budget.available_permits()
-                    <= MAX_DUPLICATED_DESCENT_BYTES;
-                let priority = match is_duplicated {
-                    true => Priority::Urgent,
-                    false => Priority::Commit,
-                };
-                let read = self.start_read(layer, range.clone(), 0, priority);
-                tokio::spawn(read.clone().map(move |_| drop(permit)));
-                Some(read)
-            });
-            reads.push(read?);
+        pages: &RoaringBitmap,
+        priority: Priority,
+    ) {
+        for layer in &stack.layers {
+            let chains = pages.iter().filter_map(|page| layer.locate_chains(page));
+            for range in layer.coalesce_frames(chains.collect(), URGENT_GAP_BYTES, MAX_READ_BYTES) {
+                drop(self.start_read(layer, range, 0, priority));
+            }
         }
-        stack
-            .find_layer(root)
-            .and_then(|layer| find_range(layer))
-            .map(|_| reads)
     }
 
     async fn fetch_once(
@@ -225,6 +183,9 @@ impl Volume {
                 Some(reads) => descents.extend(reads),
                 None => drop(indexed_pages.insert(page_number)),
             }
+        }
+        if !is_bulk {
+            self.start_chain_reads(stack, &indexed_pages, priority);
         }
         let (assignments, unassigned_pages) = stack.assign_pages(indexed_pages);
         check_unassigned_pages(&unassigned_pages)?;

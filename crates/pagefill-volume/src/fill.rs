@@ -15,8 +15,7 @@ use roaring::{MultiOps, RoaringBitmap};
 use tokio::sync::Semaphore;
 
 use crate::{
-    Volume, VolumeError,
-    fetch::{MAX_DESCENT_BYTES_IN_FLIGHT, check_unassigned_pages},
+    Volume, VolumeError, descent::MAX_DESCENT_BYTES_IN_FLIGHT, fetch::check_unassigned_pages,
 };
 
 const READS_PER_VOLUME: usize = 128;

@@ -5,6 +5,7 @@
 //! base, so a backup page can never replace a newer write.
 
 mod checkpoint;
+mod descent;
 mod error;
 mod fetch;
 mod fill;
@@ -16,6 +17,7 @@ mod snapshot;
 mod state;
 mod volume;
 
+pub use descent::Edge;
 pub use error::VolumeError;
 pub use fetch::FetchOptions;
 pub use fill::BackgroundLimits;

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     BackgroundLimits, Change, VolumeError,
+    descent::RecentParts,
     fetch::PendingReads,
     hot_set::HotSet,
     local_file::{LocalFile, Presence},
@@ -33,6 +34,7 @@ pub struct Volume {
     pub(crate) file_lock: Mutex<()>,
     pub(crate) sync_lock: Mutex<()>,
     pub(crate) pending_reads: PendingReads,
+    pub(crate) recent_parts: RecentParts,
     pub(crate) hot_set: Mutex<HotSet>,
     pub(crate) limits: Arc<BackgroundLimits>,
     /// Notified when pages become readable.
@@ -116,6 +118,7 @@ impl Volume {
             file_lock: Mutex::default(),
             sync_lock: Mutex::default(),
             pending_reads: PendingReads::default(),
+            recent_parts: RecentParts::default(),
             hot_set: Mutex::default(),
             limits,
             pages_arrived: Notify::new(),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use pagefill_format::{
     PageNumber,
-    page_index::{BLOCK_BYTES, ENTRIES_PER_BLOCK, IndexBlock},
+    page_index::{BLOCK_BYTES, ENTRIES_PER_BLOCK, IndexBlock, get_index_length},
 };
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
@@ -47,6 +47,21 @@ impl Layer {
             .collect())
     }
 
+    /// Reads the whole index, and fails unless every block has a valid checksum.
+    pub(crate) async fn verify_index(&self, priority: Priority) -> Result<(), StorageError> {
+        let verify_range = async |range| self.read_blocks(range, priority).await.map(drop);
+        stream::iter(self.split_index_range())
+            .map(Ok)
+            .try_for_each_concurrent(INDEX_READ_CONCURRENCY, verify_range)
+            .await
+    }
+
+    fn split_index_range(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let end = self.index_range.end;
+        let starts = self.index_range.clone().step_by(INDEX_READ_BYTES as usize);
+        starts.map(move |start| start..(start + INDEX_READ_BYTES).min(end))
+    }
+
     fn get_local_block(&self, block_number: u64) -> Option<Bytes> {
         let range = self.get_block_range(block_number);
         let read_from_file = || {
@@ -66,7 +81,7 @@ impl Layer {
     }
 
     /// Returns whether `locate_pages` needs no request.
-    fn is_index_local(&self) -> bool {
+    pub fn is_index_local(&self) -> bool {
         self.index_range.start >= self.descriptor.trailer_offset || self.index_file.get().is_some()
     }
 
@@ -89,9 +104,8 @@ impl Layer {
             return Ok(());
         }
         let file = Arc::new(create_unlinked_file(directory).await?);
-        let copy_blocks = async |start: u64| {
+        let copy_blocks = async |range| {
             let _read = read_limit.acquire().await;
-            let range = start..(start + INDEX_READ_BYTES).min(self.index_range.end);
             let (blocks, file) = (self.read_blocks(range, priority).await?, file.clone());
             let write = move || {
                 blocks
@@ -102,8 +116,7 @@ impl Layer {
                 .await
                 .map_err(StorageError::for_path(directory))
         };
-        let starts = self.index_range.clone().step_by(INDEX_READ_BYTES as usize);
-        stream::iter(starts)
+        stream::iter(self.split_index_range())
             .map(Ok)
             .try_for_each_concurrent(INDEX_READ_CONCURRENCY, copy_blocks)
             .await?;
@@ -165,6 +178,19 @@ impl Layer {
             }
         }
         Ok(frames)
+    }
+
+    /// Returns the frames of the overflow chains of a page, if a local block of the index has them.
+    pub fn locate_chains(&self, page_number: PageNumber) -> Option<Range<u64>> {
+        let index_length = self.index_range.end - self.index_range.start;
+        if index_length <= get_index_length(self.pages.len()) || !self.pages.contains(page_number) {
+            return None;
+        }
+        let position = self.pages.len() + self.pages.rank(page_number) - 1;
+        let block_number = position / ENTRIES_PER_BLOCK;
+        let block = self.get_local_block(block_number)?;
+        let block = IndexBlock::parse(self.get_id(), block_number, &block).ok()?;
+        block.get_frame_range(position, self.index_range.start).ok()
     }
 
     /// Returns reads of about `BULK_READ_BYTES` or less that cover `pages`, in storage order.

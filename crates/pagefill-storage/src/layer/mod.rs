@@ -12,8 +12,8 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use pagefill_format::{
-    FormatError, LayerDescriptor, LayerId, LayerImage, LayerKind, LayerSummary, PageNumber,
-    PageSize, SEGMENT_BYTES, Subtree,
+    Divisions, FormatError, LayerDescriptor, LayerId, LayerImage, LayerKind, LayerSummary,
+    PageNumber, PageSize, SEGMENT_BYTES, Subtree,
     envelope::Envelope,
     frame::{Frame, measure_whole_frames},
     page_index::{BLOCK_BYTES, IndexBlock, get_index_length},
@@ -42,6 +42,7 @@ pub struct Layer {
     pub descriptor: LayerDescriptor,
     pub pages: RoaringBitmap,
     pub skeleton_pages: RoaringBitmap,
+    pub divisions: Arc<Divisions>,
     pub(crate) trailer: Bytes,
     bucket: TenantBucket,
     page_size: PageSize,
@@ -198,6 +199,8 @@ impl Layer {
         let is_consistent = trailer.len() as u64 == descriptor.length - descriptor.trailer_offset
             && summary.nonce == descriptor.id.nonce
             && end <= summary.index_offset
+            && (summary.divisions.parts.iter())
+                .all(|part| part.offset.saturating_add(part.length) <= summary.index_offset)
             && !summary.pages.contains(0)
             && boot_frames
                 .keys()
@@ -208,7 +211,9 @@ impl Layer {
                     .pages
                     .iter()
                     .all(|page_number| boot_frames.contains_key(&page_number)),
-                index_length => index_length == Some(get_index_length(summary.pages.len())),
+                index_length => [1, 2].iter().any(|entries_per_page| {
+                    index_length == Some(get_index_length(entries_per_page * summary.pages.len()))
+                }),
             };
         is_consistent.then_some(()).ok_or_else(reject)?;
         // An index in the trailer is never read again, so damage in transit must be found now.
@@ -218,6 +223,7 @@ impl Layer {
             descriptor,
             pages: summary.pages,
             skeleton_pages: summary.skeleton_pages,
+            divisions: summary.divisions.into(),
             trailer,
             bucket,
             page_size,

@@ -103,15 +103,7 @@ async fn commit_sql(owner: &mut Owner, sql: &str) {
         .unwrap()
         .execute_batch(sql)
         .unwrap();
-    let pages = Pages::read(file.path(), PAGE_SIZE);
-    let page_count = pages.count_pages();
-    let changed = (1..)
-        .zip(pages.0)
-        .filter(|(number, page)| owner.get_pages().0.get(*number as usize - 1) != Some(page));
-    let write = Write {
-        pages: changed.collect(),
-        page_count,
-    };
+    let write = owner.get_pages().diff(Pages::read(file.path(), PAGE_SIZE));
     let (position, LogRecord::Commit(mut commit)) = owner.prepare_record(&write, 1).await else {
         unreachable!()
     };

@@ -169,6 +169,18 @@ impl Pages {
         }
     }
 
+    /// Returns the write that turns these pages into `newer`.
+    pub fn diff(&self, newer: Self) -> Write {
+        let page_count = newer.count_pages();
+        let changed = (1..)
+            .zip(newer.0)
+            .filter(|(number, page)| self.0.get(*number as usize - 1) != Some(page));
+        Write {
+            pages: changed.collect(),
+            page_count,
+        }
+    }
+
     pub fn apply(&mut self, write: &Write) {
         self.0.resize(write.page_count as usize, Bytes::new());
         for (page_number, page) in &write.pages {
