@@ -12,7 +12,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use rusqlite::backup::{Backup, StepResult};
@@ -61,6 +61,10 @@ impl StableImage {
                 });
             }
             Err(error) if requires_write_access(&error) => recover_copy(&source_path, copy_path)?,
+            Err(error) if error.sqlite_error_code() == Some(ErrorCode::NotADatabase) => bail!(
+                "the file is not a database; decrypt or decompress it, or load a SQL dump with \
+                 `sqlite3 NEW.db < FILE`"
+            ),
             Err(error) => return Err(error.into()),
         }
         Ok(Self {
