@@ -16,7 +16,7 @@ p99 of a 4 KiB read on idle links, and requests for each read, from `fill_conten
 
 Against the stand-in, duplicates took idle p99 from 83 to 78 ms. On the uniform profile they gain little for one request, and more over a chain, because the median falls from 55 to 45 ms (computed). A late duplicate gains nothing there. On a long tail both matter.
 
-`Urgent` uses both kinds. `Commit` and `Prefetch` use only the late one, since commits are the steady cost and a PUT costs about twelve GETs. The background classes use neither.
+`Urgent` uses both kinds. `Commit` and `Prefetch` use only the late one, since commits are the steady cost and a PUT costs about twelve GETs. The background classes use neither. A busy tenant's small records use `PipelinedCommit`, which is always sent twice; see [commit latency](commit-latency.md).
 
 ## Budgets
 

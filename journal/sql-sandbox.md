@@ -74,3 +74,13 @@ a transaction get a keepalive request every 3 s.
 libsql-client-ts's own suite (commit 889a2ec, `SERVER=test_v2`) passed on its first run against a
 backend over plain SQLite: 140 tests over HTTP, 139 over WebSocket, none failing. The six WebSocket
 tests that need the Python test server's `.close_ws` and `.close_tcp` commands were filtered out.
+
+## Limits on a transaction's time and on temporary files
+
+A client that kept sending statements could hold the write lock for ever, and a sort could fill `TMPDIR`.
+
+- **Interrupting the running statement** at the transaction's deadline was rejected. SQLite then rolls back and returns to autocommit mode, so the client's remaining statements would commit one by one. Closing the stream has the same fault if a client takes a null baton for a new stream. The check is therefore between statements, and a timed-out transaction releases its locks but refuses everything until `ROLLBACK`.
+- **`PRAGMA temp.max_page_count`** bounds temporary tables only, and `temp_store = MEMORY` would charge sorts to the heap that all tenants share. The VFS now serves temporary files itself and counts their lengths. SQLite does not tell `xOpen` which connection asks, so the limit is for the server, with a quarter for one file: a runaway sort fails before its neighbours do. One tenant with several open streams can still take it all.
+- The first version missed the second copy of a cursor, on the server that received the request. That is the one that a slow client keeps.
+
+Timing requests of unusual shapes found one quadratic cost of ours. 30,000 named arguments took 16 s, as each searched SQLite's list of names five times. With a hash map they take 3.9 s; Python's `sqlite3` takes 5.1 s, because SQLite's parser searches the same list.
