@@ -30,7 +30,7 @@ const FIRST_PING_DELAY: Duration = Duration::from_millis(1);
 /// The time between pings of a peer that something waits on, once it has answered one.
 const PING_INTERVAL: Duration = Duration::from_millis(20);
 const DOWN_PING_INTERVAL: Duration = Duration::from_millis(100);
-const MIN_SILENCE_TICK: Duration = Duration::from_millis(1);
+const MIN_SILENCE_TICK: Duration = Duration::from_millis(3);
 /// After this the peer's connections are closed, so that no call waits out TCP's retransmission backoff.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Silence after which a peer is avoided.
@@ -197,7 +197,9 @@ impl Peers {
     /// Returns the silence after which a request also goes to the next server. For a read that
     /// costs only duplicate work, and a standby that is asked to take over waits for more itself.
     pub fn get_suspicion_silence(&self) -> Duration {
-        (3 * *self.mean_round_trip.lock()).clamp(MIN_SUSPICION_SILENCE, MAX_SUSPICION_SILENCE)
+        // Whole steps, so that a ping's first tick and its waiters agree although the mean moves.
+        let step_count = (3 * *self.mean_round_trip.lock()).div_duration_f64(MIN_SUSPICION_SILENCE);
+        (MIN_SUSPICION_SILENCE * (step_count as u32 + 1)).min(MAX_SUSPICION_SILENCE)
     }
 
     pub async fn wait_for_suspicion(self: &Arc<Self>, peer: &NodeIdentity) {
@@ -265,10 +267,13 @@ impl Peers {
         // Silence is counted in ticks, so that a pause of this process does not count against the peer.
         let mut silence = Duration::ZERO;
         let count_silence = async {
+            // A busy runtime delays every tick, so suspicion takes only one.
+            let mut tick = self.get_suspicion_silence();
             while silence < PING_TIMEOUT {
-                let tick = MIN_SILENCE_TICK.max(silence / 8);
-                sleep(tick).await;
-                silence += tick + Duration::from_millis(1);
+                // The timer rounds up by about a millisecond.
+                sleep(tick - Duration::from_millis(1)).await;
+                silence += tick;
+                tick = MIN_SILENCE_TICK.max(silence / 8);
                 health.send_modify(|health| health.silence = health.silence.max(silence));
             }
             self.transport.disconnect(&peer.address);

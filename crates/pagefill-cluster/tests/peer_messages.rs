@@ -3,25 +3,21 @@
 
 #[path = "../../pagefill-storage/tests/fuzz/mutation.rs"]
 mod mutation;
+mod support;
 
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use clap::Parser;
 use futures::future::join_all;
 use mutation::{BoundedAllocator, mutate_bytes};
-use pagefill_cluster::{CallError, Lane, Node, NodeOptions, Operation, Transport};
-use pagefill_hrana::Access;
-use pagefill_store::Store;
-use parking_lot::Mutex;
+use pagefill_cluster::{Node, Operation};
+use support::{execute_sql, start_cluster};
 use tokio::time::{sleep, timeout};
 
 #[global_allocator]
@@ -33,38 +29,6 @@ const MESSAGES_PER_BATCH: usize = 250;
 /// A valid request may wait long, for example for a server that does not exist.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(50);
 
-#[derive(Parser)]
-struct Arguments {
-    #[command(flatten)]
-    options: NodeOptions,
-}
-
-/// Opens no socket: an address that is not a key of `nodes` is unreachable.
-#[derive(Default)]
-struct RecordingNetwork {
-    nodes: Mutex<BTreeMap<String, Weak<Node>>>,
-    /// The last message of each length, which gives rare kinds as much weight as pings.
-    messages: Mutex<BTreeMap<usize, (Weak<Node>, Bytes)>>,
-}
-
-#[async_trait]
-impl Transport for RecordingNetwork {
-    async fn call(&self, address: &str, _: Lane, message: Bytes) -> Result<Bytes, CallError> {
-        let node = self
-            .nodes
-            .lock()
-            .get(address)
-            .and_then(Weak::upgrade)
-            .ok_or(CallError::NotSent)?;
-        self.messages
-            .lock()
-            .insert(message.len(), (Arc::downgrade(&node), message.clone()));
-        Ok(node.handle_message(message).await)
-    }
-
-    fn disconnect(&self, _: &str) {}
-}
-
 async fn generate_traffic(nodes: &[Arc<Node>]) {
     let tenant = "app".parse().unwrap();
     nodes[0].create_tenant(&tenant).await.unwrap();
@@ -74,14 +38,7 @@ async fn generate_traffic(nodes: &[Arc<Node>]) {
         "SELECT count(*) FROM item",
     ] {
         for node in nodes {
-            let request = serde_json::json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]});
-            node.execute(
-                &tenant,
-                serde_json::from_value(request).unwrap(),
-                Access::ReadWrite,
-            )
-            .await
-            .unwrap();
+            execute_sql(node, &tenant, sql).await.unwrap();
             node.run_operation(&tenant, Operation::Compact)
                 .await
                 .unwrap();
@@ -95,38 +52,12 @@ async fn generate_traffic(nodes: &[Arc<Node>]) {
 
 /// Returns how many messages were rejected as malformed, and how many were not.
 async fn run_cluster(directory: &std::path::Path) -> [usize; 2] {
-    let (store, network, mut nodes) = (
-        Store::new_in_memory(),
-        Arc::new(RecordingNetwork::default()),
-        Vec::new(),
-    );
-    for id in ["a", "b", "c"] {
-        let data_directory = directory.join(id);
-        let arguments = [
-            "test",
-            "--node-id",
-            id,
-            "--rack",
-            id,
-            "--data-dir",
-            data_directory.to_str().unwrap(),
-        ];
-        let node = Node::new(
-            store.clone(),
-            Arguments::parse_from(arguments).options,
-            id.into(),
-            network.clone(),
-        )
-        .unwrap();
-        network
-            .nodes
-            .lock()
-            .insert(id.into(), Arc::downgrade(&node));
-        node.join().await.unwrap();
-        nodes.push(node);
-    }
+    let (network, nodes) = start_cluster(directory, 3).await;
     generate_traffic(&nodes).await;
-    let corpus: Vec<_> = network.messages.lock().values().cloned().collect();
+    // The last message of each length, which gives rare kinds as much weight as pings.
+    let messages = network.messages.lock().clone().into_iter();
+    let messages: BTreeMap<_, _> = messages.map(|entry| (entry.1.len(), entry)).collect();
+    let corpus: Vec<_> = messages.into_values().collect();
     assert!(
         corpus.len() >= 8,
         "only {} kinds of message were recorded",
@@ -134,17 +65,14 @@ async fn run_cluster(directory: &std::path::Path) -> [usize; 2] {
     );
 
     let send_mutation = async || {
-        let (node, message) = fastrand::choice(&corpus).unwrap();
+        let (id, message) = fastrand::choice(&corpus).unwrap();
+        let node = &nodes[id.parse::<usize>().unwrap()];
         // The incarnation is kept, as a message for another one is dropped unread.
         let body = postcard::take_from_bytes::<u64>(message).unwrap().1;
         let mut mutated = body.to_vec();
         mutate_bytes(&mut mutated);
         let message = [&message[..message.len() - body.len()], &mutated].concat();
-        let reply = timeout(
-            REPLY_TIMEOUT,
-            node.upgrade().unwrap().handle_message(message.into()),
-        )
-        .await;
+        let reply = timeout(REPLY_TIMEOUT, node.handle_message(message.into())).await;
         reply.is_ok_and(|reply| {
             String::from_utf8_lossy(&reply).contains("peer message is malformed")
         })

@@ -1,0 +1,103 @@
+//! Which servers a request reaches when its owner falls silent. Time is virtual.
+
+mod support;
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::future::try_join_all;
+use pagefill_cluster::Node;
+use pagefill_format::TenantName;
+use support::{Network, execute_sql, start_cluster};
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+
+/// Long enough for a standby to load and for a sweep of the members.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+
+struct Fixture {
+    network: Arc<Network>,
+    nodes: Vec<Arc<Node>>,
+    tenant: TenantName,
+    _directory: TempDir,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let (network, nodes) = start_cluster(directory.path(), 12).await;
+        let tenant = "app".parse().unwrap();
+        nodes[0].create_tenant(&tenant).await.unwrap();
+        execute_sql(&nodes[0], &tenant, "CREATE TABLE item (body)")
+            .await
+            .unwrap();
+        sleep(SETTLING_TIME).await;
+        Self {
+            network,
+            nodes,
+            tenant,
+            _directory: directory,
+        }
+    }
+
+    async fn get_owner_and_standby(&self) -> [String; 2] {
+        let status = self.nodes[0].get_tenant_status(&self.tenant).await.unwrap();
+        [status.owner.unwrap(), status.standby.unwrap()]
+    }
+
+    fn get_node(&self, id: &str) -> &Node {
+        &self.nodes[id.parse::<usize>().unwrap()]
+    }
+
+    /// Returns the servers, other than `excluded_ids`, that have never routed a request.
+    fn list_new_routers(&self, excluded_ids: &[String]) -> Vec<&Node> {
+        let ids = (1..self.nodes.len()).map(|index| index.to_string());
+        ids.filter(|id| !excluded_ids.contains(id))
+            .map(|id| self.get_node(&id))
+            .collect()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_read_through_any_server_reaches_only_the_owner_and_standby() {
+    const SQL: &str = "SELECT count(*) AS row_count FROM item";
+    let fixture = Fixture::start().await;
+    let ids = fixture.get_owner_and_standby().await;
+    fixture.network.silent_ids.lock().insert(ids[0].clone());
+    let started_at = Instant::now();
+    let routers = fixture.list_new_routers(&ids).into_iter();
+    let reads = routers.map(|router| execute_sql(router, &fixture.tenant, SQL));
+    for response in try_join_all(reads).await.unwrap() {
+        assert!(response.contains("row_count"), "{response}");
+    }
+    assert!(started_at.elapsed() < Duration::from_millis(20));
+
+    let messages = fixture.network.messages.lock();
+    let reads = messages
+        .iter()
+        .filter(|(_, message)| String::from_utf8_lossy(message).contains(SQL));
+    let destinations: BTreeSet<_> = reads.map(|(destination, _)| destination.clone()).collect();
+    assert_eq!(destinations, ids.into());
+}
+
+/// The routers' copy of the route is older than the receipts that the log keeps.
+#[tokio::test(start_paused = true)]
+async fn write_with_an_old_route_has_a_known_outcome_after_a_failover() {
+    const SQL: &str = "INSERT INTO item VALUES (1)";
+    let fixture = Fixture::start().await;
+    let ids = fixture.get_owner_and_standby().await;
+    let (owner, tenant) = (fixture.get_node(&ids[0]), &fixture.tenant);
+    // The writes then fall between two sweeps.
+    sleep(Duration::from_millis(350)).await;
+    for _ in 0..5 {
+        try_join_all((0..500).map(|_| execute_sql(owner, tenant, SQL)))
+            .await
+            .unwrap();
+    }
+    fixture.network.silent_ids.lock().insert(ids[0].clone());
+    let router = fixture.list_new_routers(&ids)[0];
+    execute_sql(router, tenant, SQL).await.unwrap();
+    let response = execute_sql(router, tenant, "SELECT count(*) FROM item")
+        .await
+        .unwrap();
+    assert!(response.contains("\"2501\""), "{response}");
+}

@@ -1,0 +1,95 @@
+//! A cluster in one process, on an in-memory store. It opens no socket.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::{Arc, Weak},
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use clap::Parser;
+use pagefill_cluster::{CallError, Lane, Node, NodeOptions, RequestError, Transport};
+use pagefill_format::TenantName;
+use pagefill_hrana::Access;
+use pagefill_store::Store;
+use parking_lot::Mutex;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: NodeOptions,
+}
+
+/// A server's address is its node id.
+#[derive(Default)]
+pub struct Network {
+    pub nodes: Mutex<BTreeMap<String, Weak<Node>>>,
+    /// The destination and contents of every message.
+    pub messages: Mutex<Vec<(String, Bytes)>>,
+    /// Calls to and from these servers never end.
+    pub silent_ids: Mutex<BTreeSet<String>>,
+}
+
+struct NodeTransport {
+    network: Arc<Network>,
+    id: String,
+}
+
+#[async_trait]
+impl Transport for NodeTransport {
+    async fn call(&self, address: &str, _: Lane, message: Bytes) -> Result<Bytes, CallError> {
+        let network = &self.network;
+        let node = network.nodes.lock().get(address).and_then(Weak::upgrade);
+        let node = node.ok_or(CallError::NotSent)?;
+        (network.messages.lock()).push((address.to_owned(), message.clone()));
+        let is_silent = |id| network.silent_ids.lock().contains(id);
+        if is_silent(address) || is_silent(&self.id) {
+            return std::future::pending().await;
+        }
+        Ok(node.handle_message(message).await)
+    }
+
+    fn disconnect(&self, _: &str) {}
+}
+
+/// Starts `node_count` servers, named by their indexes, each in a rack of its own.
+pub async fn start_cluster(directory: &Path, node_count: usize) -> (Arc<Network>, Vec<Arc<Node>>) {
+    let (store, network) = (Store::new_in_memory(), Arc::new(Network::default()));
+    let mut nodes = Vec::new();
+    for id in (0..node_count).map(|index| index.to_string()) {
+        let data_directory = directory.join(&id);
+        let data_directory = data_directory.to_str().unwrap();
+        let arguments = [
+            "test",
+            "--node-id",
+            &id,
+            "--rack",
+            &id,
+            "--data-dir",
+            data_directory,
+        ];
+        let options = Arguments::parse_from(arguments).options;
+        let transport = Arc::new(NodeTransport {
+            network: network.clone(),
+            id: id.clone(),
+        });
+        let node = Node::new(store.clone(), options, id.clone(), transport).unwrap();
+        network.nodes.lock().insert(id, Arc::downgrade(&node));
+        node.join().await.unwrap();
+        nodes.push(node);
+    }
+    (network, nodes)
+}
+
+/// Returns the JSON response to `sql`.
+pub async fn execute_sql(
+    node: &Node,
+    tenant: &TenantName,
+    sql: &str,
+) -> Result<String, RequestError> {
+    let request = serde_json::json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]});
+    let request = serde_json::from_value(request).unwrap();
+    let response = node.execute(tenant, request, Access::ReadWrite).await?;
+    Ok(String::from_utf8(response.into()).unwrap())
+}
