@@ -2,7 +2,7 @@
 
 mod support;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use pagefill_cluster::Node;
@@ -58,13 +58,14 @@ impl Fixture {
 }
 
 #[tokio::test(start_paused = true)]
-async fn first_read_through_any_server_reaches_only_the_owner_and_standby() {
+async fn first_read_through_any_server_goes_once_to_the_owner_and_once_to_the_standby() {
     const SQL: &str = "SELECT count(*) AS row_count FROM item";
     let fixture = Fixture::start().await;
     let ids = fixture.get_owner_and_standby().await;
     fixture.network.silent_ids.lock().insert(ids[0].clone());
     let started_at = Instant::now();
     let routers = fixture.list_new_routers(&ids).into_iter();
+    let router_count = routers.len();
     let reads = routers.map(|router| execute_sql(router, &fixture.tenant, SQL));
     for response in try_join_all(reads).await.unwrap() {
         assert!(response.contains("row_count"), "{response}");
@@ -75,8 +76,11 @@ async fn first_read_through_any_server_reaches_only_the_owner_and_standby() {
     let reads = messages
         .iter()
         .filter(|(_, message)| String::from_utf8_lossy(message).contains(SQL));
-    let destinations: BTreeSet<_> = reads.map(|(destination, _)| destination.clone()).collect();
-    assert_eq!(destinations, ids.into());
+    let mut read_counts = BTreeMap::new();
+    for (destination, _) in reads {
+        *read_counts.entry(destination.clone()).or_insert(0) += 1;
+    }
+    assert_eq!(read_counts, ids.map(|id| (id, router_count)).into());
 }
 
 /// The routers' copy of the route is older than the receipts that the log keeps.
