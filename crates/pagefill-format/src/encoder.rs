@@ -31,6 +31,8 @@ const SUBTREES_PER_ORDERED_PAGE: u64 = 8;
 /// The index locates overflow chains if at least one page in this many has any.
 const PAGES_PER_INDEXED_CHAIN: usize = 50;
 const MAX_INDEXED_CHAIN_BYTES: u64 = 256 << 10;
+/// A standby keeps whole small trees, up to a tenth of its budget of 2%.
+const PAGES_PER_SMALL_TREE_PAGE: usize = 500;
 const FRAMES_PER_BATCH: usize = 2048;
 pub(crate) const MIN_FRAMES_PER_THREAD: usize = 32;
 const SUBTREES_PER_BATCH: usize = 64;
@@ -89,6 +91,11 @@ impl LayerEncoder {
             layout.subtree_roots.clear();
             layout.trees.clear();
         }
+        let small_tree_page_count = pages.len() as usize / PAGES_PER_SMALL_TREE_PAGE;
+        let small_tree_leaves = match first_txid {
+            1 => layout.list_small_tree_leaves(&*source, small_tree_page_count) & &pages,
+            _ => RoaringBitmap::new(),
+        };
         let mut interior_pages: Vec<_> = layout.ancestors.values().flatten().copied().collect();
         interior_pages.sort_unstable();
         interior_pages.extend(&layout.subtree_roots);
@@ -121,7 +128,7 @@ impl LayerEncoder {
             summary: LayerSummary {
                 nonce: id.nonce,
                 pages,
-                skeleton_pages: boot_pages.iter().collect(),
+                skeleton_pages: small_tree_leaves | RoaringBitmap::from_iter(&boot_pages),
                 ..LayerSummary::default()
             },
             boot_pages,

@@ -141,7 +141,7 @@ pub struct Subtree {
 pub struct LayerSummary {
     pub nonce: u64,
     pub pages: RoaringBitmap,
-    /// Interior and boot pages: what a standby keeps regardless of traffic.
+    /// Interior pages, boot pages and small trees: what a standby keeps regardless of traffic.
     pub skeleton_pages: RoaringBitmap,
     pub subtrees: Vec<Subtree>,
     /// The index ends at `boot_offset`. It is empty when every page is a boot page.

@@ -22,6 +22,7 @@ const BOOT_LEVEL_BYTES_PER_CHILD: usize = 4 << 10;
 const MAX_BOOT_OVERFLOW_BYTES_PER_TREE: usize = 128 << 10;
 /// Statistics tables are read whole when a connection loads the schema.
 const MAX_STATISTICS_PAGE_COUNT: usize = 256;
+const MIN_SMALL_TREE_FAN_OUT: usize = 16;
 
 pub trait PageSource: Send + Sync {
     /// Returns the contents of a page, or why they are unavailable.
@@ -255,6 +256,30 @@ impl Layout {
             boot_pages.extend(chains);
         }
         self.boot_pages.extend(boot_pages);
+    }
+
+    /// Returns the leaves of the smallest trees, as far as they fit in `max_page_count`. Such a tree
+    /// is often a directory or a lookup table, and so a step on the way of many queries.
+    pub(crate) fn list_small_tree_leaves(
+        &self,
+        source: &dyn PageSource,
+        max_page_count: usize,
+    ) -> RoaringBitmap {
+        let list_leaves = |(root, height): &(PageNumber, usize)| {
+            let list_level = |depth| list_tree_level(source, self.usable_size, *root, depth);
+            // Each interior page has several children, so a wide level rules the tree out unread.
+            (1..*height)
+                .all(|depth| list_level(depth).len() * MIN_SMALL_TREE_FAN_OUT <= max_page_count)
+                .then(|| list_level(*height))
+        };
+        let mut trees: Vec<_> = self.trees.iter().filter_map(list_leaves).collect();
+        trees.sort_by_key(Vec::len);
+        let mut page_count = 0;
+        let fits = |leaves: &Vec<_>| {
+            page_count += leaves.len();
+            page_count <= max_page_count
+        };
+        trees.into_iter().take_while(fits).flatten().collect()
     }
 
     pub(crate) fn list_leaves(

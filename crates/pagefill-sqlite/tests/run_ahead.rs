@@ -22,12 +22,14 @@ const SCHEMA: &str = "
     CREATE TABLE events (id INTEGER PRIMARY KEY, kind INTEGER, payload TEXT);
     CREATE INDEX events_by_kind ON events (kind);
     CREATE TABLE documents (id INTEGER PRIMARY KEY, body TEXT);
+    CREATE TABLE regions (id INTEGER PRIMARY KEY, name TEXT);
     CREATE TEMP TABLE series AS
         WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 40000) SELECT n FROM series;
     INSERT INTO orders SELECT n, n % 2000, printf('%x', n * 2654435761 % 4294967291), printf('%0100d', n) FROM series;
     INSERT INTO products SELECT n, printf('%060d', n) FROM series;
     INSERT INTO items SELECT n, line, (n * 7919 + line * 10007) % 40000 + 1 FROM series, (SELECT n AS line FROM series LIMIT 3);
     INSERT INTO events SELECT n * 2654435761 % 4294967291 * 1000003, n % 2000, printf('%0100d', n) FROM series;
+    INSERT INTO regions SELECT n, printf('%0100d', n) FROM series LIMIT 200;
     INSERT INTO documents SELECT n, printf('%030000d', n) FROM series LIMIT 200;";
 
 struct Fixture {
@@ -139,7 +141,9 @@ async fn serial_misses_follow_the_dependency_depth() {
     let fixture = Fixture::new(SCHEMA).await;
     let join = "SELECT orders.note, products.name FROM orders JOIN items ON order_id = orders.id
         JOIN products ON products.id = product WHERE customer = 77";
-    let cases: [(&[&str], u32); 8] = [
+    let cases: [(&[&str], u32); 9] = [
+        // A standby holds so small a table whole.
+        (&["SELECT name FROM regions WHERE id = 123"], 0),
         (&["SELECT note FROM orders WHERE id = 12345"], 1),
         (&["SELECT note FROM orders WHERE customer = 77"], 3),
         (
