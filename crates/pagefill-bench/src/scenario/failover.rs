@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Further tenants, opened once the survivors run, which reveal false failovers
     #[arg(long, default_value_t = 12)]
     other_tenants: usize,
+    /// Fill the further tenants from before the fault, so that it meets saturated links
+    #[arg(long)]
+    fill_other_tenants: bool,
     /// Repeat with a new cluster until there are this many first requests for each kind
     #[arg(long, default_value_t = 1000)]
     samples: u64,
@@ -121,6 +124,11 @@ async fn run_round(environment: &Environment, arguments: &Arguments) -> Result<R
         .wait_for_standbys(&tenants, arguments.standby_timeout)
         .await?;
     tracing::debug!("standbys ready");
+    if arguments.fill_other_tenants {
+        survivors
+            .run_action(&tenants[arguments.tenants..], "fill/resume")
+            .await?;
+    }
 
     let lost_servers = &deployment.cluster.servers[..arguments.lost_servers];
     let load = FaultLoad {
