@@ -33,6 +33,8 @@ const PAGES_PER_INDEXED_CHAIN: usize = 50;
 const MAX_INDEXED_CHAIN_BYTES: u64 = 256 << 10;
 /// A standby keeps whole small trees, up to a tenth of its budget of 2%.
 const PAGES_PER_SMALL_TREE_PAGE: usize = 500;
+/// A standby keeps at least one page in this many.
+const PAGES_PER_STANDBY_PAGE: usize = 100;
 const FRAMES_PER_BATCH: usize = 2048;
 pub(crate) const MIN_FRAMES_PER_THREAD: usize = 32;
 const SUBTREES_PER_BATCH: usize = 64;
@@ -204,7 +206,7 @@ impl LayerEncoder {
         self.planned_frames.extend(frames);
     }
 
-    /// Plans the next frames. Returns false when every page but the boot pages is planned.
+    /// Plans the next frames. Returns false if there are none, or they depend on the planned ones.
     fn plan_frames(&mut self) -> bool {
         if self.next_subtree_index < self.layout.subtree_roots.len() {
             self.plan_subtrees();
@@ -212,8 +214,16 @@ impl LayerEncoder {
             let pages: Vec<_> = self.unclaimed_pages.iter().take(FRAMES_PER_BATCH).collect();
             self.unclaimed_pages.remove_smallest(pages.len() as u64);
             self.plan_section(Section::Other, &pages);
-        } else if !self.interior_pages.is_empty() {
-            let pages = std::mem::take(&mut self.interior_pages);
+        } else if !self.interior_pages.is_empty() && self.planned_frames.is_empty() {
+            // A standby that cannot keep them all leaves out those of the smallest subtrees.
+            let subtrees = self.summary.subtrees.iter();
+            let lengths: HashMap<_, _> = subtrees
+                .map(|subtree| (subtree.root, subtree.leaf_length))
+                .collect();
+            let mut pages = std::mem::take(&mut self.interior_pages);
+            if pages.len() * PAGES_PER_STANDBY_PAGE > self.index_entries.len() {
+                pages.sort_by_key(|page| lengths.get(page).copied().unwrap_or(u64::MAX));
+            }
             self.plan_section(Section::Other, &pages);
         } else {
             return false;
