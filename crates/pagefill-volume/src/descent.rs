@@ -18,7 +18,7 @@ const MAX_DESCENT_BYTES: u64 = 2 << 20;
 /// A descent saves round trips with bytes. Past this much on a server the bytes cost more, and misses use the index.
 pub(crate) const MAX_DESCENT_BYTES_IN_FLIGHT: usize = 12 << 20;
 /// Descents are sent twice while those in flight hold less than this.
-const MAX_DUPLICATED_DESCENT_BYTES: usize = 2 << 20;
+const MAX_DUPLICATED_DESCENT_BYTES: usize = 6 << 20;
 const MAX_RECENT_PART_COUNT: usize = 256;
 
 /// A step of a search, from an interior page or its outline to a child that is not local.
