@@ -27,8 +27,9 @@ const INITIAL_BACKGROUND_BYTES: f64 = 128e3;
 const INITIAL_PREFETCH_BYTES: f64 = 32e6;
 /// Fewer bytes than this in flight build no lasting queue on a link of 1 Gbit/s or more.
 const NEGLIGIBLE_BYTES: f64 = 1.5e6;
-/// A reservation lasts until the reads that depend on the reserving one have been sent.
-const RESERVED_ROUND_TRIP_COUNT: f64 = 1.5;
+/// A reservation covers an open and its first query. The rest spares the next open of a series
+/// the queue that its first round trip would find.
+const RESERVED_ROUND_TRIP_COUNT: f64 = 6.0;
 const MINIMUM_UNRESERVED_SHARE: f64 = 0.25;
 /// Pacing sets the rate. Bytes in flight may exceed the window by this factor.
 const IN_FLIGHT_FACTOR: f64 = 1.15;

@@ -131,7 +131,7 @@ impl Store {
         Self { client }
     }
 
-    /// Slows `Upkeep` and `Fill` reads for a round trip or two, so that the link has no queue when
+    /// Slows `Upkeep` and `Fill` reads for a few round trips, so that the link has no queue when
     /// the large reads of a waiting client arrive. See `journal/cold-open.md`.
     pub fn reserve_link(&self) {
         self.client.scheduler.reserve_link();

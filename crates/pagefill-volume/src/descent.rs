@@ -90,9 +90,6 @@ impl Volume {
             true => Priority::Urgent,
             false => Priority::Commit,
         };
-        if !layer.is_index_local() {
-            self.log.bucket.store.reserve_link();
-        }
         let read = self.start_read(layer, range, 0, priority);
         tokio::spawn(read.clone().map(move |_| drop(permit)));
         Some(read)
