@@ -17,8 +17,13 @@ pub struct FrameRun {
 impl FrameRun {
     /// Divides the run into parts that decode to `MAX_PART_BYTES` at most.
     pub fn split(&self) -> Result<Vec<Self>, FormatError> {
+        self.split_by_size(MAX_PART_BYTES)
+    }
+
+    /// Divides the run into parts that decode to `max_bytes` at most, which is at least one frame.
+    pub fn split_by_size(&self, max_bytes: usize) -> Result<Vec<Self>, FormatError> {
         let frames_per_part =
-            MAX_PART_BYTES / (get_pages_per_frame(self.page_size) * self.page_size.get());
+            max_bytes / (get_pages_per_frame(self.page_size) * self.page_size.get());
         let mut remainder = self.bytes.clone();
         let take_part = |frames: &[Frame]| Self {
             bytes: remainder.split_to(frames.iter().map(Frame::get_stored_length).sum()),

@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt, TryStreamExt,
     future::{BoxFuture, Shared, try_join_all},
+    stream,
 };
 use pagefill_format::{LayerId, PageNumber};
 use pagefill_storage::{FrameRun, Layer, LayerStack, run_blocking};
@@ -24,6 +25,9 @@ const MAX_ROUND_COUNT: usize = 16;
 /// So short a read decodes faster than a switch of threads, unless staging may have to wait for the disk.
 const MAX_INLINE_DECODING_BYTES: u64 = 32 << 10;
 const MAX_INLINE_STAGED_COUNT: usize = 1024;
+/// A longer read that a client waits for is decoded in pieces of this size, on several threads.
+const URGENT_DECODING_BYTES: usize = 384 << 10;
+const URGENT_DECODING_THREAD_COUNT: usize = 4;
 const MAX_STAGED_BYTES: u64 = 128 << 20;
 
 /// Resolves once the pages of a ranged read are readable.
@@ -119,21 +123,28 @@ impl Volume {
             let read = async {
                 let is_inline = range.end - range.start + extra_bytes <= MAX_INLINE_DECODING_BYTES
                     && volume.state.read().staged.len() < MAX_INLINE_STAGED_COUNT;
-                let (frames, volume) = (
-                    layer.read_frames(range, extra_bytes, priority).await?,
-                    volume.clone(),
-                );
-                let stage = move || {
-                    frames
-                        .split()?
-                        .iter()
-                        .try_for_each(|part| volume.stage_frames(key.0, part, |_| true))
-                };
+                let frames = layer.read_frames(range, extra_bytes, priority).await?;
                 if is_inline {
-                    stage()
-                } else {
-                    run_blocking(stage).await
+                    let parts = frames.split()?;
+                    return parts
+                        .iter()
+                        .try_for_each(|part| volume.stage_frames(key.0, part, |_| true));
                 }
+                let (parts, thread_count) = match priority {
+                    Priority::Prefetch => (frames.split()?, 1),
+                    _ => (
+                        frames.split_by_size(URGENT_DECODING_BYTES)?,
+                        URGENT_DECODING_THREAD_COUNT,
+                    ),
+                };
+                let stage_part = |part: FrameRun| {
+                    let volume = volume.clone();
+                    run_blocking(move || volume.stage_frames(key.0, &part, |_| true))
+                };
+                let stagings = stream::iter(parts).map(Ok);
+                stagings
+                    .try_for_each_concurrent(thread_count, stage_part)
+                    .await
             };
             let result = read.await;
             volume.pending_reads.0.lock().remove(&key);
