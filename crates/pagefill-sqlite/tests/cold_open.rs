@@ -205,8 +205,8 @@ impl Tenant {
         for (column, tree_count) in [("id", 1), ("code", 2)] {
             let limit = Cost {
                 round_trip_count: 1 + tree_count,
-                request_count: 4 + 20 * u64::from(tree_count),
-                byte_count: 1_400_000 * u64::from(tree_count),
+                request_count: 6 + 24 * u64::from(tree_count),
+                byte_count: 1_500_000 * u64::from(tree_count),
             };
             self.check_lookups(column, false, limit).await;
         }

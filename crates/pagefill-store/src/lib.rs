@@ -25,6 +25,9 @@ pub use store::{CreateOutcome, ListEntry, Object, ReadOutcome, Store, Version};
 /// The scheduling class of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
+    /// The same rank as `Urgent`, and sent three times at once, within the same budget.
+    /// For the few serial requests of an open.
+    Critical,
     /// A client waits for it. Small requests are sent twice at once, within a budget.
     Urgent,
     /// The same rank as `Urgent`, and always sent twice. The caller limits its rate.
@@ -56,12 +59,20 @@ impl Priority {
     /// Returns the value of the `priority` label in metrics.
     pub fn as_str(self) -> &'static str {
         match self {
-            Self::Urgent => "urgent",
+            Self::Critical | Self::Urgent => "urgent",
             Self::PipelinedCommit | Self::Commit => "commit",
             Self::Prefetch => "prefetch",
             Self::Upkeep => "upkeep",
             Self::Fill => "fill",
             Self::Bulk => "bulk",
+        }
+    }
+
+    fn count_immediate_duplicates(self) -> usize {
+        match self {
+            Self::Critical => 2,
+            Self::Urgent => 1,
+            _ => 0,
         }
     }
 

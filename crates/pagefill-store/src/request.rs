@@ -284,7 +284,7 @@ impl Request {
             self.clone().observe_reply(permit, reply)
         };
         let mut attempts = FuturesUnordered::from_iter([start_attempt(permit)]);
-        if self.priority == Priority::Urgent {
+        for _ in 0..self.priority.count_immediate_duplicates() {
             let permit =
                 self.acquire_duplicate(|budgets| budgets.take_immediate_duplicate(self.flow));
             attempts.extend(permit.map(start_attempt));

@@ -46,7 +46,10 @@ impl Lane {
 
     pub fn select(priority: Priority, size: u64, is_write: bool) -> Self {
         match priority {
-            Priority::Urgent | Priority::PipelinedCommit | Priority::Commit => Self::Urgent,
+            Priority::Critical
+            | Priority::Urgent
+            | Priority::PipelinedCommit
+            | Priority::Commit => Self::Urgent,
             Priority::Prefetch if is_write || size <= SMALL_REQUEST_BYTES => Self::SmallPrefetch,
             Priority::Prefetch => Self::Prefetch,
             Priority::Bulk => Self::Bulk,

@@ -309,12 +309,14 @@ async fn a_reservation_slows_the_fill_only_while_it_is_renewed() {
 
 #[tokio::test(start_paused = true)]
 async fn only_one_copy_of_a_large_urgent_read_crosses_the_link() {
-    let (network, stores) = create_servers(1, Tuning::default());
-    for _ in 0..20 {
-        let bytes = stores[0].get_range("a/a", 0..READ_BYTES, Urgent).await;
-        assert!(bytes.unwrap() == CONTENTS[..READ_BYTES as usize]);
+    for (priority, copy_count) in [(Urgent, 2), (Critical, 3)] {
+        let (network, stores) = create_servers(1, Tuning::default());
+        for _ in 0..20 {
+            let bytes = stores[0].get_range("a/a", 0..READ_BYTES, priority).await;
+            assert!(bytes.unwrap() == CONTENTS[..READ_BYTES as usize]);
+        }
+        let network = network.lock();
+        assert_eq!(network.request_count, 20 * copy_count);
+        assert!(network.sent_bytes < 25 * READ_BYTES, "{network:?}");
     }
-    let network = network.lock();
-    assert!(network.request_count >= 40);
-    assert!(network.sent_bytes < 24 * READ_BYTES, "{network:?}");
 }
