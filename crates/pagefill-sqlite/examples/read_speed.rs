@@ -10,7 +10,8 @@ use pagefill_storage::{Log, TenantBucket, import_database};
 use pagefill_store::{Priority, Store};
 use pagefill_volume::Volume;
 
-const ROUND_COUNT: usize = 5;
+/// Many short rounds, so that both sides meet the same load on the machine.
+const ROUND_COUNT: usize = 41;
 
 fn measure_seconds(
     workloads: &[Arc<Workload>],
@@ -63,9 +64,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
         format!("SELECT count(*) FROM (SELECT * FROM {table} WHERE rowid >= ? LIMIT 1000)");
     let scan = format!("SELECT count(*) FROM {table} NOT INDEXED WHERE rowid != ?");
     for (name, sql, count) in [
-        ("point read", point_read, 200_000),
-        ("1,000-row range", range_read, 5_000),
-        ("full scan", scan, 2),
+        ("point read", point_read, 10_000),
+        ("1,000-row range", range_read, 250),
+        ("full scan", scan, 1),
     ] {
         let create_workload = |_| {
             let stmt = Stmt::new(
@@ -80,9 +81,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
                 intent: Intent::ReadOnly,
             })
         };
-        let workloads: Vec<_> = (0..count).map(create_workload).collect();
         let mut ratios = Vec::new();
         for _ in 0..ROUND_COUNT {
+            let workloads: Vec<_> = (0..count).map(create_workload).collect();
             let (stock_seconds, expected) = measure_seconds(&workloads, |workload| {
                 stock.execute(&workload.requests, Access::ReadOnly)
             });
@@ -99,9 +100,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
         ratios.sort_by(|left, right| left.0.total_cmp(&right.0));
         let (median, microseconds) = ratios[ROUND_COUNT / 2];
         println!(
-            "{name}: {microseconds:.1} us, {median:.2}x stock SQLite's speed (range {:.2}-{:.2})",
-            ratios[0].0,
-            ratios[ROUND_COUNT - 1].0
+            "{name}: {microseconds:.1} us, {median:.2}x stock SQLite's speed (quartiles {:.2}-{:.2})",
+            ratios[ROUND_COUNT / 4].0,
+            ratios[ROUND_COUNT * 3 / 4].0
         );
     }
     Ok(())

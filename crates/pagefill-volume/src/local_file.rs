@@ -26,7 +26,7 @@ use pagefill_format::{
 };
 use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
 use serde::{Deserialize, Serialize};
 
 const INCOMPLETE_NAME: &str = "pages.incomplete";
@@ -98,6 +98,20 @@ fn open_file(path: PathBuf) -> io::Result<File> {
         .create(true)
         .truncate(false)
         .open(path)
+        // Only the file's owner may set the flag, and it saves a little time on each read.
+        .inspect(|file| _ = fcntl_setfl(file, OFlags::NOATIME))
+}
+
+/// Starts loading `value` into the CPU's cache, so that the load overlaps a system call.
+fn prefetch_cache_line<T>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE, and a prefetch has no effect that a program can observe.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = value;
 }
 
 /// Allocates the blocks first, so that no store to the mapping can fault for lack of space.
@@ -204,12 +218,25 @@ impl LocalFile {
 
     /// Returns false if the page is unreadable or fails its checksum.
     pub fn read_page(&self, page_number: PageNumber, page: &mut [u8]) -> bool {
-        let offset = self.page_size.to_byte_offset(page_number);
-        self.handles
-            .get()
-            .is_some_and(|handles| handles.pages.read_exact_at(page, offset).is_ok())
-            && self.with_checksum(page_number, |entry| entry.load(Relaxed))
-                == Some(self.compute_page_checksum(page_number, page))
+        let (Some(handles), offset) = (
+            self.handles.get(),
+            self.page_size.to_byte_offset(page_number),
+        ) else {
+            return false;
+        };
+        let is_valid = |entry: &AtomicU32| {
+            // SQLite recycles its least recently used buffer, which has left the CPU's cache too.
+            prefetch_cache_line(entry);
+            page.iter()
+                .step_by(64)
+                .take(64)
+                .for_each(prefetch_cache_line);
+            // libc's `pread` is a cancellation point, which costs two more atomic operations.
+            let is_read = rustix::io::pread(&handles.pages, &mut *page, offset) == Ok(page.len())
+                || handles.pages.read_exact_at(page, offset).is_ok();
+            is_read && entry.load(Relaxed) == self.compute_page_checksum(page_number, page)
+        };
+        self.with_checksum(page_number, is_valid) == Some(true)
     }
 
     /// `pages` ascend, and lie within the size last given to `resize`.
