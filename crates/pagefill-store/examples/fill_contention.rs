@@ -15,7 +15,7 @@ use std::{
 
 use clap::Parser;
 use futures::{StreamExt, future::join_all, stream};
-use network::{CONTENTS, Network, SimulatedBackend};
+use network::{CONTENTS, Link, Network, SimulatedBackend};
 use pagefill_s3sim::{Config, LatencyProfile};
 use pagefill_store::{Credentials, Priority, Store, StoreError, StoreOptions, Tuning};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -23,6 +23,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 const TENANT_COUNT: usize = 16;
 const OBJECT_BYTES: u64 = 64 << 20;
 const PAGE_BYTES: u64 = 4096;
+/// The bytes of a standby's working set, the size of one read, and the reads in flight.
+const STANDBY_READS: (f64, u64, usize) = (2.4e6, 12_000, 32);
 const SCAN_BYTES: u64 = 144_000_000;
 const SCAN_READ_BYTES: u64 = 2_000_000;
 const SCAN_READ_AHEAD_COUNT: usize = 50;
@@ -41,6 +43,18 @@ struct Arguments {
     client_mb_per_s: f64,
     #[arg(long, default_value_t = 1e6)]
     total_mb_per_s: f64,
+    /// Divides the total among this many queues, and puts each tenant on a random one (virtual time only)
+    #[arg(long, default_value_t = 1)]
+    links: usize,
+    /// The fastest of those links over the slowest
+    #[arg(long, default_value_t = 1.0)]
+    link_ratio: f64,
+    /// Replaces a tenant with another after a random size with this mean (virtual time only)
+    #[arg(long, default_value_t = f64::INFINITY)]
+    tenant_mb: f64,
+    /// Standbys that each server rebuilds as the fill starts, with 200 reads of 12 kB each
+    #[arg(long, default_value_t = 0)]
+    standbys: usize,
     /// Puts every tenant in one prefix with this request limit
     #[arg(long)]
     prefix_reads_per_s: Option<u32>,
@@ -85,6 +99,11 @@ impl Arguments {
     }
 
     fn get_key(&self, tenant: usize) -> String {
+        if self.links > 1 {
+            let link_index =
+                fastrand::Rng::with_seed(tenant as u64 ^ self.seed << 48).usize(..self.links);
+            return format!("{link_index:02x}/tenant{tenant}/layer");
+        }
         let tenant = tenant % TENANT_COUNT;
         let prefix = if self.prefix_reads_per_s.is_some() {
             0
@@ -117,7 +136,7 @@ async fn measure_misses(arguments: &Arguments, stores: &[Store], seconds: u64) -
         let due_at = started_at + Duration::from_secs_f64(offset);
         sleep_until(due_at).await;
         let store = stores[fastrand::usize(..stores.len())].clone();
-        let key = arguments.get_key(fastrand::usize(..TENANT_COUNT));
+        let key = arguments.get_key(fastrand::usize(..));
         let start = fastrand::u64(..OBJECT_BYTES - PAGE_BYTES);
         misses.push(tokio::spawn(async move {
             let result = read_and_check(&store, &key, start, PAGE_BYTES, Priority::Urgent).await;
@@ -136,12 +155,43 @@ fn compute_quantile(values: impl IntoIterator<Item = f64>, quantile: f64) -> f64
     values.get(index).copied().unwrap_or(f64::NAN)
 }
 
-async fn read_repeatedly(store: Store, key: String, size: u64, total: Arc<AtomicU64>) {
-    loop {
+/// Reads `byte_count` bytes of `key` in reads of `size` bytes, `concurrency` at a time.
+async fn copy_tenant(
+    store: &Store,
+    key: &str,
+    (byte_count, size, concurrency): (f64, u64, usize),
+    priority: Priority,
+    total: &AtomicU64,
+) {
+    let read_range = async |_| {
         let start = fastrand::u64(..=OBJECT_BYTES - size);
-        if let Ok(()) = read_and_check(&store, &key, start, size, Priority::Fill).await {
+        if let Ok(()) = read_and_check(store, key, start, size, priority).await {
             total.fetch_add(size, Relaxed);
         }
+    };
+    stream::iter(0..=(byte_count / size as f64) as u64)
+        .for_each_concurrent(concurrency, read_range)
+        .await;
+}
+
+async fn fill_tenants(
+    arguments: Arguments,
+    store: Store,
+    mut tenant: usize,
+    total: Arc<AtomicU64>,
+) {
+    loop {
+        let byte_count = -arguments.tenant_mb * 1e6 * (1.0 - fastrand::f64()).ln();
+        let reads = (byte_count, arguments.read_bytes, arguments.queue_depth);
+        copy_tenant(
+            &store,
+            &arguments.get_key(tenant),
+            reads,
+            Priority::Fill,
+            &total,
+        )
+        .await;
+        tenant = fastrand::usize(..);
     }
 }
 
@@ -178,14 +228,24 @@ async fn run_benchmark(
     let mut fills = tokio::task::JoinSet::new();
     let totals = Vec::from_iter(stores.iter().map(|_| Arc::new(AtomicU64::new(0))));
     for (server, (store, total)) in stores.iter().zip(&totals).enumerate() {
-        for index in 0..arguments.tenants * arguments.queue_depth {
-            let key = arguments.get_key(server + index % arguments.tenants);
-            fills.spawn(read_repeatedly(
+        for index in 0..arguments.tenants {
+            let tenant = server * arguments.tenants + index;
+            fills.spawn(fill_tenants(
+                arguments.clone(),
                 store.clone(),
-                key,
-                arguments.read_bytes,
+                tenant,
                 total.clone(),
             ));
+        }
+        for _ in 0..arguments.standbys {
+            let (store, key, total) = (
+                store.clone(),
+                arguments.get_key(fastrand::usize(..)),
+                total.clone(),
+            );
+            fills.spawn(async move {
+                copy_tenant(&store, &key, STANDBY_READS, Priority::Upkeep, &total).await;
+            });
         }
     }
     let capacity = (arguments.client_mb_per_s * stores.len() as f64).min(arguments.total_mb_per_s);
@@ -250,6 +310,12 @@ async fn run_in_virtual_time(arguments: &Arguments) {
         .prefix_reads_per_s
         .map_or(f64::INFINITY, f64::from);
     let network = Network::new(arguments.total_mb_per_s, reads_per_s);
+    let shares = Vec::from_iter((0..arguments.links).map(|index| {
+        1.0 + (arguments.link_ratio - 1.0) * index as f64 / (arguments.links - 1).max(1) as f64
+    }));
+    let bytes_per_s = arguments.total_mb_per_s * 1e6 / shares.iter().sum::<f64>();
+    network.lock().links =
+        Vec::from_iter(shares.iter().map(|share| Link::new(share * bytes_per_s)));
     network.lock().is_long_tailed = arguments.long_tail;
     let stores = join_all((0..arguments.servers).map(async |_| {
         sleep(Duration::from_millis(fastrand::u64(

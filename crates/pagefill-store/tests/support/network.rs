@@ -1,6 +1,7 @@
 //! A read-only object store in virtual time: first-byte latency, FIFO links and a rate limit.
 //!
-//! Every key exists and holds [`CONTENTS`]. Headers and bodies pass a shared link and then the client's.
+//! Every key exists and holds [`CONTENTS`]. Headers and bodies pass one of the shared links,
+//! which the key's first segment selects, and then the client's.
 
 use std::{
     sync::{Arc, LazyLock},
@@ -52,7 +53,8 @@ impl Link {
 /// What all clients share.
 #[derive(Debug)]
 pub struct Network {
-    pub link: Link,
+    /// A first key segment of hexadecimal digits is an index into these, modulo their count.
+    pub links: Vec<Link>,
     /// One limit for all keys, with a burst of 100 ms.
     pub request_limit: Link,
     pub is_long_tailed: bool,
@@ -65,7 +67,7 @@ pub struct Network {
 impl Network {
     pub fn new(mb_per_s: f64, reads_per_s: f64) -> Arc<Mutex<Self>> {
         Arc::new(Mutex::new(Self {
-            link: Link::new(mb_per_s * 1e6),
+            links: vec![Link::new(mb_per_s * 1e6)],
             request_limit: Link::new(reads_per_s),
             is_long_tailed: false,
             extra_latency: Duration::ZERO,
@@ -112,13 +114,15 @@ impl SimulatedBackend {
         })
     }
 
-    fn transmit(&self, size: u64) -> Instant {
+    fn transmit(&self, prefix: usize, size: u64) -> Instant {
         self.network.lock().sent_bytes += size;
-        let arrival = self.network.lock().link.transmit(Instant::now(), size);
+        let links = &mut self.network.lock().links;
+        let link_index = prefix % links.len();
+        let arrival = links[link_index].transmit(Instant::now(), size);
         self.link.lock().transmit(arrival, size)
     }
 
-    fn stream_body(&self, body: Bytes) -> BoxStream<'static, Result<Bytes>> {
+    fn stream_body(&self, prefix: usize, body: Bytes) -> BoxStream<'static, Result<Bytes>> {
         let (sender, mut receiver) = tokio::sync::mpsc::channel(STREAM_WINDOW_CHUNKS);
         let backend = self.clone();
         tokio::spawn(async move {
@@ -128,7 +132,7 @@ impl SimulatedBackend {
                 let Ok(slot) = sender.reserve().await else {
                     return;
                 };
-                slot.send((backend.transmit(length), body.slice_ref(chunk)));
+                slot.send((backend.transmit(prefix, length), body.slice_ref(chunk)));
                 let timer_resolution = Duration::from_millis(1);
                 sleep_until(stream_limit.transmit(Instant::now() - timer_resolution, length)).await;
             }
@@ -153,7 +157,9 @@ impl ObjectStore for SimulatedBackend {
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         let (latency, is_throttled) = self.network.lock().admit_request();
         sleep(latency).await;
-        let headers_arrival = self.transmit(300);
+        let segment = location.as_ref().split('/').next().unwrap_or_default();
+        let prefix = usize::from_str_radix(segment, 16).unwrap_or(0);
+        let headers_arrival = self.transmit(prefix, 300);
         if is_throttled {
             sleep_until(headers_arrival).await;
             let source = "status code: 503 Service Unavailable".into();
@@ -166,7 +172,10 @@ impl ObjectStore for SimulatedBackend {
             Some(GetRange::Bounded(range)) => range,
             _ => 0..0,
         };
-        let body = self.stream_body(CONTENTS.slice(range.start as usize..range.end as usize));
+        let body = self.stream_body(
+            prefix,
+            CONTENTS.slice(range.start as usize..range.end as usize),
+        );
         sleep_until(headers_arrival).await;
         Ok(GetResult {
             payload: GetResultPayload::Stream(body),
