@@ -21,6 +21,16 @@ pub enum ScanKind {
     Limit10,
 }
 
+impl ScanKind {
+    /// Returns the B-tree that holds most of the pages that the query reads.
+    pub fn get_tree_name(self) -> &'static str {
+        match self {
+            Self::IndexRange => "orders_by_amount",
+            _ => "orders",
+        }
+    }
+}
+
 pub struct Scan {
     pub statement: Statement,
     pub expected_row: Vec<Value>,

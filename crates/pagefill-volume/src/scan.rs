@@ -2,24 +2,34 @@
 //!
 //! Layers store subtrees in key order, so a window of them coalesces into a few large reads.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
 use pagefill_format::{PageNumber, PageSource, btree::BtreePage, list_tree_level};
-use pagefill_storage::{Layer, SubtreeExtent};
+use pagefill_storage::{Layer, LayerStack, SubtreeExtent, run_blocking};
 use pagefill_store::Priority;
+use roaring::RoaringBitmap;
 
 use crate::{
-    Volume,
+    Volume, VolumeError,
     fetch::{BULK_GAP_BYTES, MAX_READ_BYTES, PendingRead},
 };
 
 /// The window is at most this many times what the scan has consumed, so a short one wastes little.
-const WINDOW_GROWTH: usize = 8;
-/// About what SQLite consumes in a round trip. The window grows past it only as a fifth of the
+const WINDOW_GROWTH: u64 = 8;
+/// What a scan counts as consumed when it is detected, at the least.
+const MIN_CONSUMED_BYTES: u64 = 256 << 10;
+/// About what SQLite consumes in a round trip. The window grows past it only as a sixth of the
 /// bytes consumed, which bounds the waste of a long scan that stops.
 const BASE_WINDOW_BYTES: u64 = 24 << 20;
 const MAX_WINDOW_BYTES: u64 = 128 << 20;
+/// A larger subtree is left to the miss path, which reads it in pieces.
+const MAX_SUBTREE_BYTES: u64 = MAX_WINDOW_BYTES / 4;
+/// Up to this size, reading all of a layer's unordered frames costs less than a round trip in each window.
+const MAX_UNORDERED_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScanDirection {
@@ -31,13 +41,14 @@ pub enum ScanDirection {
 pub struct Scan {
     volume: Arc<Volume>,
     usable_size: usize,
+    direction: ScanDirection,
     /// In scan order, from where the scan was detected.
     subtree_roots: Vec<PageNumber>,
+    /// The index of each requested subtree.
     indexes: HashMap<PageNumber, usize>,
     current_index: usize,
-    /// Subtrees before this index have been requested.
-    requested_count: usize,
-    requested_bytes: u64,
+    /// For each requested subtree, the stored bytes of the scan up to its end.
+    subtree_ends: Vec<u64>,
     includes_overflow: bool,
     reads: Vec<PendingRead>,
 }
@@ -63,11 +74,11 @@ impl Scan {
         let mut scan = Self {
             volume: volume.clone(),
             usable_size,
-            indexes: subtree_roots.iter().copied().zip(0..).collect(),
+            direction,
+            indexes: HashMap::new(),
             subtree_roots,
             current_index: 0,
-            requested_count: 0,
-            requested_bytes: 0,
+            subtree_ends: Vec::new(),
             includes_overflow: false,
             reads: Vec::new(),
         };
@@ -78,9 +89,7 @@ impl Scan {
     }
 
     pub fn has_requested(&self, root: PageNumber) -> bool {
-        self.indexes
-            .get(&root)
-            .is_some_and(|index| *index < self.requested_count)
+        self.indexes.contains_key(&root)
     }
 
     /// Advances the window when the statement enters a later subtree.
@@ -91,7 +100,6 @@ impl Scan {
             .filter(|index| **index > self.current_index)
         {
             self.current_index = *index;
-            self.requested_count = self.requested_count.max(*index);
             self.request_window();
         }
     }
@@ -99,7 +107,8 @@ impl Scan {
     /// Reads overflow pages from now on, as the statement has turned out to need them.
     pub fn include_overflow(&mut self) {
         if !std::mem::replace(&mut self.includes_overflow, true) {
-            self.requested_count = self.current_index;
+            self.subtree_ends.truncate(self.current_index);
+            self.indexes.retain(|_, index| *index < self.current_index);
             self.request_window();
         }
     }
@@ -115,20 +124,13 @@ impl Scan {
         }
     }
 
-    fn are_leaves_local(&self, root: PageNumber) -> bool {
-        let children = self.volume.read_page(root).ok().and_then(|page| {
-            Some(BtreePage::parse(root, &page, self.usable_size)?.list_children())
-        });
-        let state = self.volume.state.read();
-        children.is_some_and(|children| children.iter().all(|child| !state.needs_fetch(*child)))
-    }
-
-    fn request_ranges(&mut self, layer: &Arc<Layer>, frames: Vec<std::ops::Range<u64>>) {
-        for range in layer.coalesce_frames(frames, BULK_GAP_BYTES, MAX_READ_BYTES) {
-            self.requested_bytes += range.end - range.start;
-            self.reads
-                .push(self.volume.start_read(layer, range, 0, Priority::Prefetch));
+    fn request_ranges(&mut self, layer: &Arc<Layer>, frames: Vec<Range<u64>>) {
+        let mut ranges = layer.coalesce_frames(frames, BULK_GAP_BYTES, MAX_READ_BYTES);
+        if self.direction == ScanDirection::Backward {
+            ranges.reverse();
         }
+        let start_read = |range| self.volume.start_read(layer, range, 0, Priority::Prefetch);
+        self.reads.extend(ranges.into_iter().map(start_read));
     }
 
     fn get_read_end(&self, extent: SubtreeExtent) -> u64 {
@@ -138,56 +140,82 @@ impl Scan {
         }
     }
 
-    /// Requests the rest of the window once a third of it is free, so that reads stay large.
-    fn request_window(&mut self) {
-        let stack = self.volume.get_base_stack();
-        let mut window_bytes = 0;
-        let max_window_bytes =
-            (self.requested_bytes / 6).clamp(BASE_WINDOW_BYTES, MAX_WINDOW_BYTES);
-        let window = self.subtree_roots[self.current_index..]
-            .iter()
-            .take(WINDOW_GROWTH * (self.current_index + 1));
-        let is_within_limit = |root: &&PageNumber| {
-            let has_capacity = window_bytes < max_window_bytes;
-            let mut layers = stack.layers.iter();
-            let extent = layers.find_map(|layer| layer.find_subtree(**root));
-            window_bytes += extent.map_or(0, |extent| self.get_read_end(extent) - extent.start);
-            has_capacity
-        };
-        let window_length = window.take_while(is_within_limit).count();
-        let end = self.current_index + window_length;
-        let is_last_window = end == self.subtree_roots.len();
-        if self.requested_count >= end
-            || (self.requested_count - self.current_index > window_length * 2 / 3
-                && !is_last_window)
-        {
-            return;
-        }
-        let mut ranges = vec![Vec::new(); stack.layers.len()];
-        for &root in &self.subtree_roots[self.requested_count..end] {
-            let are_leaves_local = self.are_leaves_local(root);
-            for (layer, ranges) in stack.layers.iter().zip(&mut ranges) {
-                let Some(extent) = layer.find_subtree(root) else {
-                    continue;
-                };
-                let start = if are_leaves_local {
+    /// Adds the absent part of the subtree of `root` to each layer's `ranges`. Returns the stored
+    /// bytes of the subtree, and whether any are to be read.
+    fn plan_subtree(
+        &self,
+        stack: &LayerStack,
+        root: PageNumber,
+        ranges: &mut [Vec<Range<u64>>],
+    ) -> (u64, bool) {
+        let is_local = self
+            .volume
+            .list_absent_pages(&[root], self.usable_size)
+            .is_empty();
+        let (mut byte_count, mut is_whole) = (0, true);
+        for (layer, ranges) in stack.layers.iter().zip(ranges) {
+            if let Some(extent) = layer.find_subtree(root) {
+                let start = if is_local {
                     extent.leaf_end
                 } else {
                     extent.start
                 };
                 let end = self.get_read_end(extent);
-                // A larger extent is left to the miss path, which reads it in pieces.
-                ranges.extend(
-                    (start < end && end - start <= MAX_WINDOW_BYTES / 4).then_some(start..end),
-                );
+                byte_count += end - extent.start;
+                is_whole &= end - start <= MAX_SUBTREE_BYTES;
+                ranges.extend((is_whole && start < end).then_some(start..end));
             }
         }
-        self.requested_count = end;
-        stack
-            .layers
-            .iter()
-            .zip(ranges)
-            .for_each(|(layer, ranges)| self.request_ranges(layer, ranges));
+        (
+            byte_count.max(self.usable_size as u64),
+            is_whole && !is_local,
+        )
+    }
+
+    /// Requests the rest of the window once a sixth of it is free, so that reads stay large.
+    fn request_window(&mut self) {
+        let get_end = |ends: &[u64]| ends.last().copied().unwrap_or(0);
+        let consumed_bytes = get_end(&self.subtree_ends[..self.current_index]);
+        let (stack, first_read_index) = (self.volume.get_base_stack(), self.reads.len());
+        let compute_window = |ends: &[u64]| {
+            let entered_bytes = ends.get(self.current_index).copied().unwrap_or(0);
+            (WINDOW_GROWTH * entered_bytes.max(MIN_CONSUMED_BYTES))
+                .min((consumed_bytes / 6).clamp(BASE_WINDOW_BYTES, MAX_WINDOW_BYTES))
+        };
+        let count_ahead_bytes = |ends: &[u64]| get_end(ends) - consumed_bytes;
+        // The subtree after the current one is always requested, or the scan would not notice it.
+        let is_short = |ends: &[u64], sixth_count: u64| {
+            ends.len() < self.current_index + 2
+                || count_ahead_bytes(ends) < compute_window(ends) * sixth_count / 6
+        };
+        if !is_short(&self.subtree_ends, 5) {
+            return;
+        }
+        let (mut ranges, mut absent_roots) = (vec![Vec::new(); stack.layers.len()], Vec::new());
+        while is_short(&self.subtree_ends, 6)
+            && let Some(&root) = self.subtree_roots.get(self.subtree_ends.len())
+        {
+            let (byte_count, is_absent) = self.plan_subtree(&stack, root, &mut ranges);
+            self.indexes.insert(root, self.subtree_ends.len());
+            self.subtree_ends
+                .push(get_end(&self.subtree_ends) + byte_count);
+            absent_roots.extend(is_absent.then_some(root));
+        }
+        for (layer, ranges) in stack.layers.iter().zip(ranges) {
+            self.request_ranges(layer, ranges);
+        }
+        if !absent_roots.is_empty() {
+            let reads = join_all(self.reads[first_read_index..].to_vec());
+            let (volume, usable_size) = (self.volume.clone(), self.usable_size);
+            let task = tokio::spawn(async move {
+                reads.await.into_iter().collect::<Result<(), _>>()?;
+                volume
+                    .complete_subtrees(absent_roots.into(), usable_size)
+                    .await
+            });
+            let result = task.map(|result| result.unwrap_or(Err(VolumeError::Closed)));
+            self.reads.push(result.boxed().shared());
+        }
     }
 
     /// Small layers are not grouped by subtree. Reading them whole costs less than a round trip for each page.
@@ -201,7 +229,7 @@ impl Scan {
         {
             let frames = layer.get_frame_range();
             let state = self.volume.state.read();
-            let is_needed = frames.end <= 4 * MAX_READ_BYTES
+            let is_needed = frames.end <= MAX_UNORDERED_BYTES
                 && !frames.is_empty()
                 && layer
                     .pages
@@ -212,5 +240,57 @@ impl Scan {
                 self.request_ranges(layer, vec![frames]);
             }
         }
+    }
+}
+
+impl Volume {
+    /// Returns those of `roots` that need a fetch, and the children of the others that do.
+    fn list_absent_pages(&self, roots: &[PageNumber], usable_size: usize) -> RoaringBitmap {
+        let mut absent_pages = RoaringBitmap::new();
+        for &root in roots {
+            let children = self
+                .read_page(root)
+                .ok()
+                .and_then(|page| Some(BtreePage::parse(root, &page, usable_size)?.list_children()));
+            let (pages, state) = (children.unwrap_or(vec![root]), self.state.read());
+            absent_pages.extend(pages.into_iter().filter(|page| state.needs_fetch(*page)));
+        }
+        absent_pages
+    }
+
+    /// Fetches the pages of these subtrees that their extents did not hold: leaves that have moved
+    /// to another parent, and those of a merge that did not have the parent.
+    async fn complete_subtrees(
+        self: Arc<Self>,
+        roots: Arc<[PageNumber]>,
+        usable_size: usize,
+    ) -> Result<(), VolumeError> {
+        // The second round is for the leaves of a root that the first one fetched.
+        for _ in 0..2 {
+            let (volume, roots) = (self.clone(), roots.clone());
+            let pages = run_blocking(move || volume.list_absent_pages(&roots, usable_size)).await;
+            if pages.is_empty() {
+                break;
+            }
+            let (assignments, _) = self.get_base_stack().assign_pages(pages);
+            let fetch_from_layer = async |(layer, pages): (Arc<Layer>, RoaringBitmap)| {
+                let pages = Vec::from_iter(pages);
+                let mut frames = layer.locate_pages(&pages, Priority::Prefetch).await?;
+                let unordered = layer.find_unordered_range();
+                if unordered.end - unordered.start <= MAX_UNORDERED_BYTES {
+                    let frames = frames.iter_mut();
+                    (frames.filter(|frame| unordered.contains(&frame.start)))
+                        .for_each(|frame| *frame = unordered.clone());
+                }
+                let ranges = layer.coalesce_frames(frames, BULK_GAP_BYTES, MAX_READ_BYTES);
+                let start_read = |range| self.start_read(&layer, range, 0, Priority::Prefetch);
+                try_join_all(ranges.into_iter().map(start_read)).await
+            };
+            try_join_all(Vec::from_iter(
+                assignments.into_iter().map(fetch_from_layer),
+            ))
+            .await?;
+        }
+        Ok(())
     }
 }

@@ -300,6 +300,12 @@ impl Layer {
         0..self.index_range.start
     }
 
+    /// Returns the range of the frames that belong to no subtree.
+    pub fn find_unordered_range(&self) -> Range<u64> {
+        let ends = self.subtrees.iter().map(|subtree| subtree.end);
+        ends.max().unwrap_or(0)..self.get_frame_range().end
+    }
+
     /// Returns `coalesce_ranges` of `frames`, with no range across the index.
     pub fn coalesce_frames(
         &self,
