@@ -13,6 +13,7 @@ use crate::{
 };
 
 const MAX_TREE_HEIGHT: usize = 20;
+const LEVEL_SAMPLE_PAGE_COUNT: usize = 256;
 const MAX_BOOT_BYTES: usize = 8 << 20;
 /// An upper level of a tree holds boot pages if it is no larger than this, and than
 /// `BOOT_LEVEL_BYTES_PER_CHILD` times its fan-out. Wide keys cost far less as outlines.
@@ -58,12 +59,17 @@ impl TreeReader<'_> {
         children.filter(|child| visited.insert(*child)).collect()
     }
 
-    /// Returns the number of interior levels.
+    /// Returns the number of interior levels. An absent page may be a leaf or not, so a sample of
+    /// each level is read until one page of it is readable.
     fn measure_height(&self, root: PageNumber) -> usize {
-        let path = std::iter::successors(Some(root), |page| {
-            self.list_children(*page).first().copied()
+        let levels = std::iter::successors(Some(vec![root]), |level| {
+            let children = (level.iter())
+                .filter_map(|page| self.with_page(*page, |page| page.list_children()))
+                .take_while(|children| !children.is_empty());
+            let sample: Vec<_> = children.flatten().take(LEVEL_SAMPLE_PAGE_COUNT).collect();
+            (!sample.is_empty()).then_some(sample)
         });
-        path.take(MAX_TREE_HEIGHT).count() - 1
+        levels.take(MAX_TREE_HEIGHT).count() - 1
     }
 
     /// Returns every page of a small tree, overflow pages last.
@@ -292,5 +298,40 @@ impl Layout {
             usable_size: self.usable_size,
         }
         .list_children(subtree_root)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Holds interior table pages with two children each: page `n` has `2n` and `2n + 1`.
+    struct InteriorPages(&'static [PageNumber]);
+
+    impl PageSource for InteriorPages {
+        fn read_page(&self, page_number: PageNumber) -> Result<Vec<u8>, String> {
+            let mut page = vec![0; 512];
+            page[..7].copy_from_slice(&[5, 0, 0, 0, 1, 1, 0]);
+            page[8..12].copy_from_slice(&(2 * page_number + 1).to_be_bytes());
+            page[12] = 1;
+            page[256..260].copy_from_slice(&(2 * page_number).to_be_bytes());
+            (self.0.contains(&page_number).then_some(page)).ok_or("absent".into())
+        }
+    }
+
+    #[test]
+    fn height_does_not_depend_on_the_first_path() {
+        for (pages, expected) in [
+            (&[][..], 0),
+            (&[2], 1),
+            (&[2, 4, 8], 3),
+            (&[2, 4, 5, 11], 3),
+        ] {
+            let reader = TreeReader {
+                source: &InteriorPages(pages),
+                usable_size: 512,
+            };
+            assert_eq!(reader.measure_height(2), expected, "{pages:?}");
+        }
     }
 }
