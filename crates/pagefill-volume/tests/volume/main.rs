@@ -6,6 +6,7 @@ mod model;
 #[allow(dead_code)]
 #[path = "../../../pagefill-storage/tests/fuzz/mutation.rs"]
 mod mutation;
+mod scan;
 mod server;
 #[allow(dead_code)]
 #[path = "../../../pagefill-storage/tests/storage/support.rs"]
