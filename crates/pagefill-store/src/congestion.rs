@@ -13,7 +13,7 @@ use crate::{
 pub(crate) const MINIMUM_STREAM_BYTES_PER_S: f64 = 50e6;
 const BACKGROUND_PROFILE: Profile = Profile {
     minimum_bytes: 16e3,
-    ramp_rate: 0.4,
+    ramp_rate: 0.44,
     ignored_inflation: [0.0, 0.0],
 };
 const PREFETCH_PROFILE: Profile = Profile {
@@ -209,7 +209,7 @@ impl CongestionControl {
         } else {
             f64::INFINITY
         };
-        let minimum = (window / 2.0).clamp(32e3, 256e3);
+        let minimum = (window / 4.0).clamp(32e3, 256e3);
         (window / PARTS_PER_WINDOW).max(minimum).min(limit) * scale
     }
 
@@ -229,9 +229,9 @@ impl CongestionControl {
                 || (is_background_idle && !self.baseline.is_precise()))
     }
 
-    /// Returns the unclamped inflation of a background read, unless prefetch may have caused it.
+    /// Returns the inflation of a background read, unless prefetch may have caused it.
     pub fn measure_path_inflation(&self, latency: Duration) -> Option<f64> {
-        (!self.is_yielding()).then(|| (latency.as_secs_f64() / self.baseline.get_latency()).ln())
+        (!self.is_yielding()).then(|| self.baseline.compute_inflation(latency))
     }
 
     /// Reports the first-byte latency of any read. `is_baseline_sample` is from `is_sampling_baseline`.

@@ -10,7 +10,7 @@ mod baseline;
 mod budget;
 mod congestion;
 mod error;
-mod flow_limit;
+mod fair_queue;
 mod options;
 mod request;
 mod scheduler;

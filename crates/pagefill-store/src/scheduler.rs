@@ -1,7 +1,6 @@
 //! Admission of requests: one queue for each lane, fair among tenants.
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -15,7 +14,7 @@ use tokio::{sync::Notify, time::Instant};
 use crate::{
     Priority, Tuning,
     congestion::{Admission, CongestionControl, Traffic},
-    flow_limit::FlowLimit,
+    fair_queue::{FairQueue, Ticket},
     window::advance_deadline,
 };
 
@@ -32,7 +31,7 @@ pub(crate) enum Lane {
     Prefetch,
     /// Small prefetch requests, which bypass the window.
     SmallPrefetch,
-    /// Small background requests, which bypass the window.
+    /// Small background writes and reads of unknown size, which bypass the window.
     Small,
     Upkeep,
     Fill,
@@ -54,9 +53,9 @@ impl Lane {
             Priority::Prefetch => Self::Prefetch,
             Priority::Bulk => Self::Bulk,
             Priority::Fill if !is_write && size > 0 => Self::Fill,
+            Priority::Upkeep if !is_write && size > 0 => Self::Upkeep,
             _ if size <= SMALL_REQUEST_BYTES => Self::Small,
-            _ if is_write => Self::Upload,
-            _ => Self::Upkeep,
+            _ => Self::Upload,
         }
     }
 
@@ -79,83 +78,11 @@ impl Lane {
     }
 }
 
-/// A request's virtual start time, then its arrival number.
-type QueuePosition = (u64, u64);
-
-/// Start-time fair queueing: each flow's requests are spaced by their cost in virtual time.
 #[derive(Default)]
 struct Queue {
-    /// Each waiter's flow, and its wakeup.
-    waiters: BTreeMap<QueuePosition, (u64, Arc<Notify>)>,
-    /// Only in the lanes of the background window.
-    limits_by_flow: BTreeMap<u64, FlowLimit>,
-    finish_time_by_flow: BTreeMap<u64, u64>,
-    virtual_time: u64,
-    arrival_count: u64,
+    waiters: FairQueue,
     requests_in_flight: usize,
     bytes_in_flight: u64,
-}
-
-impl Queue {
-    fn insert_waiter(&mut self, flow: u64, cost: u64, notify: Arc<Notify>) -> QueuePosition {
-        if self.waiters.is_empty() {
-            self.finish_time_by_flow.clear();
-        } else if self.arrival_count.is_multiple_of(1024) {
-            (self.finish_time_by_flow).retain(|_, finish_time| *finish_time > self.virtual_time);
-        }
-        let finish_time = self.finish_time_by_flow.entry(flow).or_default();
-        let position = (self.virtual_time.max(*finish_time), self.arrival_count);
-        *finish_time = position.0 + cost;
-        self.arrival_count += 1;
-        self.waiters.insert(position, (flow, notify));
-        position
-    }
-
-    /// Returns when `flow` may send again, if its own rate limit holds it back at `now`.
-    fn get_flow_deadline(&self, flow: u64, now: Instant) -> Option<Instant> {
-        let deadline = self.limits_by_flow.get(&flow)?.next_send_at;
-        (deadline > now).then_some(deadline)
-    }
-
-    /// Returns the position of the first waiter whose flow may send at `now`.
-    fn find_first_waiter(&self, now: Instant) -> Option<QueuePosition> {
-        let mut waiters = self.waiters.iter();
-        let first = waiters.find(|(_, (flow, _))| self.get_flow_deadline(*flow, now).is_none());
-        first.map(|(position, _)| *position)
-    }
-
-    /// Wakes the first waiter that may send, and one of each limited flow before it, which sets a timer.
-    fn notify_waiters(&self, now: Instant) {
-        let mut limited_flows = Vec::new();
-        for (flow, notify) in self.waiters.values() {
-            if !limited_flows.contains(flow) {
-                notify.notify_one();
-                if self.get_flow_deadline(*flow, now).is_none() {
-                    return;
-                }
-                limited_flows.push(*flow);
-            }
-        }
-    }
-
-    /// The window itself controls a lane's only flow, so that flow gets no limit.
-    fn record_flow_inflation(&mut self, flow: u64, inflation: f64, sent_at: Instant) {
-        let now = Instant::now();
-        let mut limits = self.limits_by_flow.iter();
-        if limits.any(|(other, limit)| *other != flow && !limit.is_expired(now))
-            && let Some(limit) = self.limits_by_flow.get_mut(&flow)
-        {
-            limit.record_inflation(inflation, sent_at, now);
-        }
-    }
-
-    fn record_flow_send(&mut self, flow: u64, size: u64, now: Instant) {
-        if !self.limits_by_flow.contains_key(&flow) {
-            (self.limits_by_flow).retain(|_, limit| !limit.is_expired(now));
-        }
-        let limit = self.limits_by_flow.entry(flow);
-        limit.or_insert(FlowLimit::new(now)).record_send(size, now);
-    }
 }
 
 struct State {
@@ -175,7 +102,7 @@ impl State {
     /// Returns whether `lane` has a waiter that only the window holds back.
     fn is_contending(&self, lane: Lane, now: Instant) -> bool {
         let queue = &self.queues[lane as usize];
-        queue.find_first_waiter(now).is_some()
+        queue.waiters.find_first_waiter().is_some()
             && queue.requests_in_flight < lane.get_connection_limit()
             && (lane != Lane::Fill || self.next_fill_at <= now)
     }
@@ -212,7 +139,6 @@ impl State {
                 self.next_fill_at = advance_deadline(self.next_fill_at, now, interval);
             }
         }
-        self.notify_waiters(lane);
         admission
     }
 
@@ -221,7 +147,9 @@ impl State {
         let shares_window = lane.get_traffic().is_some();
         let others = [Lane::Upkeep, Lane::Fill].into_iter();
         for lane in others.filter(|_| shares_window).chain([lane]) {
-            self.queues[lane as usize].notify_waiters(Instant::now());
+            if let Some((_, notify)) = self.queues[lane as usize].waiters.find_first_waiter() {
+                notify.notify_one();
+            }
         }
     }
 }
@@ -244,13 +172,15 @@ impl Scheduler {
     /// Queues a request for `size` bytes of tenant `flow`.
     pub fn enqueue_request(&self, lane: Lane, flow: u64, size: u64) -> Waiter {
         let notify = Arc::new(Notify::new());
-        let cost = size.max(SMALL_REQUEST_BYTES);
-        let position = (self.0.lock().get_queue(lane)).insert_waiter(flow, cost, notify.clone());
+        let ticket = (self.0.lock().get_queue(lane).waiters).insert_waiter(
+            flow,
+            size > SMALL_REQUEST_BYTES,
+            notify.clone(),
+        );
         Waiter {
             scheduler: self.clone(),
             lane,
-            flow,
-            position,
+            ticket,
             notify,
         }
     }
@@ -293,8 +223,7 @@ impl Scheduler {
 pub(crate) struct Waiter {
     scheduler: Scheduler,
     lane: Lane,
-    flow: u64,
-    position: QueuePosition,
+    ticket: Ticket,
     notify: Arc<Notify>,
 }
 
@@ -304,22 +233,18 @@ impl Waiter {
         loop {
             let admission = {
                 let mut state = self.scheduler.0.lock();
-                let (queue, now) = (state.get_queue(self.lane), Instant::now());
-                let flow_deadline = queue.get_flow_deadline(self.flow, now);
-                let is_first = queue.find_first_waiter(now) == Some(self.position);
+                let first = state.get_queue(self.lane).waiters.find_first_waiter();
+                let is_first = first.is_some_and(|(ticket, _)| ticket == self.ticket);
                 match is_first.then(|| state.admit_request(self.lane, size, is_divisible)) {
                     Some(Admission::Granted { size }) => {
-                        let queue = state.get_queue(self.lane);
-                        queue.virtual_time = queue.virtual_time.max(self.position.0);
-                        if self.lane.get_traffic() == Some(Traffic::Background) {
-                            queue.record_flow_send(self.flow, size, now);
-                            state.notify_waiters(self.lane);
-                        }
+                        let flow = self.ticket.flow;
+                        state.get_queue(self.lane).waiters.record_send(flow, size);
+                        state.notify_waiters(self.lane);
                         return self
                             .scheduler
-                            .create_permit(&mut state, self.lane, self.flow, size);
+                            .create_permit(&mut state, self.lane, flow, size);
                     }
-                    admission => admission.or(flow_deadline.map(Admission::NotBefore)),
+                    admission => admission,
                 }
             };
             if let Some(Admission::NotBefore(deadline)) = admission {
@@ -334,7 +259,10 @@ impl Waiter {
 impl Drop for Waiter {
     fn drop(&mut self) {
         let mut state = self.scheduler.0.lock();
-        state.get_queue(self.lane).waiters.remove(&self.position);
+        state
+            .get_queue(self.lane)
+            .waiters
+            .remove_waiter(self.ticket);
         state.notify_waiters(self.lane);
     }
 }
@@ -369,7 +297,7 @@ impl Permit {
                 .record_first_byte(traffic, self.size, latency, self.bytes_ahead);
             if let Some(inflation) = state.congestion.measure_path_inflation(latency) {
                 let queue = state.get_queue(self.lane);
-                queue.record_flow_inflation(self.flow, inflation, self.sent_at);
+                queue.waiters.record_inflation(self.flow, inflation);
             }
             state.notify_waiters(self.lane);
         }

@@ -20,7 +20,7 @@ use crate::{
     budget::Budgets,
     error::Failure,
     request::{Client, Operation, Request},
-    scheduler::Scheduler,
+    scheduler::{SMALL_REQUEST_BYTES, Scheduler},
 };
 
 /// The most keys that S3 accepts in one `DeleteObjects` request.
@@ -184,7 +184,8 @@ impl Store {
             return Ok(Bytes::new());
         }
         let request = Request::new(&self.client, Operation::Get, key, size, priority)?;
-        if request.lane.get_traffic().is_some() && !self.client.tuning.scheduler_disabled {
+        let is_divisible = size > SMALL_REQUEST_BYTES && request.lane.get_traffic().is_some();
+        if is_divisible && !self.client.tuning.scheduler_disabled {
             request
                 .run_task(read_in_parts(request.clone(), range))
                 .await

@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use network::{CONTENTS, Network, SimulatedBackend};
+use network::{CONTENTS, Link, Network, SimulatedBackend};
 use pagefill_store::{
     Priority::{self, *},
     Store, StoreError, Tuning,
@@ -319,4 +319,34 @@ async fn only_one_copy_of_a_large_urgent_read_crosses_the_link() {
         assert_eq!(network.request_count, 20 * copy_count);
         assert!(network.sent_bytes < 25 * READ_BYTES, "{network:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fill_moves_to_the_store_links_that_have_room() {
+    let (network, stores) = create_servers(10, Tuning::default());
+    network.lock().links = Vec::from([20e6, 40e6, 40e6].map(Link::new));
+    let start_readers = |store| ["0/a", "1/a", "2/a"].map(|key| Reader::start(store, key, Fill, 4));
+    let readers = Vec::from_iter(stores.iter().flat_map(start_readers));
+    sleep(Duration::from_secs(15)).await;
+    let rates = join_all(readers.iter().map(|reader| reader.measure_mb_per_s(10)));
+    let (rates, p99) = tokio::join!(rates, measure_p99(&stores[0], "0/b", Commit));
+    // Equal rates for all tenants would stop at 60 MB/s.
+    assert!(rates.iter().sum::<f64>() >= 80.0, "{rates:?} MB/s");
+    assert!(p99 <= 125, "p99 is {p99} ms on the slowest link");
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_upkeep_reads_of_many_servers_do_not_delay_misses() {
+    let (_, stores) = create_servers(30, Tuning::default());
+    let read_repeatedly = async |store: &Store| loop {
+        store.get_range("a/a", 0..32_000, Upkeep).await.unwrap();
+    };
+    let readers = join_all(stores.iter().cycle().take(30 * 64).map(read_repeatedly));
+    let p99 = tokio::select! {
+        biased;
+        p99 = measure_p99(&stores[0], "b/b", Commit) => p99,
+        _ = readers => unreachable!("the readers never finish"),
+    };
+    // Outside the window, these reads would keep a queue of 440 ms.
+    assert!(p99 <= 125, "p99 is {p99} ms");
 }
