@@ -12,11 +12,11 @@ use tokio::{sync::Notify, time::Instant};
 /// A smaller request counts as this many bytes.
 const MINIMUM_COST: u64 = 16 << 10;
 /// The penalty for a unit of excess inflation, over a short and a long time. The response to a
-/// weight takes about 250 ms, and three times these gains make the queues oscillate.
+/// weight takes about 250 ms, and twice these gains make the queues oscillate.
 const RECENT_GAIN: f64 = 0.6;
 const RECENT_TIME_S: f64 = 0.1;
-const LASTING_GAIN: f64 = 6.0;
-const LASTING_TIME_S: f64 = 8.0;
+const LASTING_GAIN: f64 = 15.0;
+const LASTING_TIME_S: f64 = 12.0;
 const MAXIMUM_PENALTY: f64 = 3.0;
 /// A sample stands for at most this long.
 const MAXIMUM_SAMPLE_INTERVAL_S: f64 = 0.3;

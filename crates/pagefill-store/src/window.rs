@@ -118,7 +118,7 @@ impl Window {
 
     /// A smaller window tolerates more delay, which makes the windows on a shared link converge.
     fn compute_target_inflation(&self) -> f64 {
-        0.085 + (0.025 * (250e3 / self.bytes).sqrt()).min(0.12)
+        0.09 + (0.02 * (250e3 / self.bytes).sqrt()).min(0.12)
     }
 
     /// Applies the sample of a request of `size` bytes. Unless `is_in_use`, the window cannot grow.
