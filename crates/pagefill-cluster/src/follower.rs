@@ -142,8 +142,11 @@ impl Replica {
                             () = is_move_cancelled => Ok(()),
                         }
                     }
-                    (false, true) => self.volume.trim_to_standby_budget().await,
-                    (false, false) => Ok(()),
+                    // This task outlives a takeover until the follower's next check.
+                    (false, true) if self.get_owner().is_none() => {
+                        self.volume.trim_to_standby_budget().await
+                    }
+                    (false, _) => Ok(()),
                 }
             };
             match upkeep.await {

@@ -148,6 +148,7 @@ impl Volume {
             state.present -= &evicted;
             evicted
         };
+        self.pages_lost.notify_one();
         let mut ranges = evicted.iter();
         while let Some(range) = ranges.next_range() {
             let _file = self.lock_file()?;

@@ -144,3 +144,15 @@ async fn undurable_change_never_reaches_the_file() {
     ));
     server.check_reads(&owner).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn eviction_wakes_a_finished_fill() {
+    let pages = Pages::generate(4096, 100_000);
+    let owner = Owner::import(&create_slow_store(LATENCY), "app", pages, DAY).await;
+    let server = Server::start_follower(&owner, &Disk::new()).await;
+    server.check_filled_file(&owner).await;
+    server.volume.trim_to_standby_budget().await.unwrap();
+    assert!(server.volume.count_missing_pages() > 0);
+    let wakeup = tokio::time::timeout(LATENCY, server.volume.wait_for_page_loss());
+    assert!(wakeup.await.is_ok());
+}
