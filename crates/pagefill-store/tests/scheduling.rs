@@ -323,15 +323,15 @@ async fn only_one_copy_of_a_large_urgent_read_crosses_the_link() {
 
 #[tokio::test(start_paused = true)]
 async fn fill_moves_to_the_store_links_that_have_room() {
-    let (network, stores) = create_servers(10, Tuning::default());
-    network.lock().links = Vec::from([20e6, 40e6, 40e6].map(Link::new));
+    let (network, stores) = create_servers(30, Tuning::default());
+    network.lock().links = Vec::from([60e6, 120e6, 120e6].map(Link::new));
     let start_readers = |store| ["0/a", "1/a", "2/a"].map(|key| Reader::start(store, key, Fill, 4));
     let readers = Vec::from_iter(stores.iter().flat_map(start_readers));
     sleep(Duration::from_secs(15)).await;
     let rates = join_all(readers.iter().map(|reader| reader.measure_mb_per_s(10)));
     let (rates, p99) = tokio::join!(rates, measure_p99(&stores[0], "0/b", Commit));
-    // Equal rates for all tenants would stop at 60 MB/s.
-    assert!(rates.iter().sum::<f64>() >= 80.0, "{rates:?} MB/s");
+    // Equal rates for all tenants would stop at 180 MB/s.
+    assert!(rates.iter().sum::<f64>() >= 240.0, "{rates:?} MB/s");
     assert!(p99 <= 125, "p99 is {p99} ms on the slowest link");
 }
 
