@@ -13,7 +13,7 @@ use crate::{
 pub(crate) const MINIMUM_STREAM_BYTES_PER_S: f64 = 50e6;
 const BACKGROUND_PROFILE: Profile = Profile {
     minimum_bytes: 16e3,
-    ramp_rate: 0.44,
+    ramp_rate: 0.4,
     ignored_inflation: [0.0, 0.0],
 };
 const PREFETCH_PROFILE: Profile = Profile {
@@ -209,7 +209,7 @@ impl CongestionControl {
         } else {
             f64::INFINITY
         };
-        let minimum = (window / 4.0).clamp(32e3, 256e3);
+        let minimum = (window / 4.0).clamp(8e3, 256e3);
         (window / PARTS_PER_WINDOW).max(minimum).min(limit) * scale
     }
 

@@ -17,6 +17,8 @@ const RECENT_GAIN: f64 = 0.6;
 const RECENT_TIME_S: f64 = 0.1;
 const LASTING_GAIN: f64 = 15.0;
 const LASTING_TIME_S: f64 = 12.0;
+/// Noise alone causes this much lasting excess, and tenants on one path are to get equal shares.
+const IGNORED_EXCESS: f64 = 0.008;
 const MAXIMUM_PENALTY: f64 = 3.0;
 /// A sample stands for at most this long.
 const MAXIMUM_SAMPLE_INTERVAL_S: f64 = 0.3;
@@ -52,7 +54,9 @@ struct Flow {
 impl Flow {
     /// Returns the logarithm of the virtual time that one byte costs.
     fn compute_penalty(&self) -> f64 {
-        (RECENT_GAIN * self.recent_excess.0 + LASTING_GAIN * self.lasting_excess.0)
+        let lasting = self.lasting_excess.0;
+        let lasting = lasting - lasting.clamp(-IGNORED_EXCESS, IGNORED_EXCESS);
+        (RECENT_GAIN * self.recent_excess.0 + LASTING_GAIN * lasting)
             .clamp(-MAXIMUM_PENALTY, MAXIMUM_PENALTY)
     }
 }

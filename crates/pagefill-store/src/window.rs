@@ -18,8 +18,6 @@ const GAIN: f64 = 0.2;
 const RAMP_INFLATION: f64 = 0.22;
 /// A round whose mean inflation is below this shows spare capacity.
 const RAMP_RESUME_INFLATION: f64 = 0.05;
-/// A smaller window has few samples in a round trip and notices a queue late, so it ramps more slowly.
-const FULL_RAMP_BYTES: f64 = 400e3;
 const MINIMUM_RAMP_SHARE: f64 = 1.0 / 256.0;
 /// A round whose mean inflation is this far above the target, beyond its noise, ends the ramp.
 const SATURATION_EXCESS: f64 = 0.08;
@@ -118,7 +116,7 @@ impl Window {
 
     /// A smaller window tolerates more delay, which makes the windows on a shared link converge.
     fn compute_target_inflation(&self) -> f64 {
-        0.09 + (0.02 * (250e3 / self.bytes).sqrt()).min(0.12)
+        0.09 + 0.025 * (250e3 / self.bytes).sqrt()
     }
 
     /// Applies the sample of a request of `size` bytes. Unless `is_in_use`, the window cannot grow.
@@ -131,8 +129,7 @@ impl Window {
         let inflation = inflation - self.profile.ignored_inflation[usize::from(self.is_saturated)];
         let target = self.compute_target_inflation();
         let weight = self.compute_weight(size);
-        let ramp_rate = self.profile.ramp_rate * (self.bytes / FULL_RAMP_BYTES).clamp(0.5, 1.0);
-        let ramp = self.ramp_share * ramp_rate * (size / self.bytes).min(0.25);
+        let ramp = self.ramp_share * self.profile.ramp_rate * (size / self.bytes).min(0.25);
         let step = GAIN * weight * (target - inflation)
             + ramp * (1.0 - inflation / RAMP_INFLATION).clamp(-2.0, 4.0);
         if is_in_use || step < 0.0 {
