@@ -95,22 +95,6 @@ impl Node {
         peers
     }
 
-    /// Returns whether `member` answers. One that has long been down is removed from the bucket,
-    /// and registers again if it is alive after all.
-    pub(crate) async fn check_member(&self, member: &NodeIdentity) -> bool {
-        let is_alive = self.peers.probe(member, FAILURE_SILENCE).await.is_some();
-        if !is_alive
-            && self.peers.get_failure_duration(member) > MEMBER_EXPIRY_TIMEOUT
-            && let Err(error) = self
-                .store
-                .delete(&[format_key(member)], Priority::Upkeep)
-                .await
-        {
-            tracing::warn!(member = member.id, %error, "cannot remove an expired member");
-        }
-        is_alive
-    }
-
     async fn notify_members(&self, request: Request) {
         let peers = self.sample_peers(NOTIFIED_MEMBER_COUNT);
         join_all(peers.iter().map(|peer| {
@@ -156,6 +140,15 @@ impl Node {
             return self.join_cluster().await;
         }
         self.peers.forget_idle_peers(4 * MEMBER_EXPIRY_TIMEOUT);
+        // One member a round, since to a server that is cut off from its peers all of them seem
+        // down. One that is alive after all registers again.
+        let is_expired =
+            |peer: &NodeIdentity| self.peers.get_failure_duration(peer) > MEMBER_EXPIRY_TIMEOUT;
+        if let Some(peer) = self.sample_peers(usize::MAX).into_iter().find(is_expired) {
+            self.store
+                .delete(&[format_key(&peer)], Priority::Upkeep)
+                .await?;
+        }
         Ok(())
     }
 

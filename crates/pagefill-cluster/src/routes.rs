@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Node,
     message::{Reply, Request, Route, TenantRequest},
+    peers::FAILURE_SILENCE,
     placement::{CHOICE_COUNT, rank_members},
     replica::Replica,
 };
@@ -122,7 +123,7 @@ impl Node {
 
     /// Uses the connections of both lanes to `member`, and learns its routes.
     async fn visit_member(self: Arc<Self>, member: NodeIdentity) {
-        if self.check_member(&member).await
+        if self.peers.probe(&member, FAILURE_SILENCE).await.is_some()
             && let Ok(Reply::Routes(routes)) =
                 self.peers.call_live(&member, Request::ListRoutes).await
         {

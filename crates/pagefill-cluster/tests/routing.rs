@@ -5,11 +5,16 @@ mod support;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use pagefill_cluster::Node;
+use pagefill_cluster::{ErrorKind, Node};
 use pagefill_format::TenantName;
+use pagefill_hrana::Access;
+use serde_json::{Value, json};
 use support::{Network, execute_sql, start_cluster};
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
 
 /// Long enough for a standby to load and for a sweep of the members.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
@@ -104,4 +109,77 @@ async fn write_with_an_old_route_has_a_known_outcome_after_a_failover() {
         .await
         .unwrap();
     assert!(response.contains("\"2501\""), "{response}");
+}
+
+/// The router looks the owner up first, since its route has aged during the transaction.
+#[tokio::test(start_paused = true)]
+async fn commit_is_admitted_while_the_writers_that_wait_for_it_fill_the_queue() {
+    let fixture = Fixture::start().await;
+    let ids = fixture.get_owner_and_standby().await;
+    let router = fixture.list_new_routers(&ids)[0];
+    let execute_in_stream = async |baton: &Value, sql: &str| {
+        let request =
+            json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+        let request = serde_json::from_value(request).unwrap();
+        let response = router.execute(&fixture.tenant, request, Access::ReadWrite);
+        serde_json::from_slice::<Value>(&response.await.unwrap()).unwrap()
+    };
+    // The commit then falls between two sweeps.
+    sleep(Duration::from_millis(100)).await;
+    let response = execute_in_stream(&Value::Null, "BEGIN IMMEDIATE").await;
+    let mut writers = JoinSet::new();
+    for _ in 0..1100 {
+        let owner = fixture.nodes[ids[0].parse::<usize>().unwrap()].clone();
+        let tenant = fixture.tenant.clone();
+        writers.spawn(
+            async move { execute_sql(&owner, &tenant, "INSERT INTO item VALUES (1)").await },
+        );
+    }
+    let first_result = writers.join_next().await.unwrap().unwrap();
+    assert_eq!(first_result.unwrap_err().kind, ErrorKind::Overloaded);
+    sleep(Duration::from_millis(400)).await;
+    let response = execute_in_stream(&response["baton"], "COMMIT").await;
+    assert_eq!(response["results"][0]["type"], "ok", "{response}");
+}
+
+/// The delays span the choice of the new standby and its loading.
+#[tokio::test(start_paused = true)]
+async fn owner_that_is_lost_soon_after_its_standby_loses_no_write() {
+    const SQL: &str = "INSERT INTO item VALUES (1)";
+    for delay_ms in (1800..3400).step_by(100) {
+        let fixture = Fixture::start().await;
+        let ids = fixture.get_owner_and_standby().await;
+        let (router, tenant) = (fixture.list_new_routers(&ids)[0], &fixture.tenant);
+        fixture.network.silent_ids.lock().insert(ids[1].clone());
+        let (started_at, mut write_count) = (Instant::now(), 0);
+        while started_at.elapsed() < Duration::from_millis(delay_ms) {
+            execute_sql(router, tenant, SQL).await.unwrap();
+            write_count += 1;
+            sleep(Duration::from_millis(100)).await;
+        }
+        fixture.network.silent_ids.lock().insert(ids[0].clone());
+        execute_sql(router, tenant, SQL).await.unwrap();
+        // The old owner still reaches the bucket, and must not answer from its lease.
+        for node in [router, fixture.get_node(&ids[0])] {
+            let response = execute_sql(node, tenant, "SELECT count(*) FROM item").await;
+            let expected_count = format!("\"{}\"", write_count + 1);
+            assert!(response.unwrap().contains(&expected_count), "{delay_ms} ms");
+        }
+    }
+}
+
+/// It reaches the bucket, and to it every other member has been down for the expiry timeout.
+#[tokio::test(start_paused = true)]
+async fn server_that_is_cut_off_does_not_empty_the_membership() {
+    const NODE_COUNT: usize = 6;
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), NODE_COUNT).await;
+    network.silent_ids.lock().insert("0".to_owned());
+    sleep(Duration::from_secs(16 * 60)).await;
+    for _ in 0..30 {
+        // Besides that server, two members can be waiting to register again.
+        let member_count = nodes[1].list_nodes().await.unwrap().len();
+        assert!(member_count >= NODE_COUNT - 3, "{member_count} members");
+        sleep(Duration::from_secs(1)).await;
+    }
 }
