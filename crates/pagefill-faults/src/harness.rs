@@ -56,6 +56,8 @@ pub struct RunOptions {
     pub faults: Vec<Fault>,
     pub fault_count: usize,
     pub row_count: i64,
+    /// How many servers get a request only every few seconds.
+    pub idle_server_count: usize,
     /// How long one round in 25 lasts. It should exceed every lease of the servers.
     pub long_fault_duration: Duration,
     pub disk_images: DiskImages,
@@ -167,7 +169,7 @@ async fn load_and_check(deployment: &mut Deployment, options: &RunOptions) -> Re
     );
     let mut tasks = JoinSet::new();
     for recorder in &recorders {
-        recorder.spawn_clients(&mut tasks, &mut rng, &stop);
+        recorder.spawn_clients(&mut tasks, &mut rng, options.idle_server_count, &stop);
         let maintenance = run_maintenance(
             recorder.tenant.clone(),
             deployment.list_urls(),
@@ -446,7 +448,7 @@ pub async fn run_against_urls(
         .collect();
     let mut tasks = JoinSet::new();
     for recorder in &recorders {
-        recorder.spawn_clients(&mut tasks, &mut rng, &stop);
+        recorder.spawn_clients(&mut tasks, &mut rng, 0, &stop);
         let maintenance = run_maintenance(
             recorder.tenant.clone(),
             urls.to_vec(),

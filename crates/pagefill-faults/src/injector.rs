@@ -1,6 +1,6 @@
 //! Injects random, overlapping faults into a deployment and ends them.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
@@ -40,6 +40,10 @@ pub enum Fault {
     Drain,
     WipeOwnerAndStandby,
     FreezeOwnerAndStandby,
+    /// Kills the standby, and freezes the owner at about the time when it chooses the next one.
+    KillStandbyThenFreezeOwner,
+    /// Kills the owner, and freezes its standby at about the time when that chooses one of its own.
+    KillOwnerThenFreezeSuccessor,
     KillFleet,
     WipeFleet,
     /// Cuts a server off from its peers; it still reaches the store and its clients.
@@ -124,6 +128,10 @@ impl<'a> Injector<'a> {
             Fault::FreezeOwnerAndStandby => {
                 self.deployment.servers[owner].freeze()?;
                 self.deployment.servers[standby].freeze()?;
+            }
+            Fault::KillStandbyThenFreezeOwner => self.fail_in_turn(standby, owner, 0..300).await?,
+            Fault::KillOwnerThenFreezeSuccessor => {
+                self.fail_in_turn(owner, standby, 400..1200).await?
             }
             Fault::Terminate | Fault::Drain => {
                 return Ok(self.stop_gracefully(fault, target).await?.then_some(target));
@@ -242,6 +250,17 @@ impl<'a> Injector<'a> {
             }
         }
         Ok(())
+    }
+
+    async fn fail_in_turn(
+        &mut self,
+        killed_index: usize,
+        frozen_index: usize,
+        delay_ms: Range<u64>,
+    ) -> Result<()> {
+        self.kill_servers([killed_index], false).await?;
+        tokio::time::sleep(Duration::from_millis(self.rng.u64(delay_ms))).await;
+        self.deployment.servers[frozen_index].freeze()
     }
 
     async fn replace_disk(&mut self, fault: Fault, target: usize) -> Result<bool> {

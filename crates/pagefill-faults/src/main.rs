@@ -47,6 +47,9 @@ struct RunArguments {
     /// Servers in each cluster
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
     server_count: u8,
+    /// Servers in each cluster that get a request only every few seconds
+    #[arg(long, default_value_t = 0)]
+    idle_server_count: usize,
     /// Kinds of fault, such as kill,freeze [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
@@ -139,6 +142,7 @@ async fn run_clusters(arguments: RunArguments) -> Result<()> {
         faults,
         fault_count: arguments.fault_count,
         row_count: arguments.workload.row_count,
+        idle_server_count: arguments.idle_server_count,
         long_fault_duration: arguments.long_fault_duration,
         disk_images: DiskImages::default(),
     };

@@ -7,6 +7,7 @@ use std::{
     collections::{HashMap, HashSet},
     net::SocketAddr,
     sync::Arc,
+    time::Instant,
 };
 
 use anyhow::Result;
@@ -32,6 +33,10 @@ pub enum Endpoint {
 /// A direction of traffic: `(sender, receiver)`.
 pub type Link = (Endpoint, Endpoint);
 
+/// The local and the remote address.
+type SocketAddresses = (SocketAddr, SocketAddr);
+type SocketOwners = HashMap<SocketAddresses, Endpoint>;
+
 /// Returns both directions of every link between the servers in `side` and the other servers.
 pub fn list_links_across(side: &[usize], server_count: usize) -> Vec<Link> {
     let pairs = (0..server_count)
@@ -48,6 +53,8 @@ pub struct Network {
     blocked_links: watch::Sender<HashSet<Link>>,
     reset: Notify,
     process_ids: Mutex<HashMap<usize, u32>>,
+    /// When the last scan of the sockets began, and its result.
+    last_scan: tokio::sync::Mutex<Option<(Instant, SocketOwners)>>,
 }
 
 /// A listening proxy. Dropping it closes its connections.
@@ -121,25 +128,41 @@ impl Network {
     }
 
     /// Finds the server that owns a socket. On loopback the source address does not identify it.
-    fn find_socket_owner(
-        &self,
-        local_address: SocketAddr,
-        remote_address: SocketAddr,
-    ) -> Option<Endpoint> {
-        let socket = (procfs::net::tcp().ok()?.into_iter()).find(|socket| {
-            (socket.local_address, socket.remote_address) == (local_address, remote_address)
-        })?;
-        let process_ids = self.process_ids.lock().clone();
-        let is_socket = |target| matches!(target, FDTarget::Socket(inode) if inode == socket.inode);
-        process_ids
-            .into_iter()
-            .find_map(|(server_index, process_id)| {
-                let mut descriptors = Process::new(process_id as i32).ok()?.fd().ok()?.flatten();
-                descriptors
-                    .any(|descriptor| is_socket(descriptor.target))
-                    .then_some(Endpoint::Server(server_index))
-            })
+    ///
+    /// A scan takes long on a busy machine, and a partition needs the owners of hundreds of sockets
+    /// at once. So a scan serves every call that was made before it began.
+    async fn find_socket_owner(&self, socket: SocketAddresses) -> Option<Endpoint> {
+        let called_at = Instant::now();
+        let mut last_scan = self.last_scan.lock().await;
+        if last_scan
+            .as_ref()
+            .is_none_or(|(started_at, _)| *started_at < called_at)
+        {
+            let (started_at, process_ids) = (Instant::now(), self.process_ids.lock().clone());
+            let owners = tokio::task::spawn_blocking(move || scan_socket_owners(process_ids));
+            *last_scan = Some((started_at, owners.await.ok()?));
+        }
+        last_scan.as_ref()?.1.get(&socket).copied()
     }
+}
+
+fn scan_socket_owners(process_ids: HashMap<usize, u32>) -> SocketOwners {
+    let mut owners_by_inode = HashMap::new();
+    for (server_index, process_id) in process_ids {
+        let descriptors = Process::new(process_id as i32).and_then(|process| process.fd());
+        for descriptor in descriptors.into_iter().flatten().flatten() {
+            if let FDTarget::Socket(inode) = descriptor.target {
+                owners_by_inode.insert(inode, Endpoint::Server(server_index));
+            }
+        }
+    }
+    let sockets = procfs::net::tcp().unwrap_or_default().into_iter();
+    sockets
+        .filter_map(|socket| {
+            let owner = *owners_by_inode.get(&socket.inode)?;
+            Some(((socket.local_address, socket.remote_address), owner))
+        })
+        .collect()
 }
 
 impl Connection {
@@ -189,20 +212,8 @@ impl Connection {
     }
 
     async fn identify_client(&self) -> Option<Endpoint> {
-        let (network, client_address, proxy_address) = (
-            self.network.clone(),
-            self.client_address,
-            self.proxy_address,
-        );
-        let find_client = move || network.find_socket_owner(client_address, proxy_address);
-        *self
-            .client
-            .get_or_init(|| async {
-                tokio::task::spawn_blocking(find_client)
-                    .await
-                    .ok()
-                    .flatten()
-            })
-            .await
+        let socket = (self.client_address, self.proxy_address);
+        let find_client = || self.network.find_socket_owner(socket);
+        *self.client.get_or_init(find_client).await
     }
 }

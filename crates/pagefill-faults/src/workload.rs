@@ -28,6 +28,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const CLIENTS_PER_SERVER: usize = 2;
 const MAX_THINK_TIME_MS: u64 = 40;
+/// Long enough for a server's route to age, so that it looks the owner up before a write.
+const MAX_IDLE_THINK_TIME_MS: u64 = 4000;
 const PHASE_SECONDS: u64 = 3;
 const HOT_KEY_COUNT: i64 = 8;
 
@@ -87,17 +89,22 @@ impl Recorder {
     }
 
     /// Starts clients that run until `stop`. Each stays with one server, so that a frozen server
-    /// cannot stall the load on the others.
+    /// cannot stall the load on the others. Those of the first `idle_server_count` servers seldom send.
     pub fn spawn_clients(
         self: &Arc<Self>,
         tasks: &mut JoinSet<()>,
         rng: &mut Rng,
+        idle_server_count: usize,
         stop: &CancellationToken,
     ) {
         let schedule_seed = rng.u64(..);
         for client_index in 0..self.clients.len() * CLIENTS_PER_SERVER {
             let (recorder, mut rng, stop) = (self.clone(), rng.fork(), stop.clone());
             let server_index = client_index / CLIENTS_PER_SERVER;
+            let max_think_time_ms = match server_index < idle_server_count {
+                true => MAX_IDLE_THINK_TIME_MS,
+                false => MAX_THINK_TIME_MS,
+            };
             tasks.spawn(async move {
                 while !stop.is_cancelled() {
                     // A write tells a deposed owner that it is deposed, or blocks its reads. So each
@@ -108,7 +115,7 @@ impl Recorder {
                             .bool();
                     let kind = choose_request_kind(has_writes, &mut rng);
                     recorder.run_transaction(server_index, kind, &mut rng).await;
-                    tokio::time::sleep(Duration::from_millis(rng.u64(..MAX_THINK_TIME_MS))).await;
+                    tokio::time::sleep(Duration::from_millis(rng.u64(..max_think_time_ms))).await;
                 }
             });
         }

@@ -28,6 +28,7 @@ async fn history_is_linearizable_under_every_kind_of_fault() -> Result<()> {
         faults: Fault::VARIANTS.to_vec(),
         fault_count: Fault::VARIANTS.len(),
         row_count: 8000,
+        idle_server_count: 0,
         long_fault_duration: Duration::from_secs(5),
         disk_images: DiskImages::default(),
     };

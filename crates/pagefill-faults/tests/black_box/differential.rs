@@ -1,6 +1,4 @@
 //! Random SQL during a fill, with failovers, against stock SQLite: equal results and equal bytes.
-//!
-//! `PAGEFILL_TEST_SEED` is added to the seed of every test.
 
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
@@ -90,10 +88,8 @@ async fn import_source(deployment: &Deployment, source: &Source, path: &Path) ->
 }
 
 async fn run_differential(seed: u64, source: Source) -> Result<()> {
-    let seed = seed + std::env::var("PAGEFILL_TEST_SEED").map_or(Ok(0), |seed| seed.parse())?;
-    println!("seed {seed}");
     let (mut rng, deployment) = (
-        Rng::with_seed(seed),
+        Rng::with_seed(add_test_seed(seed)?),
         Deployment::create(&build_options(3, "3")).await?,
     );
     let path = deployment.build_path("reference.db");

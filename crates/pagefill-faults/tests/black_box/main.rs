@@ -1,6 +1,7 @@
 //! Tests of the `pagefill` binary through its public interfaces, with stock SQLite as the reference.
 
 mod backup_chain;
+mod cold_descents;
 mod crashes;
 mod differential;
 mod fencing;

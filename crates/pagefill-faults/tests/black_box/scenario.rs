@@ -45,6 +45,13 @@ static BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
         })
 });
 
+/// Returns `seed` plus `PAGEFILL_TEST_SEED`, and prints it.
+pub fn add_test_seed(seed: u64) -> Result<u64> {
+    let seed = seed + std::env::var("PAGEFILL_TEST_SEED").map_or(Ok(0), |seed| seed.parse())?;
+    println!("seed {seed}");
+    Ok(seed)
+}
+
 /// Returns options for a low-latency store and servers that retain nothing.
 pub fn build_options(server_count: usize, fill_mb_per_s: &str) -> DeploymentOptions {
     DeploymentOptions {
