@@ -68,7 +68,8 @@ fn choose_rowids(location: &Location, tracker: &TreeTracker, capacity: usize) ->
             )
         })
     };
-    let last = find_bound(0).unwrap_or(i64::MAX);
+    let divider = find_bound(0);
+    let last = divider.unwrap_or(i64::MAX);
     let first = find_bound(1).map_or(last.min(1), |previous| previous.saturating_add(1).min(last));
     if last.abs_diff(first) < capacity as u64 {
         return (first..=last).collect();
@@ -78,11 +79,13 @@ fn choose_rowids(location: &Location, tracker: &TreeTracker, capacity: usize) ->
         .filter(|rowid| (first..=last).contains(rowid))
         .take(capacity)
         .collect();
-    // A divider is a rowid that the page held when it was last balanced.
-    if rowids.len() < capacity {
-        rowids.insert(last);
-    }
-    rowids.extend((first..=last).take(TYPICAL_ROW_COUNT.min(capacity - rowids.len())));
+    // Keys cluster, so a wide range most likely holds those at its ends. The last page has no upper end.
+    let ends = (0..TYPICAL_ROW_COUNT as i64).flat_map(|offset| {
+        let from_last = divider.map(|last| last.saturating_sub(offset));
+        from_last.into_iter().chain([first.saturating_add(offset)])
+    });
+    let count = TYPICAL_ROW_COUNT.min(capacity - rowids.len());
+    rowids.extend(ends.take(count));
     rowids
 }
 

@@ -165,3 +165,30 @@ impl TreeTracker {
             .filter_map(|cell| iter_columns(cell.local_payload).last()?.to_integer())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outermost_page_has_both_siblings_on_one_side() {
+        let list_siblings = |children: &[PageNumber], child_index| {
+            let parent = Arc::new(Node {
+                page_number: 2,
+                children: children.to_vec(),
+                location: None,
+                page: Vec::new(),
+            });
+            Location {
+                parent,
+                child_index,
+            }
+            .list_siblings()
+        };
+        let children = [10, 11, 12, 13];
+        assert_eq!(list_siblings(&children, 0), [11, 12]);
+        assert_eq!(list_siblings(&children, 2), [11, 13]);
+        assert_eq!(list_siblings(&children, 3), [11, 12]);
+        assert_eq!(list_siblings(&children[..2], 1), [10]);
+    }
+}

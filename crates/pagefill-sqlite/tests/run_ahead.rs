@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 const SCHEMA: &str = "
     PRAGMA page_size = 1024;
-    CREATE TABLE orders (id INTEGER PRIMARY KEY, customer INTEGER, code TEXT, note TEXT);
+    CREATE TABLE orders (id INTEGER PRIMARY KEY AUTOINCREMENT, customer INTEGER, code TEXT, note TEXT);
     CREATE INDEX orders_by_customer ON orders (customer);
     CREATE UNIQUE INDEX orders_by_code ON orders (code);
     CREATE TABLE products (id INTEGER PRIMARY KEY, name TEXT);
@@ -141,7 +141,11 @@ async fn serial_misses_follow_the_dependency_depth() {
     let fixture = Fixture::new(SCHEMA).await;
     let join = "SELECT orders.note, products.name FROM orders JOIN items ON order_id = orders.id
         JOIN products ON products.id = product WHERE customer = 77";
-    let cases: [(&[&str], u32); 9] = [
+    let cases: [(&[&str], u32); 10] = [
+        (
+            &["INSERT INTO orders (customer, code) VALUES (5, 'abcd')"],
+            1,
+        ),
         // A standby holds so small a table whole.
         (&["SELECT name FROM regions WHERE id = 123"], 0),
         (&["SELECT note FROM orders WHERE id = 12345"], 1),
