@@ -6,6 +6,8 @@ use tokio::time::Instant;
 
 /// Tenants are hashed into this many budgets, which bounds their memory.
 const FLOW_BUDGET_COUNT: usize = 1024;
+/// A tenant counts as quiet until it has used this many immediate duplicates.
+const QUIET_FLOW_TOKEN_COUNT: f64 = 8.0;
 /// How long a throttled reply suspends duplicates.
 const THROTTLE_SUSPENSION: Duration = Duration::from_secs(1);
 
@@ -31,10 +33,14 @@ impl TokenBucket {
         self.tokens = (self.tokens + count).min(self.capacity);
     }
 
-    fn take_token(&mut self) -> bool {
+    fn refill(&mut self) {
         let now = Instant::now();
         self.add_tokens((now - self.updated_at).as_secs_f64() * self.tokens_per_s);
         self.updated_at = now;
+    }
+
+    fn take_token(&mut self) -> bool {
+        self.refill();
         let is_available = self.tokens >= 1.0;
         self.tokens -= f64::from(is_available);
         is_available
@@ -74,6 +80,13 @@ impl Budgets {
 
     pub fn allows_duplicates(&self) -> bool {
         Instant::now() >= self.suspended_until
+    }
+
+    /// Returns whether `flow` has sent few urgent requests lately, as at the start of a failover.
+    pub fn is_flow_quiet(&mut self, flow: u64) -> bool {
+        let bucket = &mut self.immediate_by_flow[flow as usize % FLOW_BUDGET_COUNT];
+        bucket.refill();
+        bucket.capacity - bucket.tokens < QUIET_FLOW_TOKEN_COUNT
     }
 
     pub fn take_immediate_duplicate(&mut self, flow: u64) -> bool {

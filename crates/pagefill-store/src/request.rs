@@ -284,7 +284,7 @@ impl Request {
             self.clone().observe_reply(permit, reply)
         };
         let mut attempts = FuturesUnordered::from_iter([start_attempt(permit)]);
-        for _ in 0..self.priority.count_immediate_duplicates() {
+        for _ in 0..self.count_immediate_duplicates() {
             let permit =
                 self.acquire_duplicate(|budgets| budgets.take_immediate_duplicate(self.flow));
             attempts.extend(permit.map(start_attempt));
@@ -321,6 +321,16 @@ impl Request {
                 }
             }
         }
+    }
+
+    /// A failover's first reads of whole objects, the log slot and the manifest, are all that a
+    /// query on hot pages waits for. Their replies are mostly empty, so they get a third copy.
+    fn count_immediate_duplicates(&self) -> usize {
+        let is_probe = self.priority == Priority::Urgent
+            && self.operation == Operation::Get
+            && self.size == 0
+            && self.client.budgets.lock().is_flow_quiet(self.flow);
+        self.priority.count_immediate_duplicates() + usize::from(is_probe)
     }
 
     fn acquire_duplicate(&self, take_token: impl FnOnce(&mut Budgets) -> bool) -> Option<Permit> {

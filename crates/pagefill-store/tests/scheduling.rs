@@ -261,6 +261,18 @@ async fn duplicates_cover_a_failover_burst_but_not_one_busy_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_the_first_whole_reads_of_a_quiet_tenant_get_a_third_copy() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    for _ in 0..2 {
+        let before = network.lock().request_count;
+        let reads = join_all((0..10).map(|_| stores[0].get("a/a", Urgent))).await;
+        assert!(reads.iter().all(Result::is_ok));
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(network.lock().request_count - before, 4 * 3 + 6 * 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_store_sends_at_most_one_request_in_five_seconds() {
     let (network, stores) = create_servers(1, Tuning::default());
     stores[0].warm_connections().await;
