@@ -36,7 +36,7 @@ With only a server-wide budget, one busy tenant would keep it empty and a failov
 - **Unconditional writes and deletes are never duplicated.** The slower copy of `put(a)` could land after the caller's `put(b)`.
 - **A conditional write's copies conflict with each other.** The copy that gets 412 reads the object, and reports success if it holds the caller's bytes. That read belongs to the same attempt, so it races with the other copy's reply and adds no round trip. The same step resolves a lost reply. If the object still satisfies the condition, the reply was a 409 and the write is retried.
 - A losing copy can arrive after the call has returned. A deleted object can therefore reappear, and a `replace` must never restore earlier contents, because an S3 ETag is a hash of the contents.
-- A losing copy runs to completion, because cancelling an HTTP/1.1 request closes its connection.
+- A losing copy runs to completion, because cancelling an HTTP/1.1 request closes its connection. Reads above 256 KiB later became an exception; see [cold-open.md](cold-open.md).
 - Lengths and ranges of replies are checked, but contents are not. `Exists` can carry bytes that were damaged in transit, so a caller verifies its checksum before it concludes that a rival wrote them.
 
 ## Wrong guess

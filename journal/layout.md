@@ -52,3 +52,53 @@ The imports ran beside nine other preparations on a store without latency, so th
 ## Decision
 
 B-tree order. The walk is paid in the background, while the requests it saves are on the path of a waiting client. Layers of at most 1,024 pages stay in page-number order.
+
+Later, small layers were ordered too where the walk is cheap; see [cold-open.md](cold-open.md).
+
+# Dividing subtrees
+
+## Problem
+
+A cold descent reads one lowest interior page with all its leaves, and the trailer holds every page above. That suits 4 KiB pages with short keys, where a subtree is 250 to 900 kB. Other schemas fail at either end:
+
+| Schema | Stored subtree | Consequence |
+|---|---|---|
+| 32 KiB pages | About 25 MB | Too large to read, so each level takes an index block and then the page |
+| Rows of 2 to 40 kB | About 4 MB with overflow pages | The leaves are read, and then an index block and the chain |
+| Wide `WITHOUT ROWID` rows | About 50 kB | Upper pages hold whole rows and fill the trailer. Their keys have overflow pages, which every comparison reads, and those were stored elsewhere |
+
+If a part of `D` bytes costs `c` bytes of trailer, an open of a layer of `S` bytes reads `S × c / D` and about two parts. The best `D` is the square root of `S × c / 2`: 110 kB for a 2 GB tenant and 440 kB for 30 GB. The difficulty is that only SQLite knows the key that it seeks.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Put all interior pages and the index in the trailer | Works for large pages up to about 1 GB. An estimated 15 MB at 30 GB |
+| A directory of leaves beside each interior page | Two round trips for each tree, so five for an indexed read |
+| Interpolate the key between the parent's bounds | No stored bytes, but only for integer keys with an even distribution |
+| Redefine a subtree as a part | The smallest format, but leaves and overflow pages would alternate every few frames, and a scan of leaves would take many times the requests |
+| **Outlines** | Chosen. Only this one was built |
+
+An outline is a real interior page with one cell for each part. Run-ahead gives it to SQLite in place of the missing page, and SQLite's own comparison, with its collations and descending columns, picks the child. That child names the part. The same recursion joins small subtrees and splits large ones, and an outline's children may have outlines. The true pages on the path are requested in the same round.
+
+- Keys are cut 5 bytes after the first that distinguishes them from their neighbours. Later columns become NULL and are not dropped, because SQLite reports a record with fewer columns than the key as corrupt.
+- A change file cannot choose its own cuts, as the reader has only a page number and no key to compare. The compactor passes it the anchors of the layers below.
+- Parts are computed after encoding, from the frames' real offsets. Subtrees keep their meaning, so scans did not change.
+- An upper level stays in the trailer as real pages while it is small for its fan-out. Each outlined level adds a request to the round, and the slowest of more requests is slower.
+
+The index also locates each page's overflow chains, where at least 2% of the pages have any. That doubles the index of such a layer, and makes a standby's miss on a long row one round trip.
+
+## Measurements
+
+| Snapshot | Stored MB | Trailer, kB | Subtrees | Parts | Outlines |
+|---|---|---|---|---|---|
+| `orders:200MB` | 104 | 46 | 134 | 951 | 112 |
+| `orders:2GB` | 1,037 | 220, from 42 | 1,348 | 9,729 | 1,147 |
+| `orders:30GB` | 15,783 | 463, unchanged | 22,288 | 0 | 0 |
+| `large-pages:500MB` | 255 | 202 | 10 | 2,033 | 3 |
+| `overflow:200MB` | 101 | 49 | 23 | 1,848 | 17 |
+| `wide-rows:500MB` | 181 | 116 | 3,380 | 968 | 173 |
+
+Latencies are in [cold-open.md](cold-open.md). `cargo test -p pagefill-sqlite --test cold_open -- --nocapture` prints the round trips, requests and bytes of four designs.
+
+One mistake: `verify` read only the index blocks that its own lookups needed, so it missed damage in the new half. The existing corruption test caught that.
