@@ -7,7 +7,7 @@ use tokio::time::Instant;
 /// Tenants are hashed into this many budgets, which bounds their memory.
 const FLOW_BUDGET_COUNT: usize = 1024;
 /// A tenant counts as quiet until it has used this many immediate duplicates.
-const QUIET_FLOW_TOKEN_COUNT: f64 = 8.0;
+const QUIET_FLOW_TOKEN_COUNT: f64 = 32.0;
 /// How long a throttled reply suspends duplicates.
 const THROTTLE_SUSPENSION: Duration = Duration::from_secs(1);
 

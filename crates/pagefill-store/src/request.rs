@@ -25,7 +25,7 @@ use crate::{
     budget::Budgets,
     congestion::MINIMUM_STREAM_BYTES_PER_S,
     error::Failure,
-    scheduler::{Lane, Permit, Scheduler, Waiter},
+    scheduler::{Lane, Permit, SMALL_REQUEST_BYTES, Scheduler, Waiter},
 };
 
 const FOREGROUND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -323,14 +323,14 @@ impl Request {
         }
     }
 
-    /// A failover's first reads of whole objects, the log slot and the manifest, are all that a
-    /// query on hot pages waits for. Their replies are mostly empty, so they get a third copy.
+    /// A quiet tenant's first small reads get a third copy. In a failover they are the serial round
+    /// trips of its first request: the log slot, the manifest and each level of missing pages.
     fn count_immediate_duplicates(&self) -> usize {
-        let is_probe = self.priority == Priority::Urgent
+        let has_third_copy = self.priority == Priority::Urgent
             && self.operation == Operation::Get
-            && self.size == 0
+            && self.size <= SMALL_REQUEST_BYTES
             && self.client.budgets.lock().is_flow_quiet(self.flow);
-        self.priority.count_immediate_duplicates() + usize::from(is_probe)
+        self.priority.count_immediate_duplicates() + usize::from(has_third_copy)
     }
 
     fn acquire_duplicate(&self, take_token: impl FnOnce(&mut Budgets) -> bool) -> Option<Permit> {

@@ -261,14 +261,14 @@ async fn duplicates_cover_a_failover_burst_but_not_one_busy_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_the_first_whole_reads_of_a_quiet_tenant_get_a_third_copy() {
+async fn only_the_first_small_reads_of_a_quiet_tenant_get_a_third_copy() {
     let (network, stores) = create_servers(1, Tuning::default());
     for _ in 0..2 {
         let before = network.lock().request_count;
-        let reads = join_all((0..10).map(|_| stores[0].get("a/a", Urgent))).await;
+        let reads = join_all((0..20).map(|_| stores[0].get_range("a/a", 0..4096, Urgent))).await;
         assert!(reads.iter().all(Result::is_ok));
         sleep(Duration::from_secs(60)).await;
-        assert_eq!(network.lock().request_count - before, 4 * 3 + 6 * 2);
+        assert_eq!(network.lock().request_count - before, 16 * 3 + 4 * 2);
     }
 }
 

@@ -168,9 +168,9 @@ impl ObjectStore for SimulatedBackend {
                 source,
             });
         }
-        let (range, size) = match options.range {
-            Some(GetRange::Bounded(range)) => (range, CONTENTS.len() as u64),
-            _ => (0..0, 0),
+        let range = match options.range {
+            Some(GetRange::Bounded(range)) => range,
+            _ => 0..0,
         };
         let body = self.stream_body(
             prefix,
@@ -182,7 +182,7 @@ impl ObjectStore for SimulatedBackend {
             meta: ObjectMeta {
                 location: location.clone(),
                 last_modified: Default::default(),
-                size,
+                size: CONTENTS.len() as u64,
                 e_tag: Some("0".to_owned()),
                 version: None,
             },
