@@ -224,12 +224,18 @@ impl Image {
 
     /// Reserves disk space for `page_count` pages, which makes scattered writes cheaper and a full
     /// disk an immediate error.
-    pub async fn allocate(&self, page_count: u32) -> Result<(), StorageError> {
+    pub fn allocate(
+        &self,
+        page_count: u32,
+    ) -> impl Future<Output = Result<(), StorageError>> + use<> {
         let (file, length) = (self.file.clone(), self.page_size.to_byte_count(page_count));
-        match run_blocking(move || fallocate(&file, FallocateFlags::empty(), 0, length)).await {
-            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
-            Err(error) => Err(StorageError::for_path(&self.path)(error.into())),
-        }
+        let path = self.path.clone();
+        run_blocking(
+            move || match fallocate(&file, FallocateFlags::empty(), 0, length) {
+                Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+                Err(error) => Err(StorageError::for_path(&path)(error.into())),
+            },
+        )
     }
 
     /// Writes the pages of `stack` over the image.
@@ -241,6 +247,12 @@ impl Image {
     ) -> Result<(), StorageError> {
         self.page_count = stack.get_page_count();
         self.pages &= stack.list_pages();
+        let (file, path, page_size) = (self.file.clone(), self.path.clone(), self.page_size);
+        let write = move |pages: Vec<_>| {
+            write_pages(&file, page_size, &pages).map_err(StorageError::for_path(&path))
+        };
+        self.pages |= stream_pages(stack, stack.list_pages(), priority, write, progress).await?;
+        // Last, since it would wait for a concurrent `allocate` and delay the first reads.
         let (file, length) = (
             self.file.clone(),
             self.page_size.to_byte_count(self.page_count),
@@ -248,11 +260,6 @@ impl Image {
         run_blocking(move || file.set_len(length))
             .await
             .map_err(StorageError::for_path(&self.path))?;
-        let (file, path, page_size) = (self.file.clone(), self.path.clone(), self.page_size);
-        let write = move |pages: Vec<_>| {
-            write_pages(&file, page_size, &pages).map_err(StorageError::for_path(&path))
-        };
-        self.pages |= stream_pages(stack, stack.list_pages(), priority, write, progress).await?;
         Ok(())
     }
 

@@ -288,10 +288,9 @@ pub async fn restore_database(
         );
         // Only stored pages count, so that a damaged manifest cannot fill the disk.
         let stored_count: u64 = plan.base.layers.iter().map(|layer| layer.pages.len()).sum();
-        image
-            .allocate(stored_count.clamp(1, plan.base.get_page_count().max(1).into()) as u32)
-            .await?;
-        image.apply(&plan.base, Priority::Bulk, progress).await?;
+        let allocation =
+            image.allocate(stored_count.clamp(1, plan.base.get_page_count().max(1).into()) as u32);
+        tokio::try_join!(biased; allocation, image.apply(&plan.base, Priority::Bulk, progress))?;
         let txid = plan.replay(&mut image).await?;
         image.check_completeness()?;
         output.as_file().sync_all().map_err(&to_error)?;
