@@ -115,19 +115,12 @@ impl Owner {
     }
 
     async fn run_fill(&self, node: &Arc<Node>, replica: &Replica) {
-        tokio::join!(biased; self.load_working_set(replica), self.fill_volume(node, replica));
-    }
-
-    async fn load_working_set(&self, replica: &Replica) {
         sleep(WORKING_SET_DELAY).await;
         while let Err(error) = replica.volume.maintain_working_set().await {
             self.fill.lock().error = Some(error.to_string());
             sleep(POLL_INTERVAL).await;
         }
         self.has_working_set.send_replace(true);
-    }
-
-    async fn fill_volume(&self, node: &Arc<Node>, replica: &Replica) {
         sleep_until(self.started_at + FILL_DELAY).await;
         while !replica.volume.is_complete()
             && !self.offer_return(node, replica).await

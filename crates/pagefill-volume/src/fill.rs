@@ -12,7 +12,7 @@ use pagefill_format::{PageSource, btree::DatabaseHeader};
 use pagefill_storage::{Layer, LayerStack, StorageError, run_blocking};
 use pagefill_store::Priority;
 use roaring::{MultiOps, RoaringBitmap};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Semaphore;
 
 use crate::{
     Volume, VolumeError, descent::MAX_DESCENT_BYTES_IN_FLIGHT, fetch::check_unassigned_pages,
@@ -31,13 +31,6 @@ const MIN_STANDBY_BUDGET_BYTES: u64 = 8 << 20;
 /// The page index and the checksum of each page, present or not.
 const OVERHEAD_BYTES_PER_PAGE: u64 = 16;
 const MAX_RESERVED_DISK_BYTES: u64 = 1 << 30;
-
-/// A second caller waits for the first and then finds nothing to copy.
-#[derive(Default)]
-pub(crate) struct CopyLocks {
-    indexes: Mutex<()>,
-    working_set: Mutex<()>,
-}
 
 /// Bounds the memory, threads and speculative bytes that all volumes of a server use.
 pub struct BackgroundLimits {
@@ -213,7 +206,6 @@ impl Volume {
 
     /// Copies the page index of every layer to the disk.
     pub async fn download_indexes(&self) -> Result<(), VolumeError> {
-        let _download = self.copy_locks.indexes.lock().await;
         let (stack, directory) = (self.get_base_stack(), self.file.get_parent_directory());
         Ok(try_join_all(stack.layers.iter().map(|layer| {
             layer.download_index(directory, &self.limits.upkeep_reads, Priority::Upkeep)
@@ -235,7 +227,6 @@ impl Volume {
 
     /// Brings the page indexes, interior pages and hot set up to date.
     pub async fn maintain_working_set(self: &Arc<Self>) -> Result<(), VolumeError> {
-        let _copy = self.copy_locks.working_set.lock().await;
         let stack = self.get_base_stack();
         match self.count_missing_pages() {
             0 => Ok(()),
@@ -269,13 +260,8 @@ impl Volume {
     }
 
     /// Copies every absent page, and returns once the file is complete. It may be dropped and called again.
-    ///
-    /// The working set has the higher priority and runs beside the rest, so that the link is not idle between them.
     pub async fn fill(self: &Arc<Self>) -> Result<(), VolumeError> {
-        tokio::try_join!(biased; self.maintain_working_set(), self.copy_absent_pages()).map(drop)
-    }
-
-    async fn copy_absent_pages(self: &Arc<Self>) -> Result<(), VolumeError> {
+        self.maintain_working_set().await?;
         if self.needs_scrub.load(Relaxed) {
             self.scrub().await?;
         }

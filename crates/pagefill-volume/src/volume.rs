@@ -17,7 +17,6 @@ use crate::{
     BackgroundLimits, Change, VolumeError,
     descent::RecentParts,
     fetch::PendingReads,
-    fill::CopyLocks,
     hot_set::HotSet,
     local_file::{LocalFile, Presence},
     state::{DurableState, State, drop_changed_pages},
@@ -36,7 +35,6 @@ pub struct Volume {
     pub(crate) sync_lock: Mutex<()>,
     pub(crate) pending_reads: PendingReads,
     pub(crate) recent_parts: RecentParts,
-    pub(crate) copy_locks: CopyLocks,
     pub(crate) hot_set: Mutex<HotSet>,
     pub(crate) limits: Arc<BackgroundLimits>,
     /// Notified when pages become readable.
@@ -121,7 +119,6 @@ impl Volume {
             sync_lock: Mutex::default(),
             pending_reads: PendingReads::default(),
             recent_parts: RecentParts::default(),
-            copy_locks: CopyLocks::default(),
             hot_set: Mutex::default(),
             limits,
             pages_arrived: Notify::new(),
