@@ -83,6 +83,53 @@ Once either window has saturated the link, a scan starts from that size. On the 
 - A faster ramp (0.6, 0.8) gained 4-8 points of link use over the first 5 s at 10 Gbit/s and 1-2 at 1 Gbit/s, and raised p99 in the first 3 s on a shared link from 114 to 136-142 ms.
 - With no timeout in the queue, 64 reads against a stalled store took 9,690 s to fail, one window at a time. A queued call now fails when no request has succeeded for 15 s.
 
+## Several links in the store
+
+In the [fleet](rack-loss.md) the store's egress was 14 queues and miss p99 was 1.8 times idle. The model reproduces that with `--links`, `--link-ratio` (fastest over slowest), `--tenant-mb` (tenants finish and others start) and `--standbys`. Sections above describe the tuning before this one.
+
+With `--virtual-time --servers 570 --total-mb-per-s 1600 --links 14 --tenants 5 --queue-depth 4 --read-bytes 1000000 --misses-per-s 200`, one seed, as p99 over idle and link use:
+
+| Case | Before | After | Requests/s, before and after |
+|---|---|---|---|
+| Equal links | 1.47x, 87% | 1.16x, 92% | 22,000; 39,000 |
+| `--link-ratio 2` | 1.63x, 85% | 1.19x, 91% | 21,000; 39,000 |
+| `--standbys 9` | 4.56x, 85% | 1.21x, 91% | 49,000; 56,000 |
+
+p99 in the first 3 s is still 112 to 138 ms, and the slowest server still gets a tenth of the mean rate.
+
+Steps, with 200 servers of 5 tenants on 5 links of 75 to 150 MB/s; one or two seeds, 20 or 30 s:
+
+| Step | p99 over idle | Link use |
+|---|---|---|
+| Before | 1.55 | 83% |
+| Tenants take turns by part, and no per-tenant rate limit | 1.33 | 83% |
+| A target of 0.13 in place of 0.18 for small windows | 1.27 | 85% |
+| Weights by each tenant's delay | 1.27 | 90% |
+| Four parts in a window in place of two | 1.22 | 91% |
+
+- **Turns by part gained most, and I had not suspected it.** A read of 1 MB held the head of the queue until all its parts were sent, so a server used one link for 400 ms and then another. The number of servers on a link varied by 15% at that period.
+- **Weights** move bytes from a link with a queue to one without. A tenant's cost in the fair queue is exp(0.6 x recent excess + 15 x lasting excess), where excess is its inflation less the server's mean, averaged over 0.1 and 12 s. The window still follows the mean. My first gains (1.5, and 8 over 4 s) were worse than none, at 1.39: the queues oscillated with a period of 1 s. Weights raise link use more than they lower p99.
+- **Small upkeep reads** had bypassed the window, 64 at a time on each server. With 9 standbys to rebuild on each, that alone kept p99 at 350 ms for 9 s. They are now under the window, ahead of their tenant's large reads.
+- **Parts down to 8 kB.** With the lower target, recovery from a change of the store's latency failed in 5 of 12 seeds. A 16 kB window sent one 32 kB part in two round trips, and probably missed whole calibrations. With smaller parts none of 12 fails. The price is 1.7 times the requests where windows are small.
+
+Rejected:
+
+| Option | Result |
+|---|---|
+| Half the ramp rate below 200 kB | p99 of the first 3 s fell from 137 to 110 ms, and of the run by 0.03 at most. It costs a lone server a round trip or two |
+| A base target of 0.04 to 0.08 | 1.19 to 1.22 against 1.24, but at 0.08 a lone server already lost 2 points of its link |
+| Twice the window's gain | No change |
+
+## Starting a small fill
+
+A fill of 1 GB at 1 Gbit/s needs 4.4 s of link and takes 5.7 to 6.3 s, or 70 to 76%. The open and the delay before the working set take 0.3 s, the ramp 0.75 s, the dip after its overshoot 0.15 s, and calibration and other dips 0.3 s. The target allows 1.1 s, and is **not met**.
+
+| Option | Result |
+|---|---|
+| A ramp of 0.7 or 0.9 a round trip above 400 kB | Model, 8 seeds: 76 and 78% in the first 5 s against 79%, since the overshoot is followed by an undershoot; p99 of the first 3 s rose from 98 to 123 and 135 ms |
+| The fill beside the working set (`06d0025`, removed by the commit "Load the working set before the fill again") | 70 to 76% against 75%, and the working set was up to 0.35 s later. The ramp bounds the start, not the gaps between the steps |
+| An initial window of 1 MB for a server with one tenant | Not built. It would save about 0.5 s, but such a server cannot tell that hundreds of others start with it |
+
 ## Limits
 
 - The ramp costs about 1 s of link time, so a fill shorter than 5 s stays under 80%. It overshoots once: p99 over the first 3 s is 90-170 ms. With a long tail and no earlier samples, 24 seeds of an 8 s fill gave a median of 79% and a worst case of 33%.

@@ -58,7 +58,7 @@ Options for the baseline:
 | Cap it at its lowest value, scaled by the rise of the minimum, inside the estimator | After a real shift of 20 ms the fill stayed at 1.1 MB/s: the capped estimate never learned the shift |
 | The same cap, applied only when the baseline is read | Chosen. The same six servers had 57 to 65 ms under the fill |
 
-For the single queue, each tenant has a rate limit that starts after consecutive first-byte latencies above 1.9 times the baseline, and grows back within 6 s. A tenant's keys share one prefix, so it stands for one path. Applying it to a server's only tenant moved the 30-server test from under 105 to 107 ms, so a lane's only flow is left to the window. In the one-link model the result is 1.23 to 1.24 times the idle p99 at 91 to 94% link use. The two changes were deployed together.
+For the single queue, each tenant has a rate limit that starts after consecutive first-byte latencies above 1.9 times the baseline, and grows back within 6 s. A tenant's keys share one prefix, so it stands for one path. Applying it to a server's only tenant moved the 30-server test from under 105 to 107 ms, so a lane's only flow is left to the window. In the one-link model the result is 1.23 to 1.24 times the idle p99 at 91 to 94% link use. The two changes were deployed together. Weights have since [replaced](fill-scheduler.md#several-links-in-the-store) the limit.
 
 The target of 1.25 times is still missed, at 1.8. The limit starts only at a queue of about 25 to 50 ms, and sampled queues stayed below 90 ms. A lower threshold would react to the ordinary spread of latency. The peak in the first 3 s coincides with the rebuild of over 5,000 standbys, at up to 143,000 store requests a second.
 

@@ -36,3 +36,9 @@ Two other changes bound memory. An encoded segment kept the capacity of its buff
 | 10 Gbit/s | 4.9 s | 7.0, 7.5, 8.0 s | 384 MB | 64 to 73% of the best `dd` (5.1 s, direct I/O); about twice as fast as the usual one (14 to 16 s) |
 
 At 1 Gbit/s the download keeps the link full, and the final sync is the other 3 s. At 10 Gbit/s the target is met only against the disk's usual speed; to tmpfs a restore takes 5.1 s against 3.0 s for `dd`. 30 GB was not run.
+
+## Small tenants
+
+Allocating the file came before the first read, and takes about 0.4 s for 1 GB on tmpfs. It now runs while the index and the first frames are in flight. A restore of 1 GB at 1 Gbit/s went from 80 to 84% of the link to 93%, in three runs each (`pagefill-bench fill`).
+
+Where the disk is the limit, the writes and the final sync are still serial. They could overlap only if reads were ordered by page number across all trees, so that finished regions could be written back. That was not built.
