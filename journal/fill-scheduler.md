@@ -95,7 +95,7 @@ With `--virtual-time --servers 570 --total-mb-per-s 1600 --links 14 --tenants 5 
 | `--link-ratio 2` | 1.63x, 85% | 1.19x, 91% | 21,000; 39,000 |
 | `--standbys 9` | 4.56x, 85% | 1.21x, 91% | 49,000; 56,000 |
 
-p99 in the first 3 s is still 112 to 138 ms, and the slowest server still gets a tenth of the mean rate.
+p99 in the first 3 s is still 112 to 138 ms, and the slowest server still gets a tenth of the mean rate. Against the stand-in, `miss-under-fill` gave 1.20x at 90% with one server, and 1.15x, 1.20x and 1.28x at 95% with six; the last run had builds beside it.
 
 Steps, with 200 servers of 5 tenants on 5 links of 75 to 150 MB/s; one or two seeds, 20 or 30 s:
 

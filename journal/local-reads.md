@@ -45,4 +45,4 @@ Range and scan, over stock SQLite's speed; run side by side, quartiles about 0.0
 | And a prefetch of the entry | 0.88, 0.89 | 0.89, 0.94 |
 | And of the destination (kept) | 0.92, 0.94 | 0.89, 0.89 |
 
-Point reads are at 1.2. Ranges and scans are at the target with no margin, and the last two rows differ by no more than the noise.
+Point reads are at 1.2. The last two rows differ by no more than the noise. A later run on tmpfs, at a load average of 13, gave 0.87 and 0.90, so ranges **miss** the target and scans have no margin.

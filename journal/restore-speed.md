@@ -41,4 +41,4 @@ At 1 Gbit/s the download keeps the link full, and the final sync is the other 3 
 
 Allocating the file came before the first read, and takes about 0.4 s for 1 GB on tmpfs. It now runs while the index and the first frames are in flight. A restore of 1 GB at 1 Gbit/s went from 80 to 84% of the link to 93%, in three runs each (`pagefill-bench fill`).
 
-Where the disk is the limit, the writes and the final sync are still serial. They could overlap only if reads were ordered by page number across all trees, so that finished regions could be written back. That was not built.
+At 10 Gbit/s to tmpfs, a 1 GB restore wrote 520 MB/s and a fill 300 MB/s, against 1,050 MB/s for `dd`. Both **miss** the target, and neither was profiled. Where the disk is the limit, the writes and the final sync are still serial. They could overlap only if reads were ordered by page number across all trees, so that finished regions could be written back. That was not built.

@@ -26,6 +26,17 @@ The lookup reads all unordered frames of a layer at once if they are under 8 MiB
 
 The rowid table was unchanged: 620 to 700 ms in both directions, 107 requests and 1.26x.
 
+A later run, in ms, beside the same query on local pages:
+
+| Tree | Missing | Local | Requests | Bytes |
+|---|---|---|---|---|
+| Rowid table, forward; backward | 680 to 750; 710 to 850 | 590 to 640 | 102 to 109 | 1.24 to 1.26x |
+| `WITHOUT ROWID`, forward; backward | 830 to 870; 880 to 910 | 640 to 760 | 113 to 127 | 1.10 to 1.25x |
+| Index of a 30 GB tenant, forward, two runs | 1,700 to 2,120 | 940 to 1,650 | 135 to 142 | 1.19 to 1.23x |
+| `LIMIT 10` | 47 to 73 | 2 | 3 to 7 | At most 190 kB |
+
+The index **misses** 1 s, and SQLite alone took about that long or longer for its entries on this machine.
+
 ## Measuring
 
 The benchmark had estimated a range's stored size from the whole tenant's compression ratio, which is wrong for an index. It now compresses a sample of the tree itself. The first row above uses the old estimate. It also repeats each query on local pages: that takes 340 to 610 ms for these tables on the loaded machine, so SQLite itself is most of a scan.
