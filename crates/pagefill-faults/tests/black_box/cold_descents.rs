@@ -106,11 +106,11 @@ async fn run_cold_starts(seed: u64, pragmas: &str) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn cold_queries_with_small_pages_match() -> Result<()> {
-    run_cold_starts(1, "PRAGMA page_size = 1024; PRAGMA auto_vacuum = FULL").await
+async fn cold_queries_through_divided_tables_match() -> Result<()> {
+    run_cold_starts(1, "PRAGMA page_size = 2048; PRAGMA auto_vacuum = FULL").await
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn cold_queries_with_large_pages_match() -> Result<()> {
-    run_cold_starts(2, "PRAGMA page_size = 8192; PRAGMA encoding = 'UTF-16le'").await
+async fn cold_queries_through_divided_indexes_match() -> Result<()> {
+    run_cold_starts(2, "PRAGMA page_size = 16384; PRAGMA encoding = 'UTF-16le'").await
 }
