@@ -1,6 +1,6 @@
 //! Takes a client's request to a server that can answer it, through any failure on the way.
 
-use std::time::Duration;
+use std::{future::ready, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -82,7 +82,8 @@ impl Node {
     }
 
     /// Sends `request` to the first candidate, and to the next whenever the latest fails, refuses or
-    /// falls silent. Earlier calls stay open, and the first useful reply wins.
+    /// falls silent. Earlier calls stay open, and the first useful reply wins. An error ends the
+    /// search, but a later candidate's yields to the reply of a first one that was only slow.
     async fn try_candidates(
         &self,
         mut candidates: impl Iterator<Item = NodeIdentity>,
@@ -91,6 +92,8 @@ impl Node {
     ) -> Result<Option<Reply>, RequestError> {
         let (mut calls, started_at) = (FuturesUnordered::new(), Instant::now());
         let (mut latest, mut candidate_count) = (None::<NodeIdentity>, 0);
+        // The first candidate, while its call is open.
+        let mut first = None;
         loop {
             if latest.is_none() {
                 latest = candidates.next();
@@ -105,6 +108,9 @@ impl Node {
                         continue;
                     }
                     Some(peer) => calls.push({
+                        if candidate_count == 1 {
+                            first = Some(peer.clone());
+                        }
                         let (request, sent_at) = (request.clone(), Instant::now());
                         async move { (self.peers.call(&peer, request).await, peer, sent_at) }
                     }),
@@ -130,8 +136,22 @@ impl Node {
                 Some(finished) = calls.next() => Some(finished),
                 () = suspect_latest => None,
             };
+            first.take_if(|first| finished.as_ref().is_some_and(|(_, peer, _)| peer == first));
             match finished {
-                Some((Ok(Reply::Failed(error)), ..)) => return Err(error),
+                Some((Ok(Reply::Failed(error)), ..)) => {
+                    let Some(first) = first else {
+                        return Err(error);
+                    };
+                    let mut first_call = calls.filter(|(_, peer, _)| ready(*peer == first));
+                    return tokio::select! {
+                        biased;
+                        finished = first_call.next() => match finished {
+                            Some((Ok(Reply::Failed(_) | Reply::Refused) | Err(_), ..)) | None => Err(error),
+                            Some((Ok(reply), ..)) => Ok(Some(reply)),
+                        },
+                        () = self.peers.wait_for_silence(&first, FAILURE_SILENCE) => Err(error),
+                    };
+                }
                 Some((Ok(Reply::Refused) | Err(_), peer, _)) => {
                     drop(latest.take_if(|latest| *latest == peer))
                 }

@@ -183,3 +183,14 @@ async fn server_that_is_cut_off_does_not_empty_the_membership() {
         sleep(Duration::from_secs(1)).await;
     }
 }
+
+/// The copies of the reads reach the standby all at once, and are more than it admits.
+#[tokio::test(start_paused = true)]
+async fn standby_that_refuses_a_read_does_not_fail_it_while_the_owner_is_only_slow() {
+    let fixture = Fixture::start().await;
+    let ids = fixture.get_owner_and_standby().await;
+    let router = fixture.list_new_routers(&ids)[0];
+    fixture.network.slow_ids.lock().insert(ids[0].clone());
+    let reads = (0..1100).map(|_| execute_sql(router, &fixture.tenant, "SELECT * FROM item"));
+    try_join_all(reads).await.unwrap();
+}

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -29,6 +30,8 @@ pub struct Network {
     pub messages: Mutex<Vec<(String, Bytes)>>,
     /// Calls to and from these servers never end.
     pub silent_ids: Mutex<BTreeSet<String>>,
+    /// Calls to these servers arrive 20 to 70 ms late.
+    pub slow_ids: Mutex<BTreeSet<String>>,
 }
 
 struct NodeTransport {
@@ -46,6 +49,10 @@ impl Transport for NodeTransport {
         let is_silent = |id| network.silent_ids.lock().contains(id);
         if is_silent(address) || is_silent(&self.id) {
             return std::future::pending().await;
+        }
+        if network.slow_ids.lock().contains(address) {
+            let delay_ms = 20 + network.messages.lock().len() as u64 % 50;
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
         }
         Ok(node.handle_message(message).await)
     }
