@@ -185,3 +185,52 @@ To estimate its rate, the test then ran 120 times, 30 at once, and the failure d
 ## After the last fix
 
 The commit that reads the object after a failed conditional write came after the independent runs above. Its author repeated them on it: `pagefill-faults run --seed 2000` (8 clusters of 130 faults, 80,703 acknowledged writes) and `pagefill-sim run --count 8000` found nothing. A run of the test suite beside that harness failed one test at start-up, on the port collision between processes described above, and was repeated alone.
+
+## After the changes for speed
+
+A third reader, who wrote none of the product, read every change to the product crates since 779834d and repeated the runs.
+
+### Promises that are new
+
+| # | Promise | Check |
+|---|---|---|
+| P23 | Any server routes to the standby at once, and a write through a server whose route is old has a known outcome | `tests/routing.rs` in `pagefill-cluster`; harness with `--server-count 12 --idle-server-count 10` |
+| P24 | A standby that has not loaded yet grants leases, and the loss of its owner then loses nothing | `owner_that_is_lost_soon_after_its_standby_…`, at 16 delays; the faults `kill-standby-then-freeze-owner` and `kill-owner-then-freeze-successor` |
+| P25 | An outline or a copied placeholder row never reaches a result | **Had no check from outside.** Now `cold_descents` |
+| P26 | Summary version 1 stays readable, also below layers of version 2 | Golden fixtures; the harness, `differential` and `cold_descents` with an `import` by a build that writes version 1 |
+| P27 | A record that is sent twice is applied once, and an unchanged manifest counts as freshly read | Harness, on the stand-in and on SeaweedFS |
+| P28 | Past the limits on SQLite's heap, temporary files and a transaction's time, only that statement or transaction fails | The product's own tests, and reading |
+| P29 | A full queue does not block the transaction that it waits for | **Had none.** Now `commit_is_admitted_…` |
+| P30 | A dead server stays listed for 15 minutes, and a live one stays a member | **Had none.** Now `server_that_is_cut_off_…` |
+
+To mix the summary versions, `--binary` and `PAGEFILL_TEST_BINARY` named a script that runs the older build for `import` only.
+
+`cold_descents` first used pages of 1,024 and 8,192 bytes. A temporary counter showed that the first never read an outline: no page outside the trailer had enough bytes below it. With 2,048 and 16,384 bytes the two tests read 92 and 9 outlines, and 14 and 33 placeholders with copied rows.
+
+### What it found
+
+None gave a wrong answer or lost data. Each fix has a test in `tests/routing.rs` that failed before it.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| The route lookup before a write needed admission. A `COMMIT` through another server, over 300 ms after its last statement, got `OVERLOADED` while 1,024 writers waited for that commit | Reading | An owner answers a lookup without admission |
+| Route sweeps removed expired members at ten a second. To a server that has been cut off from its peers for 15 minutes all have expired, and 2 of 6 members were left | Reading | One removal for each refresh of the membership, as before the sweeps |
+| A standby's error for the copy of a read failed the request, although the owner was only slow. Copies pile up on a standby that cannot reach the store | Reading, after a run with 13 servers counted 3,417 reads refused as `OVERLOADED`. The harness keeps only the code, so their cause is not proven | The router waits for the first candidate until it has been silent for 400 ms |
+| A build that knows only summary version 1 cannot read a newer build's layers, so an upgrade of one server at a time is not safe across a format version | Reading | Not fixed. No format is released yet |
+
+### A failure of the harness
+
+The first run with 13 servers (seed 3100, e39c4c0) failed: a restarting server got no reply from the store for 10 s. The logs show every server stalled for about 10 s after a partition had ended. During a partition each proxied connection read all of `/proc/net/tcp` to find its sender. Servers now keep two connections to every peer, which makes 312, and the shared machine had 23,000 sockets, which took 0.1 s to list. That cause was inferred from these figures and not traced.
+
+One scan now serves every connection that asked before it began, so no result is older than it was. No limit, timing or workload changed. The same seed with the same 31 kinds of fault then passed. The author of that change also ran it, and nobody else has reviewed it.
+
+### Runs before the last changes
+
+Release builds on 10 cores of a shared machine, at a load average of 40 to 100. No history had a violation.
+
+| Commit | Arguments of `pagefill-faults run` | Faults | Acknowledged writes | Acknowledged reads | Indeterminate writes | Restores checked | Longest recovery |
+|---|---|---|---|---|---|---|---|
+| e39c4c0 | `--seed 3000 --cluster-count 3 --fault-count 100` | 301 | 15,242 | 46,282 | 284 | 292 | 8.3 s |
+| Shortly before 586b81a | `--seed 3100 --cluster-count 1 --server-count 13 --fault-count 80` | 80 | 22,249 | 91,972 | 188 | 112 | 9.9 s |
+| The same | `--seed 3200 --cluster-count 2 --server-count 12 --idle-server-count 10 --fault-count 70 --first-byte-ms 30-80`, imported as version 1 | 143 | 8,222 | 23,589 | 116 | 153 | 6.1 s |
+| 586b81a | Seed 3100 as above, with `--skip-faults` for the two new kinds | 81 | 16,555 | 66,636 | 175 | 126 | 16.2 s |
