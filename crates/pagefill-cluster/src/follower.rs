@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Node, RequestError,
-    message::{Reply, StandbyReport, Update},
+    message::{Reply, StandbyReport, TenantRequest, Update},
     replica::Replica,
     replication::HEARTBEAT_INTERVAL,
     takeover::TakeoverCause,
@@ -232,6 +232,23 @@ impl Node {
         }))
     }
 
+    /// Returns whether a silent owner is to be replaced although no write needs it.
+    ///
+    /// If this server is the one that is cut off, its seal would land when the partition ends and
+    /// depose a healthy owner. So it first reaches the bucket, and then calls the owner on the data
+    /// lane, since the ping's connection may still be waiting to retransmit.
+    async fn confirm_owner_failure(&self, replica: &Arc<Replica>, owner: &NodeIdentity) -> bool {
+        sleep(IDLE_TAKEOVER_DELAY.mul_f64(1.0 + fastrand::f64())).await;
+        let call = self
+            .peers
+            .call(owner, TenantRequest::GetRoute.address(&replica.tenant));
+        replica.probe_log().await.is_ok()
+            && !matches!(
+                timeout(self.peers.get_takeover_silence(), call).await,
+                Ok(Ok(_))
+            )
+    }
+
     /// Returns why the standby should take over now, if it should.
     async fn watch_owner(
         &self,
@@ -261,8 +278,8 @@ impl Node {
                 .await
                 .is_none()
         {
-            sleep(IDLE_TAKEOVER_DELAY.mul_f64(1.0 + fastrand::f64())).await;
-            return Some(TakeoverCause::Demand { min_epoch: 0 });
+            let has_failed = self.confirm_owner_failure(replica, owner).await;
+            return has_failed.then_some(TakeoverCause::Demand { min_epoch: 0 });
         }
         // An owner that cannot reach the bucket is replaced only if this server can, and it still cannot a while later.
         let is_stalled = || {

@@ -194,3 +194,28 @@ async fn standby_that_refuses_a_read_does_not_fail_it_while_the_owner_is_only_sl
     let reads = (0..1100).map(|_| execute_sql(router, &fixture.tenant, "SELECT * FROM item"));
     try_join_all(reads).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn standby_that_returns_from_a_partition_leaves_the_tenant_with_its_owner() {
+    const DELAY: Duration = Duration::from_millis(2500);
+    let fixture = Fixture::start().await;
+    let [owner, standby] = fixture.get_owner_and_standby().await;
+    let get_epoch = async || {
+        let node = fixture.get_node(&owner);
+        execute_sql(node, &fixture.tenant, "INSERT INTO item VALUES (1)")
+            .await
+            .unwrap();
+        node.get_tenant_status(&fixture.tenant).await.unwrap().epoch
+    };
+    let epoch = get_epoch().await;
+    // What the standby sends to the store in the partition arrives after it.
+    let store = fixture.network.stores.lock()[&standby].clone();
+    store
+        .config_mut(|config| (config.wait_get_per_call, config.wait_put_per_call) = (DELAY, DELAY));
+    fixture.network.silent_ids.lock().insert(standby);
+    sleep(Duration::from_secs(4)).await;
+    fixture.network.silent_ids.lock().clear();
+    store.config_mut(|config| *config = Default::default());
+    sleep(SETTLING_TIME).await;
+    assert_eq!(get_epoch().await, epoch);
+}

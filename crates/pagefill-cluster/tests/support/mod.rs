@@ -10,6 +10,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use clap::Parser;
+use object_store::{memory::InMemory, throttle::ThrottledStore};
 use pagefill_cluster::{CallError, Lane, Node, NodeOptions, RequestError, Transport};
 use pagefill_format::TenantName;
 use pagefill_hrana::Access;
@@ -32,6 +33,8 @@ pub struct Network {
     pub silent_ids: Mutex<BTreeSet<String>>,
     /// Calls to these servers arrive 20 to 70 ms late.
     pub slow_ids: Mutex<BTreeSet<String>>,
+    /// Each server's path to the shared store.
+    pub stores: Mutex<BTreeMap<String, Arc<ThrottledStore<Arc<InMemory>>>>>,
 }
 
 struct NodeTransport {
@@ -62,7 +65,7 @@ impl Transport for NodeTransport {
 
 /// Starts `node_count` servers, named by their indexes, each in a rack of its own.
 pub async fn start_cluster(directory: &Path, node_count: usize) -> (Arc<Network>, Vec<Arc<Node>>) {
-    let (store, network) = (Store::new_in_memory(), Arc::new(Network::default()));
+    let (bucket, network) = (Arc::new(InMemory::new()), Arc::new(Network::default()));
     let mut nodes = Vec::new();
     for id in (0..node_count).map(|index| index.to_string()) {
         let data_directory = directory.join(&id);
@@ -81,7 +84,10 @@ pub async fn start_cluster(directory: &Path, node_count: usize) -> (Arc<Network>
             network: network.clone(),
             id: id.clone(),
         });
-        let node = Node::new(store.clone(), options, id.clone(), transport).unwrap();
+        let backend = Arc::new(ThrottledStore::new(bucket.clone(), Default::default()));
+        network.stores.lock().insert(id.clone(), backend.clone());
+        let store = Store::from_object_store(backend, Default::default());
+        let node = Node::new(store, options, id.clone(), transport).unwrap();
         network.nodes.lock().insert(id, Arc::downgrade(&node));
         node.join().await.unwrap();
         nodes.push(node);
