@@ -18,6 +18,8 @@ Against the stand-in, duplicates took idle p99 from 83 to 78 ms. On the uniform 
 
 `Urgent` uses both kinds. `Commit` and `Prefetch` use only the late one, since commits are the steady cost and a PUT costs about twelve GETs. The background classes use neither. A busy tenant's small records use `PipelinedCommit`, which is always sent twice; see [commit latency](commit-latency.md).
 
+A quiet tenant's first 16 urgent reads of up to 64 KiB, or of a whole object, get a third copy from the same budgets. [round-trips.md](round-trips.md) has the gain and the cost.
+
 ## Budgets
 
 | Budget | Burst | Refill |
