@@ -234,3 +234,20 @@ Release builds on 10 cores of a shared machine, at a load average of 40 to 100. 
 | Shortly before 586b81a | `--seed 3100 --cluster-count 1 --server-count 13 --fault-count 80` | 80 | 22,249 | 91,972 | 188 | 112 | 9.9 s |
 | The same | `--seed 3200 --cluster-count 2 --server-count 12 --idle-server-count 10 --fault-count 70 --first-byte-ms 30-80`, imported as version 1 | 143 | 8,222 | 23,589 | 116 | 153 | 6.1 s |
 | 586b81a | Seed 3100 as above, with `--skip-faults` for the two new kinds | 81 | 16,555 | 66,636 | 175 | 126 | 16.2 s |
+| Shortly before 26dab08 | `--seed 3300 --cluster-count 1 --fault-count 60 --store-endpoint URL` (SeaweedFS 4.18) | 61 | 7,862 | 22,220 | 66 | 69 | 4.2 s |
+
+### Runs after the last changes
+
+All are of release builds of 3027d25, on 32 shared cores at a load average of 50 to 100, beside the [simulation](simulation.md#after-the-changes-for-speed). No run failed or was repeated.
+
+| Arguments of `pagefill-faults run` | Faults | Acknowledged writes | Acknowledged reads | Indeterminate writes | Restores checked | Longest recovery |
+|---|---|---|---|---|---|---|
+| `--seed 4000 --cluster-count 8 --fault-count 130` | 1,044 | 49,134 | 150,860 | 1,022 | 947 | 10.4 s |
+| `--seed 4100 --cluster-count 1 --fault-count 100 --store-endpoint URL` (SeaweedFS 4.18) | 100 | 23,682 | 58,746 | 158 | 141 | 9.2 s |
+| `--seed 4200 --cluster-count 3 --server-count 12 --idle-server-count 10 --fault-count 70 --first-byte-ms 30-80`, imported as version 1 | 213 | 13,152 | 36,434 | 118 | 200 | 7.2 s |
+| `--seed 4300 --cluster-count 6 --fault-count 100 --first-byte-ms 30-80` | 603 | 29,337 | 99,141 | 620 | 563 | 8.3 s |
+| Seed 3100 with 13 servers and the 31 earlier kinds | 81 | 22,789 | 75,717 | 174 | 71 | 6.6 s |
+
+The other stand-in runs had all 33 kinds of fault, and the SeaweedFS run the 23 that need no stand-in. Another 47 restores failed while faults were running; their errors are not recorded. Seed 3100 had no read refused as `OVERLOADED`, against 3,417 before the router's fix, though the two runs met different loads on the machine.
+
+The 49 black-box tests passed, and `cold_descents` also with `PAGEFILL_TEST_SEED` at 10, 20, 30, 40 and 50. So did the 38 tests of `cargo test --release -p pagefill-model`; the models have not changed, and do not include the route lookup or the delayed loading of a standby.

@@ -106,6 +106,17 @@ Seeds 0 to 99,999 at cb47932 took 23 minutes with 10 jobs on a shared machine, 1
 answer, lost write or duplicate write appeared. Four seeds failed: one was bug 10, and three were the
 `SQLITE_FULL` above. All four pass on that commit with the two changes. The run was not repeated after them.
 
+## After the changes for speed
+
+| Commit | Arguments of `pagefill-sim run` | Successful writes | Successful reads | Failed seeds |
+|---|---|---|---|---|
+| 586b81a | `--first-seed 2000000 --count 12000` | 442,321 | 450,420 | 0 |
+| 3027d25 | `--first-seed 3000000 --count 100000`, as 20 runs of 5,000 | 3,694,699 | 3,768,857 | 0 |
+
+The second took 16 minutes with 18 to 30 jobs, and made 242,113 server stops and 340,942 file comparisons.
+The first had the fixes of two of the [three defects that a review found](promise-check.md#what-it-found-1), and passed with the third.
+No schedule is known to reach any of them: they take a full queue of 1,024 requests, or a partition of 15 minutes.
+
 ## Planted bugs
 
 Each was planted alone, by a temporary patch, and seeds were run from 0. Without the patch these seeds
