@@ -9,6 +9,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tokio::{sync::Notify, time::Instant};
 
+use crate::baseline::INFLATION_LIMIT;
+
 /// A smaller request counts as this many bytes.
 const MINIMUM_COST: u64 = 16 << 10;
 /// The penalty for a unit of excess inflation, over a short and a long time. The response to a
@@ -26,6 +28,9 @@ const MAXIMUM_SAMPLE_INTERVAL_S: f64 = 0.3;
 const MEAN_SAMPLE_WEIGHT: f64 = 0.05;
 /// A flow without requests keeps its weight for this long.
 const WEIGHT_LIFETIME: Duration = Duration::from_secs(2);
+
+/// This many consecutive samples at the inflation limit are a long queue on the flow's path.
+const CONGESTED_SAMPLE_COUNT: u32 = 2;
 
 /// A moving mean over time, of samples that arrive at any rate.
 #[derive(Clone, Copy, Default)]
@@ -49,9 +54,18 @@ struct Flow {
     recent_excess: MovingMean,
     lasting_excess: MovingMean,
     sampled_at: Option<Instant>,
+    in_flight_count: usize,
+    /// The latest consecutive samples at the inflation limit, while the lane's mean was far below it.
+    slow_sample_count: u32,
 }
 
 impl Flow {
+    /// Weights take seconds, and meanwhile the whole window could end up in one path's queue.
+    /// So a flow behind a long queue has only one request in flight.
+    fn is_blocked(&self) -> bool {
+        self.slow_sample_count >= CONGESTED_SAMPLE_COUNT && self.in_flight_count > 0
+    }
+
     /// Returns the logarithm of the virtual time that one byte costs.
     fn compute_penalty(&self) -> f64 {
         let lasting = self.lasting_excess.0;
@@ -82,6 +96,7 @@ impl FairQueue {
             let is_backlogged = self.find_first_waiter().is_some();
             self.flows.retain(|_, flow| {
                 !flow.waiters.is_empty()
+                    || flow.in_flight_count > 0
                     || (is_backlogged && flow.start_time > self.virtual_time)
                     || (flow.sampled_at).is_some_and(|at| at.elapsed() < WEIGHT_LIFETIME)
             });
@@ -101,11 +116,15 @@ impl FairQueue {
     }
 
     pub fn find_first_waiter(&self) -> Option<(Ticket, &Notify)> {
-        let heads = self.flows.iter().filter_map(|(id, flow)| {
-            let (rank, notify) = flow.waiters.first_key_value()?;
-            // The bits of non-negative floats are in the same order as their values.
-            Some(((flow.start_time.to_bits(), *rank), *id, notify))
-        });
+        let heads = self
+            .flows
+            .iter()
+            .filter(|(_, flow)| !flow.is_blocked())
+            .filter_map(|(id, flow)| {
+                let (rank, notify) = flow.waiters.first_key_value()?;
+                // The bits of non-negative floats are in the same order as their values.
+                Some(((flow.start_time.to_bits(), *rank), *id, notify))
+            });
         let ((_, rank), flow, notify) = heads.min_by_key(|head| head.0)?;
         Some((Ticket { flow, rank }, notify))
     }
@@ -113,8 +132,15 @@ impl FairQueue {
     /// Charges `flow` for a request of `size` bytes. Each part of a divided read takes its own turn.
     pub fn record_send(&mut self, flow: u64, size: u64) {
         if let Some(flow) = self.flows.get_mut(&flow) {
-            self.virtual_time = flow.start_time;
+            flow.in_flight_count += 1;
+            self.virtual_time = self.virtual_time.max(flow.start_time);
             flow.start_time += size.max(MINIMUM_COST) as f64 * flow.compute_penalty().exp();
+        }
+    }
+
+    pub fn record_completion(&mut self, flow: u64) {
+        if let Some(flow) = self.flows.get_mut(&flow) {
+            flow.in_flight_count -= 1;
         }
     }
 
@@ -127,8 +153,34 @@ impl FairQueue {
                 .as_secs_f64()
                 .min(MAXIMUM_SAMPLE_INTERVAL_S);
             let excess = inflation - self.mean_inflation;
+            let is_slow = inflation >= INFLATION_LIMIT && excess > INFLATION_LIMIT / 4.0;
+            flow.slow_sample_count = if is_slow {
+                flow.slow_sample_count + 1
+            } else {
+                0
+            };
             (flow.recent_excess).record_sample(excess, interval_s, RECENT_TIME_S);
             (flow.lasting_excess).record_sample(excess, interval_s, LASTING_TIME_S);
         }
     }
+}
+
+#[test]
+fn flow_behind_a_long_queue_has_one_request_in_flight() {
+    let mut queue = FairQueue::default();
+    let is_admitted = |queue: &FairQueue| queue.find_first_waiter().is_some();
+    queue.insert_waiter(1, true, Arc::default());
+    queue.record_send(1, MINIMUM_COST);
+    for (inflation, expected) in [
+        (INFLATION_LIMIT, true),
+        (INFLATION_LIMIT, false),
+        (0.1, true),
+        (INFLATION_LIMIT, true),
+        (INFLATION_LIMIT, false),
+    ] {
+        queue.record_inflation(1, inflation);
+        assert_eq!(is_admitted(&queue), expected);
+    }
+    queue.record_completion(1);
+    assert!(is_admitted(&queue));
 }

@@ -194,10 +194,10 @@ impl Scheduler {
         let mut state = self.0.lock();
         let is_spare =
             state.get_queue(lane).requests_in_flight < lane.get_connection_limit() * 3 / 4;
-        is_spare.then(|| self.create_permit(&mut state, lane, 0, 0))
+        is_spare.then(|| self.create_permit(&mut state, lane, None, 0))
     }
 
-    fn create_permit(&self, state: &mut State, lane: Lane, flow: u64, size: u64) -> Permit {
+    fn create_permit(&self, state: &mut State, lane: Lane, flow: Option<u64>, size: u64) -> Permit {
         let queue = state.get_queue(lane);
         queue.requests_in_flight += 1;
         queue.bytes_in_flight += size;
@@ -240,9 +240,12 @@ impl Waiter {
                         let flow = self.ticket.flow;
                         state.get_queue(self.lane).waiters.record_send(flow, size);
                         state.notify_waiters(self.lane);
-                        return self
-                            .scheduler
-                            .create_permit(&mut state, self.lane, flow, size);
+                        return self.scheduler.create_permit(
+                            &mut state,
+                            self.lane,
+                            Some(flow),
+                            size,
+                        );
                     }
                     admission => admission,
                 }
@@ -271,7 +274,8 @@ impl Drop for Waiter {
 pub(crate) struct Permit {
     scheduler: Scheduler,
     lane: Lane,
-    flow: u64,
+    /// `None` for a duplicate, which takes no turn in the queue.
+    flow: Option<u64>,
     pub size: u64,
     /// The window that `size` is charged to.
     traffic: Option<Traffic>,
@@ -295,9 +299,12 @@ impl Permit {
             state
                 .congestion
                 .record_first_byte(traffic, self.size, latency, self.bytes_ahead);
-            if let Some(inflation) = state.congestion.measure_path_inflation(latency) {
+            if let Some((flow, inflation)) = self
+                .flow
+                .zip(state.congestion.measure_path_inflation(latency))
+            {
                 let queue = state.get_queue(self.lane);
-                queue.waiters.record_inflation(self.flow, inflation);
+                queue.waiters.record_inflation(flow, inflation);
             }
             state.notify_waiters(self.lane);
         }
@@ -314,6 +321,9 @@ impl Drop for Permit {
         let queue = state.get_queue(self.lane);
         queue.requests_in_flight -= 1;
         queue.bytes_in_flight -= self.size;
+        if let Some(flow) = self.flow {
+            queue.waiters.record_completion(flow);
+        }
         if let Some(traffic) = self.traffic {
             let duration = self.has_reply.get_mut().then(|| self.sent_at.elapsed());
             state.congestion.release_read(traffic, self.size, duration);
