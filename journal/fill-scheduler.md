@@ -136,3 +136,4 @@ A fill of 1 GB at 1 Gbit/s needs 4.4 s of link and takes 5.7 to 6.3 s, or 70 to 
 - The slowest server gets 0.06-0.33 of the mean rate in the first 30 s, and 0.48 over 300 s.
 - Background uploads have a fixed limit of 16 MiB in flight and no delay control.
 - Background reads that stall for one tenant alone hold their part of the window until they time out.
+- Weights alone let one link among 20 collapse on real machines; see the second campaign in [rack-loss.md](rack-loss.md).

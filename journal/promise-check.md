@@ -251,3 +251,5 @@ All are of release builds of 3027d25, on 32 shared cores at a load average of 50
 The other stand-in runs had all 33 kinds of fault, and the SeaweedFS run the 23 that need no stand-in. Another 47 restores failed while faults were running; their errors are not recorded. Seed 3100 had no read refused as `OVERLOADED`, against 3,417 before the router's fix, though the two runs met different loads on the machine.
 
 The 49 black-box tests passed, and `cold_descents` also with `PAGEFILL_TEST_SEED` at 10, 20, 30, 40 and 50. So did the 38 tests of `cargo test --release -p pagefill-model`; the models have not changed, and do not include the route lookup or the delayed loading of a standby.
+
+The shared scan of sockets (`586b81a`) was read by a second reviewer who did not write it. A call uses only a scan that began after it, so it sees the same sockets as before, and no limit, timing or workload changed.

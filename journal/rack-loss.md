@@ -96,3 +96,42 @@ Not tried: sending every route to every server, asking two route holders at once
 ## Idle cost
 
 An idle server used 9.4% of a core, against a target of 5%, and one that had just rejoined 4.0%. It was not profiled. The candidates are the 140 kB membership listing every 5 s, the standbys' pings of about 70 distinct owners each second, and the timers of paused tenants.
+
+## The figures of the first campaign
+
+These were the manual's until the fleet was measured again. Six runs of 60 s on 14 shards, 1.9 million requests, no error and no false failover.
+
+| | Crash | Silent |
+|---|---|---|
+| Cold p50, p99, ms | 213, 340 | 254, 541 |
+| Hot p50, p99, ms | 146, 274 | 172, 445 |
+| Misses of other tenants in the first minute | 69, 169 at 81% link use | 70, 167 at 79% |
+
+The lost tenants spread over 530 to 536 of 570 survivors, 4 to 6 each and at most 18. Half of 3,244 files were complete by 66 s and the last at 158 s. A rack that returned empty moved nothing in 15 s, and a restart of all 600 servers took 90 s. A second rack lost during the fill gave a cold p50 and p99 of 338 and 710 ms by crash, and 333 and 917 by a real partition, without errors.
+
+## The second campaign
+
+`routing.md` has the changes. Idle CPU fell from 9.4 to 2.9%, and the medians by 40 to 70 ms. The silent p99 fell from 541 to 425 ms, and the crash p99 **rose** from 340 to 427.
+
+**The test machines decide much of the result.** Three servers on each of 20 machines of 2 cores, 5.5 lost tenants a core, gave cold medians of 220 to 300 ms, with the CPU at 90 to 100% for 300 ms. A profile of that burst was flat: 60% in the servers, and the rest in tunnels, gateways and the kernel. At 2.9 tenants a core on machines of 4 cores, and after the change to one timer tick, the median was 140 and the maximum 196. The large fleet had 3.7 to 4.7.
+
+**The store was busier before the fault**, at 290 to 470 MB/s and 30,000 requests a second, against about 110 MB/s in the first campaign. Third copies of small reads, and standbys still loading from the loss 30 s earlier, are the suspects. Third copies were tuned on one machine where requests are cheap; in the fleet they may cost more than they gain. No run had them off.
+
+**An isolated standby deposed healthy owners.** After a silent fault on 30 servers, 12 other tenants failed over. The cut-off servers had been their standbys. They had begun seals, which waited in the gateway and landed when the partition ended. A standby now reads the log and calls its owner on the other lane before an idle takeover. My first fix, a longer wait after a slow probe, left the test failing once in six runs: a ping from inside the partition was still unanswered. The three silent runs of the large fleet had none. Four in its first crash are unexplained.
+
+**One link collapsed.** Shard 16, with 56 of the 1,600 MB/s, queued for 0.4 s three seconds after the fault and for 3 s after 14. Then attempts began to time out and be repeated, the queue jumped to 7 s, and 946 requests failed, among them 295 reads of written rows after the load. The per-tenant rate limit that had bounded such queues in the first campaign had been replaced by weights, on the evidence of a model with link ratios up to 2. Weights take seconds, and until then the bytes of every window collect in the slowest link.
+
+A tenant with two samples at the inflation limit, well above its server's mean, now has one request in flight. The model does not reproduce the collapse: at `--link-ratio 12` it gives a p99 of 496 ms before and 290 after, and no change at 2 and 6. The slowest server's rate falls to nearly nothing there.
+
+On real machines it helps and does not suffice. 60 servers lost 236 tenants by crash, with one of six shards cut from 24 to 7 MB/s. Without the limit the run ended in an error, as a listing of the store made no progress for 6 s. With it, one run had a miss p99 of 0.3 to 1.5 s in each of the first seven seconds and up to 6.9 s later, and 4 timeouts in 5,610 requests. Not traced. The suspects:
+
+- Parts grow with the window, which the other links keep large, and every standby load and compaction is a new flow that starts unlimited.
+- The stand-in keeps an abandoned reply in its queue, so each retry after the 3 s stall timeout adds to it, and a stalled attempt yields no sample.
+- Urgent reads and their copies are under no window.
+
+Several shards on one machine should reproduce it.
+
+Mistakes in the method:
+
+- The sixth run, a crash of 60 s, never started: its script waited for the previous rack to report back. So there are two crashes rather than three, no whole first minute and no hydration time.
+- Cloning 42,000 tenants through one shard exhausted its 20,000 descriptors. Give each client a different shard as its endpoint.
