@@ -46,3 +46,5 @@ Range and scan, over stock SQLite's speed; run side by side, quartiles about 0.0
 | And of the destination (kept) | 0.92, 0.94 | 0.89, 0.89 |
 
 Point reads are at 1.2. The last two rows differ by no more than the noise. A later run on tmpfs, at a load average of 13, gave 0.87 and 0.90, so ranges **miss** the target and scans have no margin.
+
+On a quiet machine and a 200 MB file, `3027d25` gave 1.12x for point reads, 0.81x for ranges and 0.80x for scans. The figures above came from a busy machine and flatter the result; the target is still missed.
