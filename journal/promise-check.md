@@ -253,3 +253,5 @@ The other stand-in runs had all 33 kinds of fault, and the SeaweedFS run the 23 
 The 49 black-box tests passed, and `cold_descents` also with `PAGEFILL_TEST_SEED` at 10, 20, 30, 40 and 50. So did the 38 tests of `cargo test --release -p pagefill-model`; the models have not changed, and do not include the route lookup or the delayed loading of a standby.
 
 The shared scan of sockets (`586b81a`) was read by a second reviewer who did not write it. A call uses only a scan that began after it, so it sees the same sockets as before, and no limit, timing or workload changed.
+
+One change to the scheduler, `4151d08`, came after the independent runs. Its author repeated `pagefill-faults run --seed 5200 --cluster-count 8 --fault-count 50` on it (29,708 acknowledged writes, longest recovery 6.1 s) and 3,000 simulation seeds, without a violation.
