@@ -21,7 +21,6 @@ use crate::{
     ErrorKind, Node, NodeState, NodeStatus, Operation, RequestError, TenantState, TenantStatus,
     message::{Attempt, Reply, Request, Route, TenantRequest},
     owner::Owner,
-    placement::rank_members,
     replica::Replica,
 };
 
@@ -90,8 +89,7 @@ impl Node {
             return Ok(status);
         }
         // The servers that hold the route save reading the log, which takes dozens of requests.
-        let members = self.get_members();
-        for member in rank_members(&members, tenant).into_iter().take(2) {
+        for member in self.list_route_holders(tenant).iter().take(2) {
             let request = TenantRequest::GetStatus.address(tenant);
             let status = match self.peers.call_live(member, request).await {
                 Ok(Reply::Tenants(mut statuses)) => statuses.pop(),

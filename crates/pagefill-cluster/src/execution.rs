@@ -383,6 +383,12 @@ impl Node {
         prefetch: Option<Bytes>,
         known_route: Option<Route>,
     ) -> Result<Reply, RequestError> {
+        // A lookup may precede the commit that the admitted requests wait for, so it needs no admission.
+        if let Some((replica, owner)) = self.find_owner(tenant)
+            && owner.epoch >= min_epoch
+        {
+            return Ok(Reply::Route(replica.get_route()));
+        }
         if let Some(reply) = self.find_redirect(tenant, known_route.as_ref()) {
             return Ok(reply);
         }

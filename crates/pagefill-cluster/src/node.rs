@@ -352,16 +352,10 @@ impl Node {
                 min_epoch,
                 prefetch,
                 known_route,
-            } => match self.find_owner(tenant) {
-                // A lookup may precede the commit that the admitted requests wait for, so it needs no admission.
-                Some((replica, owner)) if owner.epoch >= min_epoch => {
-                    Reply::Route(replica.get_route())
-                }
-                _ => {
-                    self.handle_acquire(tenant, min_epoch, prefetch, known_route)
-                        .await?
-                }
-            },
+            } => {
+                self.handle_acquire(tenant, min_epoch, prefetch, known_route)
+                    .await?
+            }
             TenantRequest::TakeOver { .. } if self.is_draining() => Reply::Refused,
             TenantRequest::TakeOver { epoch } => {
                 let replica = self.open_replica(tenant, Priority::Urgent).await?;

@@ -73,7 +73,7 @@ impl Node {
     }
 
     /// Returns the members that hear of a change of the tenant's route at once.
-    fn list_route_holders(&self, tenant: &TenantName) -> Vec<NodeIdentity> {
+    pub(crate) fn list_route_holders(&self, tenant: &TenantName) -> Vec<NodeIdentity> {
         let members = self.get_members();
         let ranked = rank_members(&members, tenant).into_iter();
         ranked.take(CHOICE_COUNT).cloned().collect()

@@ -50,7 +50,7 @@ pub struct Log {
     pub bucket: TenantBucket,
     head: Mutex<LogHead>,
     /// The version of a manifest that is no newer than the head's.
-    manifest_version: Mutex<Option<Version>>,
+    manifest_version: Mutex<Version>,
     position: watch::Sender<Position>,
     observer: OnceLock<Weak<dyn LogObserver>>,
 }
@@ -91,7 +91,7 @@ impl Log {
         Ok(Self {
             bucket,
             head: head.into(),
-            manifest_version: Some(manifest_version).into(),
+            manifest_version: manifest_version.into(),
             position,
             observer: OnceLock::new(),
         })
@@ -195,7 +195,7 @@ impl Log {
             match self
                 .bucket
                 .store
-                .get_if_changed(&key, known_version, priority)
+                .get_if_changed(&key, Some(known_version), priority)
                 .await?
             {
                 ReadOutcome::Changed(object) => {
@@ -212,7 +212,7 @@ impl Log {
         if let Some((manifest, version)) = retry_corrupt_read(read).await? {
             self.adopt_manifest(manifest, read_at, None, priority)
                 .await?;
-            *self.manifest_version.lock() = Some(version);
+            *self.manifest_version.lock() = version;
         }
         let mut head = self.lock_head();
         head.manifest_read_at = head.manifest_read_at.max(read_at);
