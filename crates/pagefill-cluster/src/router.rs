@@ -3,7 +3,7 @@
 use std::{future::ready, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use pagefill_format::{Epoch, NodeIdentity, RequestId, TenantName};
 use pagefill_hrana::{Access, Intent, PipelineRequest, classify_requests};
 use tokio::time::{Instant, sleep};
@@ -24,6 +24,9 @@ const MAX_CANDIDATE_COUNT: usize = 8;
 const ROUTING_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_PREFETCH_REQUEST_BYTES: usize = 256 << 10;
+
+/// A call's result, its peer and the time at which it was sent.
+type FinishedCall = (Result<Reply, CallError>, NodeIdentity, Instant);
 
 /// Paces the rounds of one request, and ends them at a deadline.
 struct Rounds {
@@ -79,6 +82,24 @@ impl Node {
             others.chain([self.identity.clone()]).collect::<Vec<_>>()
         });
         named.into_iter().chain(ranked)
+    }
+
+    /// Returns the reply to the call of `candidate` among `calls`, unless that call fails or is
+    /// refused, or `candidate` stays silent for `FAILURE_SILENCE`.
+    async fn wait_for_slow_candidate(
+        &self,
+        candidate: &NodeIdentity,
+        calls: impl Stream<Item = FinishedCall> + Unpin,
+    ) -> Option<Reply> {
+        let mut candidate_calls = calls.filter(|(_, peer, _)| ready(peer == candidate));
+        tokio::select! {
+            biased;
+            finished = candidate_calls.next() => match finished? {
+                (Ok(Reply::Failed(_) | Reply::Refused) | Err(_), ..) => None,
+                (Ok(reply), ..) => Some(reply),
+            },
+            () = self.peers.wait_for_silence(candidate, FAILURE_SILENCE) => None,
+        }
     }
 
     /// Sends `request` to the first candidate, and to the next whenever the latest fails, refuses or
@@ -142,15 +163,8 @@ impl Node {
                     let Some(first) = first else {
                         return Err(error);
                     };
-                    let mut first_call = calls.filter(|(_, peer, _)| ready(*peer == first));
-                    return tokio::select! {
-                        biased;
-                        finished = first_call.next() => match finished {
-                            Some((Ok(Reply::Failed(_) | Reply::Refused) | Err(_), ..)) | None => Err(error),
-                            Some((Ok(reply), ..)) => Ok(Some(reply)),
-                        },
-                        () = self.peers.wait_for_silence(&first, FAILURE_SILENCE) => Err(error),
-                    };
+                    let reply = self.wait_for_slow_candidate(&first, calls).await;
+                    return reply.map(Some).ok_or(error);
                 }
                 Some((Ok(Reply::Refused) | Err(_), peer, _)) => {
                     drop(latest.take_if(|latest| *latest == peer))

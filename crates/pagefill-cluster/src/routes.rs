@@ -91,6 +91,9 @@ impl Node {
 
     /// Once both servers of `route` are silent, asks the route holders for a newer one.
     /// It never returns if they have none.
+    ///
+    /// Asking moves no tenant, so it waits only for the suspicion silence of the standby, where
+    /// `try_candidates` waits 100 ms or more. Both waits share the same pings.
     pub(crate) async fn find_newer_route(&self, tenant: &TenantName, route: &Route) -> Route {
         for peer in [route.get_owner(), route.get_standby()]
             .into_iter()
