@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefill_testkit::{HranaClient, Value, build_http_client};
+use pagefill_testkit::{Cluster, HranaClient, Value, build_http_client};
 use serde_json::json;
 
 use crate::fixture::{Fixture, TIMEOUT};
@@ -15,16 +15,37 @@ fn format_row_query(megabytes: u32) -> String {
     )
 }
 
+/// Starts one server with `serve_arguments`, creates the tenant `acme`, and returns a client.
+async fn start_server_with_tenant(
+    fixture: &Fixture,
+    serve_arguments: &[&str],
+) -> (Cluster, HranaClient) {
+    let cluster = fixture.start_cluster(1, serve_arguments).await;
+    let server = &cluster.servers[0];
+    server.admin().create_tenant("acme").await.unwrap();
+    let client = HranaClient::new(&server.url(), TIMEOUT);
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn allocation_past_the_heap_limit_fails_only_its_statement() {
+    let fixture = Fixture::new().await;
+    let (_cluster, client) =
+        start_server_with_tenant(&fixture, &["--max-sqlite-heap-size=4MB"]).await;
+    let allocate = async |byte_count: u32| {
+        let sql = format!("SELECT length(randomblob({byte_count}))");
+        client.execute("acme", sql.as_str()).await
+    };
+    let error = allocate(6_000_000).await.unwrap_err();
+    assert_eq!(error.get_code().unwrap(), "SQLITE_NOMEM");
+    assert_eq!(allocate(1000).await.unwrap().rows, [[Value::Integer(1000)]]);
+}
+
 #[tokio::test]
 async fn temporary_files_are_limited_singly_and_together() {
     let fixture = Fixture::new().await;
-    let cluster = (fixture.start_cluster(1, &["--max-temporary-size=64MB"])).await;
-    cluster.servers[0]
-        .admin()
-        .create_tenant("acme")
-        .await
-        .unwrap();
-    let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
+    let (_cluster, client) =
+        start_server_with_tenant(&fixture, &["--max-temporary-size=64MB"]).await;
     let sort = async |megabytes| {
         let rows = format_row_query(megabytes);
         let sql = format!("SELECT sum(i) FROM (SELECT i FROM ({rows}) GROUP BY padding)");
@@ -67,13 +88,7 @@ async fn temporary_files_are_limited_singly_and_together() {
 async fn busy_transaction_loses_the_write_lock_at_its_timeout() {
     let fixture = Fixture::new().await;
     let arguments = ["--transaction-timeout=1s", "--transaction-idle-timeout=60s"];
-    let cluster = fixture.start_cluster(1, &arguments).await;
-    cluster.servers[0]
-        .admin()
-        .create_tenant("acme")
-        .await
-        .unwrap();
-    let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
+    let (_cluster, client) = start_server_with_tenant(&fixture, &arguments).await;
     client.execute("acme", "CREATE TABLE t (a)").await.unwrap();
     let mut stream = client.open_stream("acme");
     stream.execute("BEGIN IMMEDIATE").await.unwrap();
@@ -97,12 +112,10 @@ async fn busy_transaction_loses_the_write_lock_at_its_timeout() {
 #[tokio::test]
 async fn unread_cursors_count_toward_the_limit_on_temporary_files() {
     let fixture = Fixture::new().await;
-    let cluster = (fixture.start_cluster(1, &["--max-temporary-size=128MB"])).await;
-    let server = &cluster.servers[0];
-    server.admin().create_tenant("acme").await.unwrap();
+    let (cluster, _) = start_server_with_tenant(&fixture, &["--max-temporary-size=128MB"]).await;
     // About 28 MB of JSON, which is more than the sockets can buffer.
     let body = json!({"batch": {"steps": [{"stmt": {"sql": format_row_query(20)}}]}});
-    let url = format!("{}/t/acme/v3/cursor", server.url());
+    let url = format!("{}/t/acme/v3/cursor", cluster.servers[0].url());
     let open_cursor = || build_http_client(TIMEOUT).post(&url).json(&body).send();
     let mut responses = Vec::new();
     for _ in 0..5 {
