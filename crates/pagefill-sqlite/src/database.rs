@@ -17,7 +17,6 @@ use crate::{
     live_file::{LOCK_TIMEOUT, LiveFile},
     miss::MissResolver,
     run_ahead::RunAhead,
-    set_heap_limit,
     vfs::open_connection,
 };
 
@@ -85,7 +84,6 @@ pub struct Execution {
 
 impl Database {
     pub fn new(volume: Arc<Volume>, options: DatabaseOptions) -> Arc<Self> {
-        set_heap_limit(options.limits.max_sqlite_heap_size.as_u64());
         let run_ahead = Arc::new(RunAhead::new(volume.clone(), options.clone()));
         Arc::new(Self {
             volume,
