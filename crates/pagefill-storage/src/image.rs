@@ -12,19 +12,26 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use pagefill_format::{
     Divisions, FormatError, LayerEncoder, LayerId, LayerImage, PageNumber, PageSize, PageSource,
     Txid,
 };
 use pagefill_store::Priority;
+use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rustix::{
     fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create},
     io::Errno,
 };
 
-use crate::{Layer, LayerStack, Progress, StorageError, TenantBucket, run_blocking};
+use crate::{
+    Layer, LayerStack, Progress, StorageError, TenantBucket, layer::BulkRead, run_blocking,
+    writeback::Writeback,
+};
 
 const MAX_MEMORY_IMAGE_BYTES: u64 = 16 << 20;
 /// Writes to one file take its lock, so more threads only add memory and contention.
@@ -99,6 +106,39 @@ pub async fn upload_layer(
         .expect("the last segment was encoded"))
 }
 
+/// A read, with its layer and the pages that are requested from that layer.
+type PlannedRead = (Arc<Layer>, Arc<RoaringBitmap>, BulkRead);
+
+/// Returns the reads that cover `assignments`, in ascending order of `min_page_number`.
+///
+/// Newest layers come first: compaction replaces those soonest. In the oldest, trees with random
+/// keys span the whole file and come first, and the others then advance through the file together.
+fn plan_reads(
+    assignments: Vec<(Arc<Layer>, RoaringBitmap)>,
+    priority: Priority,
+    concurrency: usize,
+) -> BoxStream<'static, Result<PlannedRead, StorageError>> {
+    let oldest_id = assignments.last().map(|(layer, _)| layer.get_id());
+    let plan_layer = move |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
+        let mut reads = layer.locate_bulk_reads(&pages, priority).await?;
+        if Some(layer.get_id()) == oldest_id {
+            reads.sort_by_key(|read| read.min_page_number);
+        } else {
+            reads.iter_mut().for_each(|read| read.min_page_number = 1);
+        }
+        let pages = Arc::new(pages);
+        let reads = reads
+            .into_iter()
+            .map(move |read| Ok((layer.clone(), pages.clone(), read)));
+        Ok::<_, StorageError>(stream::iter(reads))
+    };
+    stream::iter(assignments)
+        .map(plan_layer)
+        .buffered(concurrency)
+        .try_flatten()
+        .boxed()
+}
+
 /// Reads the current version of each page of `pages` that `stack` holds, and passes it to `consume`.
 /// Returns the pages that were read.
 async fn stream_pages(
@@ -106,6 +146,7 @@ async fn stream_pages(
     pages: RoaringBitmap,
     priority: Priority,
     consume: impl Fn(Vec<(PageNumber, Bytes)>) -> Result<(), StorageError> + Send + Sync + 'static,
+    writeback: Option<&Writeback>,
     progress: Progress<'_>,
 ) -> Result<RoaringBitmap, StorageError> {
     let concurrency = if priority == Priority::Bulk { 192 } else { 32 };
@@ -115,32 +156,18 @@ async fn stream_pages(
         .fold(RoaringBitmap::new(), |union, (_, pages)| union | pages);
     let (consume, done_count) = (Arc::new(consume), AtomicU64::new(0));
     let consumers = &tokio::sync::Semaphore::new(CONSUMER_THREAD_COUNT);
-    let actual = parking_lot::Mutex::new(RoaringBitmap::new());
+    let actual = Mutex::new(RoaringBitmap::new());
 
-    let plan_layer = |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
-        let (ranges, pages) = (
-            layer.plan_bulk_reads(&pages, priority).await?,
-            Arc::new(pages),
-        );
-        Ok::<_, StorageError>(stream::iter(
-            ranges
-                .into_iter()
-                .map(move |range| Ok((layer.clone(), pages.clone(), range))),
-        ))
-    };
-    // Newest layers come first: compaction replaces those soonest.
-    let reads = stream::iter(assignments)
-        .map(plan_layer)
-        .buffered(concurrency)
-        .try_flatten()
-        .boxed();
-    reads
-        .try_for_each_concurrent(concurrency, |(layer, pages, range)| {
+    plan_reads(assignments, priority, concurrency)
+        .try_for_each_concurrent(concurrency, |(layer, pages, read)| {
             let (consume, done_count, actual, total_count) =
                 (consume.clone(), &done_count, &actual, expected.len());
+            if let Some(writeback) = writeback {
+                writeback.start_read(read.min_page_number);
+            }
             async move {
-                let frames = layer.read_frames(range, 0, priority).await?;
-                let _consumer = consumers.acquire().await;
+                let frames = layer.read_frames(read.range, 0, priority).await?;
+                let consumer = consumers.acquire().await;
                 let page_numbers = run_blocking(move || {
                     let mut page_numbers = Vec::new();
                     for part in frames.split()? {
@@ -151,6 +178,10 @@ async fn stream_pages(
                     Ok::<_, StorageError>(page_numbers)
                 })
                 .await?;
+                drop(consumer);
+                if let Some(writeback) = writeback {
+                    writeback.finish_read(read.min_page_number).await;
+                }
                 let page_count = page_numbers.len() as u64;
                 actual.lock().extend(page_numbers);
                 let done_count = (done_count.fetch_add(page_count, Ordering::Relaxed) + page_count)
@@ -187,6 +218,8 @@ pub(crate) struct Image {
     page_size: PageSize,
     pub page_count: u32,
     pub pages: RoaringBitmap,
+    /// Whether `apply` starts writing finished regions to the disk, for a file that will be synced.
+    pub starts_writeback: bool,
     /// Consulted for pages outside `pages`, which steer the layout and are never stored.
     pub layout_hint: Option<Arc<dyn PageSource>>,
     /// Those of the layers that the uploaded layer will lie on, oldest first.
@@ -202,6 +235,7 @@ impl Image {
             page_size,
             page_count: 0,
             pages: RoaringBitmap::new(),
+            starts_writeback: false,
             layout_hint: None,
             older_divisions: Vec::new(),
         }
@@ -248,10 +282,17 @@ impl Image {
         self.page_count = stack.get_page_count();
         self.pages &= stack.list_pages();
         let (file, path, page_size) = (self.file.clone(), self.path.clone(), self.page_size);
+        // Threads that wait for the file's lock in the kernel spin, which doubles the CPU time.
+        let write_lock = Mutex::new(());
         let write = move |pages: Vec<_>| {
+            let _write = write_lock.lock();
             write_pages(&file, page_size, &pages).map_err(StorageError::for_path(&path))
         };
-        self.pages |= stream_pages(stack, stack.list_pages(), priority, write, progress).await?;
+        let writeback =
+            (self.starts_writeback).then(|| Writeback::new(self.file.clone(), page_size));
+        let pages = stack.list_pages();
+        self.pages |=
+            stream_pages(stack, pages, priority, write, writeback.as_ref(), progress).await?;
         // Last, since it would wait for a concurrent `allocate` and delay the first reads.
         let (file, length) = (
             self.file.clone(),

@@ -17,6 +17,7 @@ mod retention;
 mod stack;
 mod task;
 mod verification;
+mod writeback;
 
 pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants};
 pub use collection::Garbage;

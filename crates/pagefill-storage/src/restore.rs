@@ -286,6 +286,7 @@ pub async fn restore_database(
             path,
             plan.base.page_size,
         );
+        image.starts_writeback = true;
         // Only stored pages count, so that a damaged manifest cannot fill the disk.
         let stored_count: u64 = plan.base.layers.iter().map(|layer| layer.pages.len()).sum();
         let allocation =

@@ -23,6 +23,12 @@ const PAGES_PER_PLANNING_BATCH: usize = 1 << 14;
 /// The size of a bulk read: small enough that it never holds a link for long.
 const BULK_READ_BYTES: u64 = 1 << 20;
 
+pub(crate) struct BulkRead {
+    pub range: Range<u64>,
+    /// No requested page of the read has a lower number.
+    pub min_page_number: PageNumber,
+}
+
 impl Layer {
     fn get_block_range(&self, block_number: u64) -> Range<u64> {
         let start = self.index_range.start + block_number * BLOCK_BYTES;
@@ -199,6 +205,16 @@ impl Layer {
         pages: &RoaringBitmap,
         priority: Priority,
     ) -> Result<Vec<Range<u64>>, StorageError> {
+        let reads = self.locate_bulk_reads(pages, priority).await?;
+        Ok(reads.into_iter().map(|read| read.range).collect())
+    }
+
+    /// Like `plan_bulk_reads`, with a lower bound on the page numbers of each read.
+    pub(crate) async fn locate_bulk_reads(
+        &self,
+        pages: &RoaringBitmap,
+        priority: Priority,
+    ) -> Result<Vec<BulkRead>, StorageError> {
         let mut page_numbers = pages.iter();
         let batches = std::iter::from_fn(move || {
             Some(
@@ -209,8 +225,10 @@ impl Layer {
             )
             .filter(|batch| !batch.is_empty())
         });
-        let locate_batch =
-            |batch: Vec<PageNumber>| async move { self.locate_pages(&batch, priority).await };
+        let locate_batch = |batch: Vec<PageNumber>| async move {
+            let frames = self.locate_pages(&batch, priority).await?;
+            Ok::<_, StorageError>((batch[0], frames))
+        };
         let concurrency = if self.is_index_local() {
             1
         } else {
@@ -220,16 +238,20 @@ impl Layer {
             .map(locate_batch)
             .buffer_unordered(concurrency)
             .boxed();
-        let mut reads = BTreeMap::<_, Range<u64>>::new();
-        while let Some(frames) = located.try_next().await? {
+        let mut reads = BTreeMap::new();
+        while let Some((min_page_number, frames)) = located.try_next().await? {
             for frame in frames {
                 // The index lies between the other frames and the boot frames, so no read spans both.
                 let key = (
                     frame.start >= self.index_range.end,
                     frame.start / BULK_READ_BYTES,
                 );
-                let read = reads.entry(key).or_insert(frame.clone());
-                *read = read.start.min(frame.start)..read.end.max(frame.end);
+                let read = reads.entry(key).or_insert(BulkRead {
+                    range: frame.clone(),
+                    min_page_number,
+                });
+                read.range = read.range.start.min(frame.start)..read.range.end.max(frame.end);
+                read.min_page_number = read.min_page_number.min(min_page_number);
             }
             tokio::task::yield_now().await;
         }
