@@ -21,6 +21,10 @@ const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 /// Beyond this, a checkpoint expires the snapshots that hold it back.
 const MAX_RETAINED_CHANGE_BYTES: u64 = 512 << 20;
 const PAGES_PER_FLUSH: usize = 1024;
+/// Writes touch checksums at random, so those of a larger database are unmapped between syncs too.
+const MAX_MAPPED_PAGE_COUNT: u32 = 1 << 19;
+/// Counts from a write, so that a server's mapped checksums follow its write rate and not its tenants' sizes.
+const UNMAP_DELAY: Duration = Duration::from_millis(200);
 
 impl Volume {
     /// Converts the result of a file operation, and keeps its error visible until one succeeds.
@@ -37,7 +41,11 @@ impl Volume {
         pages: &[(PageNumber, Bytes)],
     ) -> Result<(), VolumeError> {
         let result = self.file.resize(page_count);
-        self.record_disk_result(result.and_then(|()| self.file.write_pages(pages)))
+        let result = result.and_then(|()| self.file.write_pages(pages));
+        if page_count > MAX_MAPPED_PAGE_COUNT {
+            self.unmap_due.notify_one();
+        }
+        self.record_disk_result(result)
     }
 
     /// Takes the file lock, and sets the incomplete marker before a file with holes can be changed.
@@ -278,6 +286,15 @@ impl Volume {
                 }
             }
         };
-        tokio::join!(biased; run_checkpoints, run_flushes, run_syncs);
+        let run_unmaps = async {
+            loop {
+                self.unmap_due.notified().await;
+                sleep(UNMAP_DELAY).await;
+                let volume = self.clone();
+                // A failure costs only memory, and the next sync repeats the call and reports it.
+                _ = run_blocking(move || volume.file.unmap_checksums()).await;
+            }
+        };
+        tokio::join!(biased; run_checkpoints, run_flushes, run_syncs, run_unmaps);
     }
 }

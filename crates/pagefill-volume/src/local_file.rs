@@ -16,7 +16,6 @@ use std::{
         OnceLock,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -24,7 +23,7 @@ use memmap2::{MmapRaw, UncheckedAdvice};
 use pagefill_format::{
     HistoryMark, PageNumber, PageSize, TenantName, compute_checksum, envelope::Envelope,
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use roaring::RoaringBitmap;
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
 use serde::{Deserialize, Serialize};
@@ -34,9 +33,6 @@ const COMPLETE_NAME: &str = "database.sqlite";
 const CHECKSUMS_NAME: &str = "checksums";
 const PRESENCE_NAME: &str = "presence";
 const CHECKSUM_ALLOCATION_BYTES: u64 = 64 << 10;
-/// A fill touches checksums at random, so those of a larger database are unmapped between syncs too.
-const MAX_MAPPED_PAGE_COUNT: u32 = 1 << 19;
-const UNMAP_INTERVAL: Duration = Duration::from_millis(200);
 /// How many syncs the checksums may be ahead of the presence file.
 const MAX_SYNC_COUNT_LEAD: u32 = 1 << 10;
 
@@ -84,7 +80,6 @@ pub(crate) struct LocalFile {
     handles: OnceLock<Handles>,
     page_count: AtomicU32,
     is_named_complete: AtomicBool,
-    unmapped_at: Mutex<Instant>,
     /// Starts at a random value, so that one run's presence file never matches another's checksums.
     sync_count: AtomicU32,
     /// Derived from the tenant's name, so that another tenant's pages fail their checksums.
@@ -131,7 +126,6 @@ impl LocalFile {
             handles: OnceLock::new(),
             page_count: 0.into(),
             is_named_complete: false.into(),
-            unmapped_at: Instant::now().into(),
             sync_count: fastrand::u32(..).into(),
             checksum_seed: compute_checksum(&[tenant.as_str().as_bytes()]),
         }
@@ -246,19 +240,15 @@ impl LocalFile {
             let checksum = self.compute_page_checksum(*page_number, page);
             self.with_checksum(*page_number, |entry| entry.store(checksum, Relaxed));
         }
-        let is_due = self.page_count.load(Relaxed) > MAX_MAPPED_PAGE_COUNT
-            && self.unmapped_at.lock().elapsed() > UNMAP_INTERVAL;
-        if is_due {
-            self.unmap_checksums()
-        } else {
-            Ok(())
-        }
+        Ok(())
     }
 
     /// Drops the checksums from this process's resident memory, which would otherwise grow with the database.
-    fn unmap_checksums(&self) -> io::Result<()> {
-        *self.unmapped_at.lock() = Instant::now();
-        let checksums = self.get_or_create_handles()?.checksums.read();
+    pub fn unmap_checksums(&self) -> io::Result<()> {
+        let Some(handles) = self.handles.get() else {
+            return Ok(());
+        };
+        let checksums = handles.checksums.read();
         // SAFETY: the mapping is shared and backed by a file, so dropping its pages changes no contents.
         unsafe { checksums.unchecked_advise(UncheckedAdvice::DontNeed) }
     }

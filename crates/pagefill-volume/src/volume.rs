@@ -42,6 +42,7 @@ pub struct Volume {
     pub(crate) checkpoint_due: Notify,
     pub(crate) flush_due: Notify,
     pub(crate) sync_due: Notify,
+    pub(crate) unmap_due: Notify,
     /// Notified when pages stop being present.
     pub(crate) pages_lost: Notify,
     /// Set while pages from an earlier run have not all been checked against their checksums.
@@ -125,6 +126,7 @@ impl Volume {
             checkpoint_due: Notify::new(),
             flush_due: Notify::new(),
             sync_due: Notify::new(),
+            unmap_due: Notify::new(),
             pages_lost: Notify::new(),
             needs_scrub: keeps_pages.into(),
             disk_error: Mutex::default(),
