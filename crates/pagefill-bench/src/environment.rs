@@ -82,14 +82,7 @@ pub struct Options {
 
 impl Options {
     pub fn find_binary(&self) -> Result<PathBuf> {
-        let default_path = std::env::current_exe()?.with_file_name("pagefill");
-        let path = self.pagefill.clone().unwrap_or(default_path);
-        ensure!(
-            path.is_file(),
-            "{} does not exist; run `cargo build --release` or pass --pagefill",
-            path.display()
-        );
-        Ok(path)
+        locate_binary(self.pagefill.clone())
     }
 
     pub fn get_template_specs(&self, defaults: &[&str]) -> Result<Vec<TemplateSpec>> {
@@ -130,6 +123,13 @@ impl Options {
     }
 }
 
+/// Returns `path`, or else the `pagefill` beside this program.
+fn locate_binary(path: Option<PathBuf>) -> Result<PathBuf> {
+    let path = path.unwrap_or(std::env::current_exe()?.with_file_name("pagefill"));
+    ensure!(path.is_file(), "{} does not exist; run `cargo build --release`", path.display());
+    Ok(path)
+}
+
 /// Creates `directory` and keeps other benchmarks out of it until the returned file is closed.
 fn lock_directory(directory: &Path) -> Result<File> {
     std::fs::create_dir_all(directory)?;
@@ -151,7 +151,6 @@ pub struct Environment {
 impl Environment {
     /// Prepares the templates, then starts the store with the limits of the measurement.
     pub async fn start(options: &Options, default_templates: &[&str]) -> Result<Self> {
-        let binary = options.find_binary()?;
         let work_directory = &options.work_directory;
         let store_directory = options
             .store_directory
@@ -166,8 +165,14 @@ impl Environment {
             std::fs::remove_dir_all(&run_directory)?;
         }
 
+        // Every build under test gets the same stand-in.
+        let start_store = async |arguments: &[String]| {
+            let mut store = Store::start(&locate_binary(None)?, &store_directory, arguments).await?;
+            store.location.binary = options.find_binary()?;
+            anyhow::Ok(store)
+        };
         let arguments = PREPARATION_STORE_ARGUMENTS.map(String::from);
-        let store = Store::start(&binary, &store_directory, &arguments).await?;
+        let store = start_store(&arguments).await?;
         let catalog = Catalog::new(&store.location, &options.catalog);
         catalog.tenants.delete_prefix("").await?;
         let specs = options.get_template_specs(default_templates)?;
@@ -181,7 +186,7 @@ impl Environment {
             options.get_client_mb_per_s()
         ));
         arguments.push(format!("--total-mb-per-s={}", options.get_total_mb_per_s()));
-        let store = Store::start(&binary, &store_directory, &arguments).await?;
+        let store = start_store(&arguments).await?;
         tracing::info!(
             "store runs with {arguments:?}; logs are in {}",
             run_directory.display()

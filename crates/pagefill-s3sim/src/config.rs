@@ -1,6 +1,6 @@
 //! Command-line flags and the latency model.
 
-use std::{net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
+use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf, str::FromStr, time::Duration};
 
 use anyhow::{Context, ensure};
 
@@ -35,6 +35,14 @@ pub struct StoreArgs {
     /// Cap on each direction of the link that all clients share; each shard has an equal part (0: unlimited)
     #[arg(long, env = "PAGEFILL_TOTAL_MB_PER_S", default_value_t = 0.0)]
     pub total_mb_per_s: f64,
+    /// Divides that link into one queue for each number, in these proportions; each prefix uses one of them
+    #[arg(
+        long,
+        env = "PAGEFILL_LINK_SHARES",
+        value_delimiter = ',',
+        default_value = "1"
+    )]
+    pub link_shares: Vec<NonZeroU32>,
     /// Skip fsync: acknowledged writes survive a process crash, but not a power loss
     // Gains write latency on a disk that other programs saturate. Off by default because S3 is
     // durable; turn it on for disposable data. See journal/stand-in-store.md.
@@ -76,6 +84,7 @@ impl Config {
             prefix_reads_per_s: 0,
             client_mb_per_s: 0.0,
             total_mb_per_s: 0.0,
+            link_shares: vec![NonZeroU32::MIN],
             no_fsync: true,
             shards: Vec::new(),
             shard: None,

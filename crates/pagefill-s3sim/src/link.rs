@@ -4,7 +4,7 @@
 //! the stream rate without backpressure, as in a network with deep buffers, and each chunk is
 //! sent at the departure time computed for it.
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{io, num::NonZeroU32, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -14,6 +14,7 @@ use futures::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::mpsc, time::Instant};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::reply::{CHUNK_SIZE, Chunk, Payload};
 
@@ -100,6 +101,28 @@ impl Link {
             utilisation: busy_time.div_duration_f64(now - self.created_at),
             queue_seconds: queue_time.as_secs_f64(),
         }
+    }
+}
+
+/// One direction of the link that all clients share, as separate queues.
+pub struct SharedLinks(Vec<Arc<Link>>);
+
+impl SharedLinks {
+    /// Divides `mb_per_s` in the proportions of `shares`. There is no link if it is 0.
+    pub fn new(mb_per_s: f64, shares: &[NonZeroU32]) -> Self {
+        let shares = shares.iter().map(|share| f64::from(share.get()));
+        let unit = mb_per_s / shares.clone().sum::<f64>();
+        Self(shares.filter_map(|share| Link::new(share * unit)).collect())
+    }
+
+    /// Uses the low bits of the hash, because the high bits select the shard.
+    pub fn select_link(&self, prefix: &str) -> Option<Arc<Link>> {
+        let index = (xxh3_64(prefix.as_bytes()) as u32).checked_rem(self.0.len() as u32)?;
+        Some(self.0[index as usize].clone())
+    }
+
+    pub fn list_stats(&self) -> Vec<LinkStats> {
+        self.0.iter().map(|link| link.get_stats()).collect()
     }
 }
 
@@ -208,6 +231,23 @@ mod tests {
                 expected_seconds,
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_prefix_uses_one_share_of_the_link() {
+        let links = SharedLinks::new(40.0, &[1, 3].map(|share| share.try_into().unwrap()));
+        let mut seconds = Vec::new();
+        for prefix in 0..16 {
+            let link = links.select_link(&format!("bucket/{prefix:02x}"));
+            seconds.push(
+                measure_download([link, None], Instant::now(), 120)
+                    .await
+                    .round() as u32,
+            );
+        }
+        seconds.sort();
+        seconds.dedup();
+        assert_eq!(seconds, [1, 3]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use crate::{
     Config, FaultKind, Stats, control,
     faults::{FaultTable, FaultTarget, damage_payload},
-    link::{Link, Transfer, wait_until},
+    link::{SharedLinks, Transfer, wait_until},
     reply::{Chunk, Payload, Reply, S3Error},
     s3::{Api, Operation, S3Request, get_prefix, split_path},
     shards::{HttpBody, Shards, create_http_body, stream_http_body},
@@ -37,8 +37,8 @@ pub struct Service {
     pub api: Api,
     pub faults: FaultTable,
     throttle: Option<Throttle>,
-    download_link: Option<Arc<Link>>,
-    upload_link: Option<Arc<Link>>,
+    download_links: SharedLinks,
+    upload_links: SharedLinks,
     /// Keyed by client id and by whether the client's requests are forwarded.
     clients: Mutex<HashMap<(String, bool), Arc<Client>>>,
     counters: Mutex<Stats>,
@@ -84,8 +84,8 @@ impl Service {
             api: Api::new(Shards::new(&config, storage)?),
             faults: FaultTable::default(),
             throttle: Throttle::new(config.prefix_reads_per_s),
-            download_link: Link::new(link_mb_per_s),
-            upload_link: Link::new(link_mb_per_s),
+            download_links: SharedLinks::new(link_mb_per_s, &config.link_shares),
+            upload_links: SharedLinks::new(link_mb_per_s, &config.link_shares),
             clients: Mutex::default(),
             counters: Mutex::default(),
             config,
@@ -98,9 +98,7 @@ impl Service {
         if let Ok(storage) = self.api.shards.get_storage() {
             (stats.object_count, stats.object_bytes, stats.disk_bytes) = storage.get_usage();
         }
-        stats
-            .total_links
-            .extend(self.download_link.as_deref().map(Link::get_stats));
+        stats.total_links = self.download_links.list_stats();
         for client in self.clients.lock().values() {
             stats.add_client(client.id.clone(), client.get_stats());
         }
@@ -245,10 +243,12 @@ impl Service {
         let mut rejection = (!is_admitted)
             .then(|| S3Error::new(503, "SlowDown", "the prefix exceeded its read rate"));
 
+        let [upload_link, download_link] = [&self.upload_links, &self.download_links]
+            .map(|links| links.select_link(get_prefix(&request.path)));
         let mut start = Instant::now();
         let upload = Transfer::new(
             self.config.stream_mb_per_s,
-            [self.upload_link.clone(), client.upload_link.clone()],
+            [upload_link, client.upload_link.clone()],
             start,
         );
         let body = pace_upload(body, upload).inspect_ok(|bytes| {
@@ -334,7 +334,7 @@ impl Service {
         let length = payload.length;
         let download = Transfer::new(
             self.config.stream_mb_per_s,
-            [self.download_link.clone(), client.download_link.clone()],
+            [download_link, client.download_link.clone()],
             first_byte_time,
         );
         let body = download

@@ -27,7 +27,7 @@ pub struct Stats {
     pub object_bytes: u64,
     /// Object bytes in the data files, where copies count once.
     pub disk_bytes: u64,
-    /// The shared link toward the clients, one entry for each shard; empty if it has no cap.
+    /// The shared link toward the clients, one entry for each queue of each shard; empty if it has no cap.
     pub total_links: Vec<LinkStats>,
     /// Keyed by `SOURCE_IP/ACCESS_KEY_ID`.
     pub clients: BTreeMap<String, ClientStats>,

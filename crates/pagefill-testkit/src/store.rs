@@ -77,8 +77,16 @@ pub struct StoreStats {
     pub list_count: u64,
     pub bytes_sent: u64,
     pub throttled_count: u64,
+    pub total_links: Vec<LinkStats>,
     #[serde(flatten)]
     pub other_fields: serde_json::Map<String, serde_json::Value>,
+}
+
+/// One queue of the link that all clients share.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct LinkStats {
+    pub busy_seconds: f64,
+    pub queue_seconds: f64,
 }
 
 /// A client of the stand-in's control API.

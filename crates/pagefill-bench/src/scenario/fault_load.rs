@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::operations::Servers;
 use crate::report::{Report, StoreUsage};
 use crate::tenant::{RequestKind, Tenant};
-use crate::traffic::{PlannedRequest, TrafficOptions, run_schedule};
+use crate::traffic::{PlannedRequest, TrafficOptions, generate_arrivals, run_schedule};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -62,6 +62,9 @@ pub struct LoadOptions {
     /// Duration of the traffic after the fault
     #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
     pub duration: Duration,
+    /// Cold rowid reads per second on surviving, mostly missing tenants, which measure miss latency
+    #[arg(long, default_value_t = 0.0)]
+    pub miss_rate: f64,
     /// Afterwards, wait until every lost tenant is complete; the disks must hold them all
     #[arg(long)]
     pub wait_for_hydration: bool,
@@ -143,11 +146,13 @@ impl FaultLoad<'_> {
             }
         }
         let background = run_schedule(schedule, self.survivors.clients.clone());
-        let (background, mut report, store_report) = tokio::try_join!(
+        let (background, mut report, store_report, miss_report) = tokio::try_join!(
             async { Ok(tokio::spawn(background).await?) },
             self.run_first_requests(&lost_tenants, first_requests, on_fault),
             self.sample_store(),
+            self.measure_misses(),
         )?;
+        report.merge(miss_report);
         report.merge(store_report);
         let lost_ranks: HashSet<_> = lost_tenants.iter().map(|tenant| tenant.rank).collect();
         for (request, sample) in background {
@@ -279,6 +284,45 @@ impl FaultLoad<'_> {
         Ok(report)
     }
 
+    /// Sends cold rowid reads to the surviving tenants in which at least 4 rows in 5 are a miss.
+    async fn measure_misses(&self) -> Result<Report> {
+        let is_sparse = |status: &TenantStatus| {
+            (status.missing_page_count).is_some_and(|count| count * 5 > status.page_count * 4)
+        };
+        let tenants: Vec<_> = (self.tenants.iter().zip(&self.statuses))
+            .filter(|(_, status)| !self.is_lost(status) && is_sparse(status))
+            .collect();
+        let rate = self.options.miss_rate / self.client_count as f64;
+        let schedule = generate_arrivals(self.fault_time - self.options.warm_up, rate)
+            .take_while(|time| *time < self.fault_time + self.options.duration)
+            .map_while(|time| {
+                let (tenant, _) = fastrand::choice(&tenants)?;
+                Some(PlannedRequest::with_cold_key(
+                    time,
+                    tenant,
+                    RequestKind::RowidRead,
+                ))
+            });
+        let mut report = Report::default();
+        // A separate task, so that parsing a large status listing cannot delay the arrivals.
+        let task = tokio::spawn(run_schedule(
+            schedule.collect(),
+            self.survivors.clients.clone(),
+        ));
+        for (request, sample) in task.await? {
+            let Some(elapsed) = request.send_time.checked_duration_since(self.fault_time) else {
+                report.add_samples("misses, before the fault", [sample]);
+                continue;
+            };
+            report.add_samples("misses, after the fault", [sample.clone()]);
+            report.add_samples(
+                &format!("misses, second {:03}", elapsed.as_secs()),
+                [sample],
+            );
+        }
+        Ok(report)
+    }
+
     /// Records the store's load in each second after the fault.
     async fn sample_store(&self) -> Result<Report> {
         let mut report = Report::default();
@@ -297,6 +341,23 @@ impl FaultLoad<'_> {
             let current = self.store.get_stats().await?;
             let usage = StoreUsage::between(&previous, &current);
             report.add_value(&format!("store MB/s, second {second:03}"), usage.megabytes);
+            let queues = current
+                .total_links
+                .iter()
+                .map(|link| link.queue_seconds * 1e3);
+            report.add_value(
+                &format!("longest store queue in ms, second {second:03}"),
+                queues.fold(0.0, f64::max),
+            );
+            for (index, (before, after)) in
+                (previous.total_links.iter().zip(&current.total_links)).enumerate()
+            {
+                let percentage = 100.0 * (after.busy_seconds - before.busy_seconds);
+                report.add_value(
+                    &format!("store link {index:02}, % used after the fault"),
+                    percentage,
+                );
+            }
             report.add_value("store requests/s after the fault", usage.request_count);
             report.add_count("throttled store requests", usage.throttled_count as usize);
             if let Some(capacity) = self.link_capacity {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures::future::join_all;
-use pagefill_testkit::{StoreClient, StoreLocation, TenantStatus, build_http_client};
+use pagefill_testkit::{StoreClient, StoreLocation, build_http_client};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -18,9 +18,8 @@ use crate::dataset::Template;
 use crate::environment::Options;
 use crate::operations::Servers;
 use crate::report::Report;
-use crate::tenant::{RequestKind, Tenant, get_unix_microseconds};
+use crate::tenant::{Tenant, get_unix_microseconds};
 use crate::tokens::Tokens;
-use crate::traffic::{PlannedRequest, generate_arrivals, run_schedule};
 
 const PLAN_KEY: &str = "fleet.json";
 /// Untimed requests in flight, over all clients.
@@ -85,9 +84,6 @@ enum Step {
         /// Holds the first requests back to allow for clock error; they are still timed from --fault-at
         #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
         first_request_delay: Duration,
-        /// Cold rowid reads per second on surviving, mostly missing tenants, which measure miss latency
-        #[arg(long, default_value_t = 200.0)]
-        miss_rate: f64,
         /// Afterwards, pause the fill of the lost tenants, to save disk space
         #[arg(long)]
         pause_fill: bool,
@@ -241,7 +237,6 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
             fault_at,
             lost_rack,
             first_request_delay,
-            miss_rate,
             pause_fill,
             load,
         } => {
@@ -264,16 +259,12 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                 load.warm_up
             );
             let lost_node_ids: HashSet<_> = lost_nodes.iter().map(|node| node.id.clone()).collect();
-            let (mut lost_tenants, mut sparse_tenants) = (Vec::new(), Vec::new());
-            for (tenant, status) in tenants.iter().zip(&statuses) {
-                if (status.owner.as_ref()).is_some_and(|owner| lost_node_ids.contains(owner)) {
-                    lost_tenants.push(tenant.clone());
-                } else if is_mostly_missing(status) {
-                    sparse_tenants.push(tenant.clone());
-                }
-            }
-            let miss_rate = miss_rate / arguments.client_count as f64;
-            let misses = measure_misses(&survivors, &sparse_tenants, miss_rate, fault_time, load);
+            let lost_tenants: Vec<_> = (tenants.iter().zip(&statuses))
+                .filter(|(_, status)| {
+                    (status.owner.as_ref()).is_some_and(|owner| lost_node_ids.contains(owner))
+                })
+                .map(|(tenant, _)| tenant.clone())
+                .collect();
             let fault_load = FaultLoad {
                 options: load,
                 tenants: &tenants,
@@ -293,8 +284,7 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                 }
                 Ok(())
             };
-            let (miss_report, result, last_answers) = tokio::join!(
-                misses,
+            let (result, last_answers) = tokio::join!(
                 fault_load.run(delay),
                 join_all(
                     lost_nodes
@@ -305,7 +295,6 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                 )
             );
             report = result?;
-            report.merge(miss_report?);
             if *pause_fill {
                 survivors.run_action(&lost_tenants, "fill/pause").await?;
             }
@@ -330,42 +319,6 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
                 );
             }
         }
-    }
-    Ok(report)
-}
-
-/// Returns whether a uniformly drawn row of the tenant is a miss at least 4 times in 5.
-fn is_mostly_missing(status: &TenantStatus) -> bool {
-    (status.missing_page_count).is_some_and(|count| count * 5 > status.page_count * 4)
-}
-
-/// Sends `rate` cold rowid reads per second to `tenants` for the whole of `load`.
-async fn measure_misses(
-    servers: &Servers,
-    tenants: &[Arc<Tenant>],
-    rate: f64,
-    fault_time: Instant,
-    load: &LoadOptions,
-) -> Result<Report> {
-    let schedule = generate_arrivals(fault_time - load.warm_up, rate)
-        .take_while(|time| *time < fault_time + load.duration)
-        .map_while(|time| {
-            let tenant = fastrand::choice(tenants)?;
-            Some(PlannedRequest::with_cold_key(
-                time,
-                tenant,
-                RequestKind::RowidRead,
-            ))
-        });
-    let mut report = Report::default();
-    // A separate task, so that parsing a large status listing cannot delay the arrivals.
-    let task = tokio::spawn(run_schedule(schedule.collect(), servers.clients.clone()));
-    for (request, sample) in task.await? {
-        let name = match request.send_time.checked_duration_since(fault_time) {
-            None => "misses, before the fault".to_owned(),
-            Some(elapsed) => format!("misses, second {:03}", elapsed.as_secs()),
-        };
-        report.add_samples(&name, [sample]);
     }
     Ok(report)
 }
