@@ -126,7 +126,11 @@ impl Options {
 /// Returns `path`, or else the `pagefill` beside this program.
 fn locate_binary(path: Option<PathBuf>) -> Result<PathBuf> {
     let path = path.unwrap_or(std::env::current_exe()?.with_file_name("pagefill"));
-    ensure!(path.is_file(), "{} does not exist; run `cargo build --release`", path.display());
+    ensure!(
+        path.is_file(),
+        "{} does not exist; run `cargo build --release`",
+        path.display()
+    );
     Ok(path)
 }
 
@@ -167,7 +171,8 @@ impl Environment {
 
         // Every build under test gets the same stand-in.
         let start_store = async |arguments: &[String]| {
-            let mut store = Store::start(&locate_binary(None)?, &store_directory, arguments).await?;
+            let mut store =
+                Store::start(&locate_binary(None)?, &store_directory, arguments).await?;
             store.location.binary = options.find_binary()?;
             anyhow::Ok(store)
         };

@@ -49,6 +49,12 @@ struct Arguments {
     /// The fastest of those links over the slowest
     #[arg(long, default_value_t = 1.0)]
     link_ratio: f64,
+    /// Multiplies the share of the slowest link
+    #[arg(long, default_value_t = 1.0)]
+    slowest_link_factor: f64,
+    /// Each server first reads 200 pages behind a queue of up to this length (virtual time only)
+    #[arg(long, default_value_t = 0)]
+    initial_queue_ms: u64,
     /// Replaces a tenant with another after a random size with this mean (virtual time only)
     #[arg(long, default_value_t = f64::INFINITY)]
     tenant_mb: f64,
@@ -311,9 +317,10 @@ async fn run_in_virtual_time(arguments: &Arguments) {
         .prefix_reads_per_s
         .map_or(f64::INFINITY, f64::from);
     let network = Network::new(arguments.total_mb_per_s, reads_per_s);
-    let shares = Vec::from_iter((0..arguments.links).map(|index| {
+    let mut shares = Vec::from_iter((0..arguments.links).map(|index| {
         1.0 + (arguments.link_ratio - 1.0) * index as f64 / (arguments.links - 1).max(1) as f64
     }));
+    shares[0] *= arguments.slowest_link_factor;
     let bytes_per_s = arguments.total_mb_per_s * 1e6 / shares.iter().sum::<f64>();
     network.lock().links =
         Vec::from_iter(shares.iter().map(|share| Link::new(share * bytes_per_s)));
@@ -327,6 +334,20 @@ async fn run_in_virtual_time(arguments: &Arguments) {
         Store::from_object_store(backend, arguments.get_tuning())
     }));
     let stores = stores.await;
+    for store in stores.iter().filter(|_| arguments.initial_queue_ms > 0) {
+        network.lock().extra_latency =
+            Duration::from_millis(fastrand::u64(..arguments.initial_queue_ms));
+        let reads = (200.0 * PAGE_BYTES as f64, PAGE_BYTES, 16);
+        copy_tenant(
+            store,
+            &arguments.get_key(0),
+            reads,
+            Priority::Commit,
+            &AtomicU64::new(0),
+        )
+        .await;
+    }
+    network.lock().extra_latency = Duration::ZERO;
     sleep(Duration::from_millis(fastrand::u64(..10_000))).await;
     let get_counts = async || {
         let network = network.lock();
