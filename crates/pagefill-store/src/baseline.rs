@@ -30,6 +30,33 @@ const MINIMUM_INTERVAL: Duration = Duration::from_secs(5);
 const CEILING_MARGIN: f64 = 0.08;
 const CEILING_DRIFT: f64 = 0.003;
 
+/// The baseline is at most this far above the recent minimum, whatever it was learned under.
+const MAXIMUM_EXCESS_OVER_MINIMUM: f64 = 1.4;
+/// Runs of these lengths are compared with the baseline. A short one corrects a large error soon.
+const RUN_LENGTHS: [f64; 3] = [4.0, 16.0, 64.0];
+/// About four standard deviations of one sample on a long-tailed store.
+const RUN_MARGIN: f64 = 1.6;
+/// The replies to a burst arrive in order of latency, so a run takes requests this far apart.
+const RUN_SPACING: Duration = Duration::from_millis(4);
+
+/// What else a server is reading.
+#[derive(Clone, Copy)]
+pub(crate) enum Load {
+    Idle,
+    /// Reads that calibration slows down.
+    Background,
+    /// Enough other bytes to build a queue.
+    Foreground,
+}
+
+/// What the latency of a read says about idle links, as decided when the read is sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Sampling {
+    /// No queue is expected, so the latency is a sample of the baseline.
+    is_idle: bool,
+    is_in_run: bool,
+}
+
 /// An upper bound on the baseline, for queues that outlast the calibration interval.
 ///
 /// A slower store raises the minimum latency as well, and a queue that is sometimes empty does not.
@@ -46,7 +73,8 @@ struct Ceiling {
 impl Ceiling {
     fn get_log_latency(&self) -> f64 {
         let minimum = self.recent_minima[0].min(self.recent_minima[1]);
-        self.lowest_baseline + CEILING_MARGIN + (minimum - self.lowest_sample).max(0.0)
+        let rise = (minimum - self.lowest_sample).max(0.0);
+        (self.lowest_baseline + CEILING_MARGIN + rise).min(minimum + MAXIMUM_EXCESS_OVER_MINIMUM)
     }
 }
 
@@ -59,6 +87,9 @@ pub(crate) struct Baseline {
     /// The sum and count of the inflations since the last test for a shift.
     batch: (f64, f64),
     ceiling: Ceiling,
+    /// The sum and count of the logarithms in the current run of each length.
+    runs: [(f64, f64); RUN_LENGTHS.len()],
+    next_run_sample_at: Instant,
 }
 
 impl Baseline {
@@ -70,6 +101,8 @@ impl Baseline {
             log_latency: ASSUMED_LATENCY.ln(),
             sample_count: 0.0,
             batch: (0.0, 0.0),
+            runs: Default::default(),
+            next_run_sample_at: Instant::now(),
             ceiling: Ceiling {
                 lowest_baseline: f64::INFINITY,
                 lowest_sample: f64::INFINITY,
@@ -104,10 +137,19 @@ impl Baseline {
         self.get_phase_ms(now) < CALIBRATION_END_MS
     }
 
-    /// Returns whether the latency of a request sent at `now` is a sample for the baseline.
-    pub fn is_sampling(&self, now: Instant) -> bool {
-        !self.is_established()
-            || (DRAIN_END_MS..CALIBRATION_END_MS).contains(&self.get_phase_ms(now))
+    /// Classifies a read that is sent at `now`, beside `load` from this server.
+    pub fn plan_sampling(&mut self, now: Instant, load: Load) -> Sampling {
+        let is_in_run = now >= self.next_run_sample_at;
+        if is_in_run {
+            self.next_run_sample_at = now + RUN_SPACING;
+        }
+        let is_drained = (DRAIN_END_MS..CALIBRATION_END_MS).contains(&self.get_phase_ms(now));
+        let is_idle = match load {
+            Load::Foreground => false,
+            Load::Background => is_drained || !self.is_established(),
+            Load::Idle => is_drained || !self.is_precise(),
+        };
+        Sampling { is_idle, is_in_run }
     }
 
     /// Returns the logarithm of `latency` over the baseline.
@@ -115,8 +157,34 @@ impl Baseline {
         compute_inflation_over(self.get_log_latency(), latency)
     }
 
-    /// Updates the minima with the first-byte latency of any read.
-    pub fn record_minimum(&mut self, latency: Duration, now: Instant) {
+    /// Applies the first-byte latency of any read.
+    pub fn record_latency(&mut self, latency: Duration, sampling: Sampling) {
+        self.record_minimum(latency, Instant::now());
+        if sampling.is_in_run {
+            self.record_run_sample(latency);
+        }
+        if sampling.is_idle {
+            self.record_sample(latency);
+        }
+        metrics::gauge!("pagefill_store_baseline_latency_seconds").set(self.get_latency());
+    }
+
+    /// A queue only adds latency. So a run of any reads that is significantly faster than the
+    /// baseline shows that the baseline was learned behind a queue, and replaces it.
+    fn record_run_sample(&mut self, latency: Duration) {
+        for (run, length) in self.runs.iter_mut().zip(RUN_LENGTHS) {
+            *run = (run.0 + compute_log_latency(latency), run.1 + 1.0);
+            if run.1 == length {
+                let mean = std::mem::take(run).0 / length;
+                if mean + RUN_MARGIN / length.sqrt() < self.log_latency {
+                    (self.log_latency, self.sample_count) = (mean, length);
+                    self.batch = (0.0, 0.0);
+                }
+            }
+        }
+    }
+
+    fn record_minimum(&mut self, latency: Duration, now: Instant) {
         let (ceiling, log_latency) = (&mut self.ceiling, compute_log_latency(latency));
         if now - ceiling.interval_start > MINIMUM_INTERVAL {
             ceiling.recent_minima = [ceiling.recent_minima[1], f64::INFINITY];
@@ -127,7 +195,7 @@ impl Baseline {
         ceiling.lowest_sample = ceiling.lowest_sample.min(log_latency);
     }
 
-    pub fn record_sample(&mut self, latency: Duration) {
+    fn record_sample(&mut self, latency: Duration) {
         if self.sample_count == 0.0 {
             self.log_latency = compute_log_latency(latency);
         }
@@ -140,7 +208,6 @@ impl Baseline {
         if self.is_precise() {
             self.ceiling.lowest_baseline = self.ceiling.lowest_baseline.min(self.log_latency);
         }
-        metrics::gauge!("pagefill_store_baseline_latency_seconds").set(self.get_latency());
     }
 
     /// Discards the baseline, and returns true, if the last calibration contradicts it.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::{
-    baseline::{Baseline, INFLATION_LIMIT},
+    baseline::{Baseline, INFLATION_LIMIT, Load, Sampling},
     window::{Profile, Window},
 };
 
@@ -218,15 +218,20 @@ impl CongestionControl {
         (self.part_scale / half_life_count.exp2()).max(1.0)
     }
 
-    /// Returns whether a read that is sent now measures idle links, given the bytes in flight
-    /// outside the windows.
-    pub fn is_sampling_baseline(&self, unwindowed_bytes: u64) -> bool {
+    /// Classifies a read that is sent now, given the bytes in flight outside the windows.
+    pub fn plan_sampling(&mut self, unwindowed_bytes: u64) -> Sampling {
         let now = Instant::now();
-        let is_background_idle = self.background.bytes_in_flight == 0
-            && now - self.background.last_used_at > IDLE_TIMEOUT;
-        ((unwindowed_bytes + self.prefetch.bytes_in_flight) as f64) < NEGLIGIBLE_BYTES
-            && (self.baseline.is_sampling(now)
-                || (is_background_idle && !self.baseline.is_precise()))
+        let load = if (unwindowed_bytes + self.prefetch.bytes_in_flight) as f64 >= NEGLIGIBLE_BYTES
+        {
+            Load::Foreground
+        } else if self.background.bytes_in_flight > 0
+            || now - self.background.last_used_at <= IDLE_TIMEOUT
+        {
+            Load::Background
+        } else {
+            Load::Idle
+        };
+        self.baseline.plan_sampling(now, load)
     }
 
     /// Returns the inflation of a background read, unless prefetch may have caused it.
@@ -234,12 +239,9 @@ impl CongestionControl {
         (!self.is_yielding()).then(|| self.baseline.compute_inflation(latency))
     }
 
-    /// Reports the first-byte latency of any read. `is_baseline_sample` is from `is_sampling_baseline`.
-    pub fn record_latency(&mut self, latency: Duration, is_baseline_sample: bool) {
-        self.baseline.record_minimum(latency, Instant::now());
-        if is_baseline_sample {
-            self.baseline.record_sample(latency);
-        }
+    /// Reports the first-byte latency of any read.
+    pub fn record_latency(&mut self, latency: Duration, sampling: Sampling) {
+        self.baseline.record_latency(latency, sampling);
     }
 
     /// Reports the first-byte latency of a granted read that was sent behind `bytes_ahead`.

@@ -13,6 +13,7 @@ use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     Priority, Tuning,
+    baseline::Sampling,
     congestion::{Admission, CongestionControl, Traffic},
     fair_queue::{FairQueue, Ticket},
     window::advance_deadline,
@@ -213,7 +214,7 @@ impl Scheduler {
                 .filter(|_| size > 0 && !state.tuning.scheduler_disabled),
             sent_at: Instant::now(),
             bytes_ahead: state.congestion.get_bytes_in_flight(),
-            is_baseline_sample: state.congestion.is_sampling_baseline(unwindowed_bytes),
+            sampling: state.congestion.plan_sampling(unwindowed_bytes),
             has_reply: AtomicBool::new(false),
         }
     }
@@ -282,7 +283,7 @@ pub(crate) struct Permit {
     sent_at: Instant,
     /// The bytes in flight under the windows when this request was sent, its own included.
     bytes_ahead: u64,
-    is_baseline_sample: bool,
+    sampling: Sampling,
     has_reply: AtomicBool,
 }
 
@@ -292,9 +293,7 @@ impl Permit {
         self.has_reply.store(true, Ordering::Relaxed);
         let latency = self.sent_at.elapsed();
         let mut state = self.scheduler.0.lock();
-        state
-            .congestion
-            .record_latency(latency, self.is_baseline_sample);
+        state.congestion.record_latency(latency, self.sampling);
         if let Some(traffic) = self.traffic {
             state
                 .congestion
