@@ -144,37 +144,47 @@ impl Transfer {
         }
     }
 
-    /// Queues `byte_count` bytes on every link and returns the time of their delivery.
-    fn schedule_bytes(&mut self, byte_count: u64) -> Instant {
-        let mut arrival = self.ready_at.max(Instant::now() - MAX_CATCH_UP);
-        self.ready_at = arrival + compute_transfer_time(byte_count, self.stream_mb_per_s);
-        let mut delivery = self.ready_at;
-        for link in self.links.iter().flatten() {
-            let (start, end) = link.enqueue_bytes(arrival, byte_count);
-            arrival = start;
-            delivery = delivery.max(end);
-        }
-        delivery
+    /// Queues `byte_count` bytes on the shared link.
+    fn schedule_bytes(&mut self, byte_count: u64) -> Passage {
+        let start = self.ready_at.max(Instant::now() - MAX_CATCH_UP);
+        self.ready_at = start + compute_transfer_time(byte_count, self.stream_mb_per_s);
+        let passage = Passage {
+            byte_count,
+            start,
+            end: self.ready_at,
+        };
+        passage.cross_link(self.links[0].as_deref())
     }
 
     /// Delays an upload, which has one chunk queued at a time.
     pub async fn receive_bytes(&mut self, byte_count: usize) {
-        self.ready_at = self.schedule_bytes(byte_count as u64);
+        let passage = self.schedule_bytes(byte_count as u64);
+        self.ready_at = passage.cross_client_link(self.links[1].as_deref()).await;
         wait_until(self.ready_at - TIMER_RESOLUTION).await;
     }
 
     /// Waits until the response headers are delivered, then returns the paced body.
     pub async fn send_payload(mut self, payload: Payload) -> BoxStream<'static, io::Result<Bytes>> {
         wait_until(self.ready_at).await;
-        let header_delivery = self.schedule_bytes(HEADER_SIZE);
+        let (header, client_link) = (self.schedule_bytes(HEADER_SIZE), self.links[1].clone());
         let Payload { length, chunks } = payload;
+        let (shared_sender, mut shared_receiver) = mpsc::channel(WINDOW_CHUNK_COUNT);
+        tokio::spawn(async move {
+            let mut chunks = pin!(chunks.take_until(shared_sender.closed()));
+            while let Some(chunk) = chunks.next().await {
+                let passage = self.schedule_bytes(chunk.as_ref().map_or(0, Chunk::get_length));
+                if shared_sender.send((chunk, passage)).await.is_ok() && length > CHUNK_SIZE {
+                    wait_until(self.ready_at).await;
+                }
+            }
+        });
+        let header_delivery = header.cross_client_link(client_link.as_deref()).await;
         let (sender, mut receiver) = mpsc::channel(WINDOW_CHUNK_COUNT);
         tokio::spawn(async move {
-            let mut chunks = pin!(chunks.take_until(sender.closed()));
-            while let Some(chunk) = chunks.next().await {
-                let delivery = self.schedule_bytes(chunk.as_ref().map_or(0, Chunk::get_length));
-                if sender.send((chunk, delivery)).await.is_ok() && length > CHUNK_SIZE {
-                    wait_until(self.ready_at).await;
+            while let Some((chunk, passage)) = shared_receiver.recv().await {
+                let delivery = passage.cross_client_link(client_link.as_deref()).await;
+                if sender.send((chunk, delivery)).await.is_err() {
+                    return;
                 }
             }
         });
@@ -185,6 +195,33 @@ impl Transfer {
                 chunk?.load_bytes().await
             })
             .boxed()
+    }
+}
+
+/// When the first and the last byte of a chunk leave the latest link.
+#[derive(Clone, Copy)]
+struct Passage {
+    byte_count: u64,
+    start: Instant,
+    end: Instant,
+}
+
+impl Passage {
+    fn cross_link(self, link: Option<&Link>) -> Self {
+        let Some(link) = link else { return self };
+        let (start, end) = link.enqueue_bytes(self.start, self.byte_count);
+        Self {
+            start,
+            end: end.max(self.end),
+            ..self
+        }
+    }
+
+    /// Returns the time of delivery. The chunk enters the queue only when it arrives, or it would
+    /// delay those that come sooner over another shared link.
+    async fn cross_client_link(self, link: Option<&Link>) -> Instant {
+        wait_until(self.start - TIMER_RESOLUTION).await;
+        self.cross_link(link).end
     }
 }
 
@@ -248,6 +285,16 @@ mod tests {
         seconds.sort();
         seconds.dedup();
         assert_eq!(seconds, [1, 3]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queue_on_one_shared_link_does_not_delay_another() {
+        let (client_link, start) = (Link::new(1000.0), Instant::now());
+        let download =
+            |mb_per_s| measure_download([Link::new(mb_per_s), client_link.clone()], start, 200);
+        let (slow_seconds, fast_seconds) = tokio::join!(download(5.0), download(50.0));
+        assert_near(slow_seconds, 10.0);
+        assert_near(fast_seconds, 1.0);
     }
 
     #[tokio::test(start_paused = true)]

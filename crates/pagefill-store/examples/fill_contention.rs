@@ -292,10 +292,11 @@ async fn run_benchmark(
     let [middle, end] = [seconds / 2, seconds].map(|second| &samples[second as usize]);
     let server_totals = Vec::from_iter(end.iter().zip(middle).map(|(end, middle)| end - middle));
     println!(
-        "p99 idle {idle_p99:.0} loaded {p99:.0} ms ({:.2}x), first 3 s {:.0} ms; link {:.0}%, first 5 s {:.0}%; \
+        "p99 idle {idle_p99:.0} loaded {p99:.0} ms ({:.2}x), first 3 s {:.0} ms, later {:.0} ms; link {:.0}%, first 5 s {:.0}%; \
          slowest server in the second half {:.2}x mean; {} requests/s, {} throttled/s, {} failed misses{}",
         p99 / idle_p99,
         compute_p99(0, 3),
+        compute_p99(3, seconds),
         compute_link_use(0, seconds),
         compute_link_use(0, seconds.min(5)),
         compute_quantile(server_totals.clone(), 0.0) * stores.len() as f64

@@ -13,9 +13,13 @@ use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
 use object_store::{path::Path, *};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep, sleep_until},
+};
 
 const STREAM_BYTES_PER_S: f64 = 100e6;
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const CHUNK_BYTES: usize = 128 << 10;
 /// The unacknowledged chunks that one stream may have: a 6 MiB TCP window.
 const STREAM_WINDOW_CHUNKS: usize = 48;
@@ -114,12 +118,18 @@ impl SimulatedBackend {
         })
     }
 
-    fn transmit(&self, prefix: usize, size: u64) -> Instant {
-        self.network.lock().sent_bytes += size;
-        let links = &mut self.network.lock().links;
-        let link_index = prefix % links.len();
-        let arrival = links[link_index].transmit(Instant::now(), size);
-        self.link.lock().transmit(arrival, size)
+    /// Queues `size` bytes on their shared link now, and on the client's once they have passed that.
+    fn transmit(&self, prefix: usize, size: u64) -> JoinHandle<()> {
+        let mut network = self.network.lock();
+        network.sent_bytes += size;
+        let link_index = prefix % network.links.len();
+        let arrival = network.links[link_index].transmit(Instant::now(), size);
+        let link = self.link.clone();
+        tokio::spawn(async move {
+            sleep_until(arrival - TIMER_RESOLUTION).await;
+            let delivery = link.lock().transmit(arrival, size);
+            sleep_until(delivery).await;
+        })
     }
 
     fn stream_body(&self, prefix: usize, body: Bytes) -> BoxStream<'static, Result<Bytes>> {
@@ -133,13 +143,12 @@ impl SimulatedBackend {
                     return;
                 };
                 slot.send((backend.transmit(prefix, length), body.slice_ref(chunk)));
-                let timer_resolution = Duration::from_millis(1);
-                sleep_until(stream_limit.transmit(Instant::now() - timer_resolution, length)).await;
+                sleep_until(stream_limit.transmit(Instant::now() - TIMER_RESOLUTION, length)).await;
             }
         });
         let chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
-        let deliver_chunk = |(arrival, chunk)| async move {
-            sleep_until(arrival).await;
+        let deliver_chunk = |(delivery, chunk): (JoinHandle<()>, _)| async move {
+            _ = delivery.await;
             Ok(chunk)
         };
         chunks.then(deliver_chunk).boxed()
@@ -159,9 +168,9 @@ impl ObjectStore for SimulatedBackend {
         sleep(latency).await;
         let segment = location.as_ref().split('/').next().unwrap_or_default();
         let prefix = usize::from_str_radix(segment, 16).unwrap_or(0);
-        let headers_arrival = self.transmit(prefix, 300);
+        let headers_delivery = self.transmit(prefix, 300);
         if is_throttled {
-            sleep_until(headers_arrival).await;
+            _ = headers_delivery.await;
             let source = "status code: 503 Service Unavailable".into();
             return Err(Error::Generic {
                 store: "S3",
@@ -176,7 +185,7 @@ impl ObjectStore for SimulatedBackend {
             prefix,
             CONTENTS.slice(range.start as usize..range.end as usize),
         );
-        sleep_until(headers_arrival).await;
+        _ = headers_delivery.await;
         Ok(GetResult {
             payload: GetResultPayload::Stream(body),
             meta: ObjectMeta {
