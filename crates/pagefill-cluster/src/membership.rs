@@ -45,6 +45,7 @@ impl Node {
         members.push(self.identity.clone());
         members.sort();
         members.dedup();
+        self.store.set_server_count(members.len());
         self.members.send_if_modified(|current| {
             let is_changed = **current != members;
             if is_changed {

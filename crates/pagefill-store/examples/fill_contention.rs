@@ -228,6 +228,9 @@ async fn run_benchmark(
     stores: &[Store],
     get_counts: impl AsyncFn() -> (u64, u64),
 ) {
+    for store in stores {
+        store.set_server_count(stores.len());
+    }
     join_all(stores.iter().map(Store::warm_connections)).await;
     let idle = measure_misses(arguments, stores, arguments.idle_seconds).await;
     let counts_before = get_counts().await;

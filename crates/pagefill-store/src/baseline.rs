@@ -32,6 +32,8 @@ const CEILING_DRIFT: f64 = 0.003;
 
 /// The baseline is at most this far above the recent minimum, whatever it was learned under.
 const MAXIMUM_EXCESS_OVER_MINIMUM: f64 = 1.4;
+/// A sample this far above the recent minimum met a queue, and says nothing about idle links.
+const QUEUED_EXCESS_OVER_MINIMUM: f64 = 2.2;
 /// Runs of these lengths are compared with the baseline. A short one corrects a large error soon.
 const RUN_LENGTHS: [f64; 3] = [4.0, 16.0, 64.0];
 /// About four standard deviations of one sample on a long-tailed store.
@@ -71,8 +73,12 @@ struct Ceiling {
 }
 
 impl Ceiling {
+    fn get_recent_minimum(&self) -> f64 {
+        self.recent_minima[0].min(self.recent_minima[1])
+    }
+
     fn get_log_latency(&self) -> f64 {
-        let minimum = self.recent_minima[0].min(self.recent_minima[1]);
+        let minimum = self.get_recent_minimum();
         let rise = (minimum - self.lowest_sample).max(0.0);
         (self.lowest_baseline + CEILING_MARGIN + rise).min(minimum + MAXIMUM_EXCESS_OVER_MINIMUM)
     }
@@ -163,7 +169,8 @@ impl Baseline {
         if sampling.is_in_run {
             self.record_run_sample(latency);
         }
-        if sampling.is_idle {
+        let excess = compute_log_latency(latency) - self.ceiling.get_recent_minimum();
+        if sampling.is_idle && excess < QUEUED_EXCESS_OVER_MINIMUM {
             self.record_sample(latency);
         }
         metrics::gauge!("pagefill_store_baseline_latency_seconds").set(self.get_latency());

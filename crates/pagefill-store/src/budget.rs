@@ -6,10 +6,10 @@ use tokio::time::Instant;
 
 /// Tenants are hashed into this many budgets, which bounds their memory.
 const FLOW_BUDGET_COUNT: usize = 1024;
-/// A tenant counts as quiet until it has used this many immediate duplicates.
-const QUIET_FLOW_TOKEN_COUNT: f64 = 32.0;
 /// How long a throttled reply suspends duplicates.
 const THROTTLE_SUSPENSION: Duration = Duration::from_secs(1);
+/// How long a request whose copies all wait in a queue suspends duplicates.
+const QUEUE_SUSPENSION: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 struct TokenBucket {
@@ -51,6 +51,8 @@ pub(crate) struct Budgets {
     immediate: TokenBucket,
     /// Keeps one busy tenant from spending the burst that a failover needs.
     immediate_by_flow: Vec<TokenBucket>,
+    /// Covers a tenant's first reads on this server, and hardly any after them.
+    third_by_flow: Vec<TokenBucket>,
     late: TokenBucket,
     retries: TokenBucket,
     suspended_until: Instant,
@@ -68,6 +70,7 @@ impl Budgets {
         Self {
             immediate: TokenBucket::new(4096.0, 100.0),
             immediate_by_flow: vec![TokenBucket::new(256.0, 5.0); FLOW_BUDGET_COUNT],
+            third_by_flow: vec![TokenBucket::new(16.0, 0.02); FLOW_BUDGET_COUNT],
             late: TokenBucket::new(256.0, 2.0),
             retries: TokenBucket::new(256.0, 50.0),
             suspended_until: Instant::now(),
@@ -82,11 +85,8 @@ impl Budgets {
         Instant::now() >= self.suspended_until
     }
 
-    /// Returns whether `flow` has sent few urgent requests lately, as at the start of a failover.
-    pub fn is_flow_quiet(&mut self, flow: u64) -> bool {
-        let bucket = &mut self.immediate_by_flow[flow as usize % FLOW_BUDGET_COUNT];
-        bucket.refill();
-        bucket.capacity - bucket.tokens < QUIET_FLOW_TOKEN_COUNT
+    pub fn take_third_copy(&mut self, flow: u64) -> bool {
+        self.third_by_flow[flow as usize % FLOW_BUDGET_COUNT].take_token()
     }
 
     pub fn take_immediate_duplicate(&mut self, flow: u64) -> bool {
@@ -104,7 +104,16 @@ impl Budgets {
     }
 
     pub fn record_throttle(&mut self) {
-        self.suspended_until = Instant::now() + THROTTLE_SUSPENSION;
+        self.suspend_duplicates(THROTTLE_SUSPENSION);
+    }
+
+    /// Reports that no copy of a request has been answered within `get_queue_threshold`.
+    pub fn record_queue(&mut self) {
+        self.suspend_duplicates(QUEUE_SUSPENSION);
+    }
+
+    fn suspend_duplicates(&mut self, duration: Duration) {
+        self.suspended_until = self.suspended_until.max(Instant::now() + duration);
     }
 
     pub fn record_failure(&mut self, cause: &str) {
@@ -134,6 +143,11 @@ impl Budgets {
         let error = latency.as_secs_f64().min(limit) - self.latency_mean;
         self.latency_mean += error / 32.0;
         self.latency_deviation += (error.abs() - self.latency_deviation) / 32.0;
+    }
+
+    /// Returns the latency that a long tail hardly ever gives to two copies of a small request.
+    pub fn get_queue_threshold(&self) -> Duration {
+        Duration::from_secs_f64((4.0 * self.latency_mean).clamp(0.2, 0.4))
     }
 
     /// Returns the latency past which a small request counts as late.

@@ -13,6 +13,8 @@ use crate::{
 pub(crate) const MINIMUM_STREAM_BYTES_PER_S: f64 = 50e6;
 const BACKGROUND_PROFILE: Profile = Profile {
     minimum_bytes: 16e3,
+    gain: 0.2,
+    convergence_inflation: 0.025,
     ramp_rate: 0.4,
     ignored_inflation: [0.0, 0.0],
 };
@@ -20,9 +22,14 @@ const PREFETCH_PROFILE: Profile = Profile {
     minimum_bytes: 8e6,
     ramp_rate: 0.7,
     ignored_inflation: [0.15, 0.06],
+    ..BACKGROUND_PROFILE
 };
-/// Small enough for hundreds of servers to start at once on one link.
-const INITIAL_BACKGROUND_BYTES: f64 = 128e3;
+/// All servers may start at once on one link, so they divide this initial window.
+const CLUSTER_INITIAL_BYTES: f64 = 2e6;
+const MINIMUM_INITIAL_BYTES: f64 = 32e3;
+/// The initial window until the size of the cluster is known.
+const DEFAULT_INITIAL_BYTES: f64 = 128e3;
+pub(crate) const MINIMUM_PART_BYTES: f64 = 8e3;
 /// The prefetch window while nothing is known about the link.
 const INITIAL_PREFETCH_BYTES: f64 = 32e6;
 /// Fewer bytes than this in flight build no lasting queue on a link of 1 Gbit/s or more.
@@ -66,15 +73,22 @@ pub(crate) enum Admission {
 struct Channel {
     window: Window,
     bytes_in_flight: u64,
-    last_used_at: Instant,
+    last_used_at: Option<Instant>,
     /// For each of the latest consecutive samples at the inflation limit, the window it supports.
     overload_samples: Vec<f64>,
+}
+
+impl Channel {
+    fn is_idle(&self, now: Instant) -> bool {
+        self.last_used_at.is_none_or(|at| now - at > IDLE_TIMEOUT)
+    }
 }
 
 pub(crate) struct CongestionControl {
     baseline: Baseline,
     prefetch: Channel,
     background: Channel,
+    initial_background_bytes: f64,
     /// The latest window that saturated the link, and when.
     capacity: Option<(f64, Instant)>,
     /// Enlarges parts after throttling, which limits requests and not bytes.
@@ -89,13 +103,14 @@ impl CongestionControl {
         let create_channel = |profile, bytes| Channel {
             window: Window::new(profile, bytes),
             bytes_in_flight: 0,
-            last_used_at: Instant::now(),
+            last_used_at: None,
             overload_samples: Vec::new(),
         };
         Self {
             baseline: Baseline::new(clock),
             prefetch: create_channel(PREFETCH_PROFILE, INITIAL_PREFETCH_BYTES),
-            background: create_channel(BACKGROUND_PROFILE, INITIAL_BACKGROUND_BYTES),
+            background: create_channel(BACKGROUND_PROFILE, DEFAULT_INITIAL_BYTES),
+            initial_background_bytes: DEFAULT_INITIAL_BYTES,
             capacity: None,
             part_scale: 1.0,
             throttled_at: Instant::now(),
@@ -108,6 +123,15 @@ impl CongestionControl {
             Traffic::Prefetch => &mut self.prefetch,
             Traffic::Background => &mut self.background,
         }
+    }
+
+    pub fn set_server_count(&mut self, server_count: usize) {
+        self.initial_background_bytes =
+            (CLUSTER_INITIAL_BYTES / server_count.max(1) as f64).max(MINIMUM_INITIAL_BYTES);
+    }
+
+    pub fn get_background_bytes(&self) -> f64 {
+        self.background.window.get_bytes()
     }
 
     pub fn reserve_link(&mut self) {
@@ -128,15 +152,20 @@ impl CongestionControl {
         self.prefetch.bytes_in_flight + self.background.bytes_in_flight
     }
 
-    /// Decides on a read of `size` bytes. If `is_divisible`, it may grant only a part.
-    pub fn admit_read(&mut self, traffic: Traffic, size: u64, is_divisible: bool) -> Admission {
+    /// Decides on a read of `size` bytes. With a `part_limit`, it may grant only a part.
+    pub fn admit_read(
+        &mut self,
+        traffic: Traffic,
+        size: u64,
+        part_limit: Option<f64>,
+    ) -> Admission {
         let now = Instant::now();
         self.restart_if_idle(traffic, now);
         let is_background = traffic == Traffic::Background;
         if is_background && self.baseline.reset_if_shifted(now) {
             self.background
                 .window
-                .restart_ramp(INITIAL_BACKGROUND_BYTES, None);
+                .restart_ramp(self.initial_background_bytes, None);
         }
         let share = match traffic {
             Traffic::Background if !self.baseline.is_established() => 0.25,
@@ -146,8 +175,10 @@ impl CongestionControl {
             Traffic::Background => self.get_unreserved_share(now),
             Traffic::Prefetch => 1.0,
         };
-        let part_count = (size as f64 / self.compute_part_size(traffic, now)).round();
-        let size = size.div_ceil(if is_divisible { part_count as u64 } else { 1 }.max(1));
+        let part_count = part_limit.map_or(1.0, |limit| {
+            (size as f64 / self.compute_part_size(traffic, limit, now)).round()
+        });
+        let size = size.div_ceil((part_count as u64).max(1));
         let yielded_bytes = match self.prefetch.bytes_in_flight as f64 {
             _ if is_background && self.is_yielding() => f64::INFINITY,
             bytes if is_background && bytes > NEGLIGIBLE_BYTES => bytes,
@@ -176,13 +207,13 @@ impl CongestionControl {
     fn restart_if_idle(&mut self, traffic: Traffic, now: Instant) {
         let capacity =
             (self.capacity).and_then(|(bytes, at)| (now - at < CAPACITY_LIFETIME).then_some(bytes));
+        let bytes = match traffic {
+            Traffic::Prefetch => capacity.unwrap_or(INITIAL_PREFETCH_BYTES),
+            Traffic::Background => self.initial_background_bytes,
+        };
         let channel = self.get_channel(traffic);
-        if now - channel.last_used_at > IDLE_TIMEOUT {
-            channel.last_used_at = now;
-            let bytes = match traffic {
-                Traffic::Prefetch => capacity.unwrap_or(INITIAL_PREFETCH_BYTES),
-                Traffic::Background => channel.window.get_bytes().min(INITIAL_BACKGROUND_BYTES),
-            };
+        if channel.is_idle(now) {
+            channel.last_used_at = Some(now);
             // A small capacity was a share of a busy link, and does not bound the next ramp.
             let threshold = capacity.filter(|bytes| *bytes > 6e6);
             channel.window.restart_ramp(bytes, threshold);
@@ -192,7 +223,7 @@ impl CongestionControl {
     /// Returns the size into which reads are divided.
     ///
     /// Small parts arrive more evenly and yield more latency samples. Large ones cost fewer requests.
-    fn compute_part_size(&self, traffic: Traffic, now: Instant) -> f64 {
+    fn compute_part_size(&self, traffic: Traffic, part_limit: f64, now: Instant) -> f64 {
         let scale = self.get_part_scale(now);
         if traffic == Traffic::Prefetch {
             return (self.prefetch.window.get_bytes() / PARTS_PER_WINDOW).max(1e6 * scale);
@@ -209,8 +240,12 @@ impl CongestionControl {
         } else {
             f64::INFINITY
         };
-        let minimum = (window / 4.0).clamp(8e3, 256e3);
-        (window / PARTS_PER_WINDOW).max(minimum).min(limit) * scale
+        let minimum = (window / 4.0).clamp(MINIMUM_PART_BYTES, 256e3);
+        (window / PARTS_PER_WINDOW)
+            .max(minimum)
+            .min(limit)
+            .min(part_limit)
+            * scale
     }
 
     fn get_part_scale(&self, now: Instant) -> f64 {
@@ -224,9 +259,7 @@ impl CongestionControl {
         let load = if (unwindowed_bytes + self.prefetch.bytes_in_flight) as f64 >= NEGLIGIBLE_BYTES
         {
             Load::Foreground
-        } else if self.background.bytes_in_flight > 0
-            || now - self.background.last_used_at <= IDLE_TIMEOUT
-        {
+        } else if self.background.bytes_in_flight > 0 || !self.background.is_idle(now) {
             Load::Background
         } else {
             Load::Idle
@@ -256,7 +289,7 @@ impl CongestionControl {
         let is_background = traffic == Traffic::Background;
         if is_background && self.is_yielding() {
             // The background resumes with the window that it had.
-            self.background.last_used_at = now;
+            self.background.last_used_at = Some(now);
             return;
         }
         let inflation = self.baseline.compute_inflation(latency);
@@ -276,7 +309,7 @@ impl CongestionControl {
         let channel = self.get_channel(traffic);
         let is_in_use = (channel.bytes_in_flight + size) as f64 >= 0.6 * channel.window.get_bytes();
         if is_in_use {
-            channel.last_used_at = now;
+            channel.last_used_at = Some(now);
         }
         if inflation < INFLATION_LIMIT || (is_background && !is_established) {
             channel.overload_samples.clear();
@@ -318,7 +351,7 @@ impl CongestionControl {
         if now - self.throttled_at < THROTTLE_REACTION_INTERVAL {
             return;
         }
-        let is_part_small = self.compute_part_size(Traffic::Background, now) < 1e6;
+        let is_part_small = self.compute_part_size(Traffic::Background, f64::INFINITY, now) < 1e6;
         let (part_factor, window_factor) = if is_part_small {
             (2.0, 1.0)
         } else {

@@ -11,6 +11,7 @@ mod budget;
 mod congestion;
 mod error;
 mod fair_queue;
+mod flow_window;
 mod options;
 mod request;
 mod scheduler;

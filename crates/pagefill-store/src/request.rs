@@ -298,6 +298,10 @@ impl Request {
         let late_timer = sleep(late_threshold + transfer_time);
         tokio::pin!(late_timer);
         let mut has_late_duplicate = false;
+        let queue_threshold = self.client.budgets.lock().get_queue_threshold();
+        let queue_timer = sleep(queue_threshold + transfer_time);
+        tokio::pin!(queue_timer);
+        let mut is_queued = false;
         loop {
             tokio::select! {
                 biased;
@@ -313,23 +317,31 @@ impl Request {
                         return result;
                     }
                 }
+                // Copies only add to a queue that they all wait in.
+                () = &mut queue_timer, if !is_queued && attempts.len() > 1 => {
+                    is_queued = true;
+                    self.client.budgets.lock().record_queue();
+                }
                 () = &mut late_timer, if !has_late_duplicate => {
                     let permit = self.acquire_duplicate(Budgets::take_late_duplicate);
                     has_late_duplicate = permit.is_some();
                     late_timer.as_mut().reset(Instant::now() + late_threshold / 2);
+                    if attempts.len() == 1 {
+                        queue_timer.as_mut().reset(Instant::now() + queue_threshold + transfer_time);
+                    }
                     attempts.extend(permit.map(start_attempt));
                 }
             }
         }
     }
 
-    /// A quiet tenant's first small reads get a third copy. In a failover they are the serial round
+    /// A tenant's first small reads get a third copy. In a failover they are the serial round
     /// trips of its first request: the log slot, the manifest and each level of missing pages.
     fn count_immediate_duplicates(&self) -> usize {
         let has_third_copy = self.priority == Priority::Urgent
             && self.operation == Operation::Get
             && self.size <= SMALL_REQUEST_BYTES
-            && self.client.budgets.lock().is_flow_quiet(self.flow);
+            && self.client.budgets.lock().take_third_copy(self.flow);
         self.priority.count_immediate_duplicates() + usize::from(has_third_copy)
     }
 

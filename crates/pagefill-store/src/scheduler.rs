@@ -108,8 +108,18 @@ impl State {
             && (lane != Lane::Fill || self.next_fill_at <= now)
     }
 
-    /// Decides on the first waiter of `lane`, which asks for `size` bytes.
-    fn admit_request(&mut self, lane: Lane, size: u64, is_divisible: bool) -> Admission {
+    /// Returns the background window divided by its active flows, or infinity for another lane.
+    fn compute_equal_share(&self, lane: Lane) -> f64 {
+        if lane.get_traffic() != Some(Traffic::Background) || self.tuning.scheduler_disabled {
+            return f64::INFINITY;
+        }
+        let count_flows = |lane| self.queues[lane as usize].waiters.count_active_flows();
+        let flow_count = count_flows(Lane::Upkeep) + count_flows(Lane::Fill);
+        self.congestion.get_background_bytes() / flow_count as f64
+    }
+
+    /// Decides on the first waiter of `lane`, which asks for `size` bytes of tenant `flow`.
+    fn admit_request(&mut self, lane: Lane, flow: u64, size: u64, is_divisible: bool) -> Admission {
         let now = Instant::now();
         if lane == Lane::Fill && self.next_fill_at > now {
             return Admission::NotBefore(self.next_fill_at);
@@ -125,7 +135,10 @@ impl State {
         let admission = match lane.get_traffic() {
             _ if self.tuning.scheduler_disabled => Admission::Granted { size },
             _ if is_blocked => Admission::Blocked,
-            Some(traffic) => self.congestion.admit_read(traffic, size, is_divisible),
+            Some(traffic) => {
+                let part_limit = is_divisible.then(|| queue.waiters.get_part_limit(flow));
+                self.congestion.admit_read(traffic, size, part_limit)
+            }
             None => Admission::Granted { size },
         };
         let Admission::Granted { size } = admission else {
@@ -186,6 +199,10 @@ impl Scheduler {
         }
     }
 
+    pub fn set_server_count(&self, server_count: usize) {
+        self.0.lock().congestion.set_server_count(server_count);
+    }
+
     pub fn reserve_link(&self) {
         self.0.lock().congestion.reserve_link();
     }
@@ -196,6 +213,18 @@ impl Scheduler {
         let is_spare =
             state.get_queue(lane).requests_in_flight < lane.get_connection_limit() * 3 / 4;
         is_spare.then(|| self.create_permit(&mut state, lane, None, 0))
+    }
+
+    fn charge_flow(&self, state: &mut State, lane: Lane, flow: u64, size: u64) {
+        let equal_share_bytes = state.compute_equal_share(lane);
+        let waiters = &mut state.get_queue(lane).waiters;
+        if let Some(paused_until) = waiters.record_send(flow, size, equal_share_bytes) {
+            let scheduler = self.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep_until(paused_until).await;
+                scheduler.0.lock().notify_waiters(lane);
+            });
+        }
     }
 
     fn create_permit(&self, state: &mut State, lane: Lane, flow: Option<u64>, size: u64) -> Permit {
@@ -236,10 +265,11 @@ impl Waiter {
                 let mut state = self.scheduler.0.lock();
                 let first = state.get_queue(self.lane).waiters.find_first_waiter();
                 let is_first = first.is_some_and(|(ticket, _)| ticket == self.ticket);
-                match is_first.then(|| state.admit_request(self.lane, size, is_divisible)) {
+                let flow = self.ticket.flow;
+                match is_first.then(|| state.admit_request(self.lane, flow, size, is_divisible)) {
                     Some(Admission::Granted { size }) => {
-                        let flow = self.ticket.flow;
-                        state.get_queue(self.lane).waiters.record_send(flow, size);
+                        self.scheduler
+                            .charge_flow(&mut state, self.lane, flow, size);
                         state.notify_waiters(self.lane);
                         return self.scheduler.create_permit(
                             &mut state,
@@ -300,10 +330,11 @@ impl Permit {
                 .record_first_byte(traffic, self.size, latency, self.bytes_ahead);
             if let Some((flow, inflation)) = self
                 .flow
+                .filter(|_| traffic == Traffic::Background)
                 .zip(state.congestion.measure_path_inflation(latency))
             {
                 let queue = state.get_queue(self.lane);
-                queue.waiters.record_inflation(flow, inflation);
+                queue.waiters.record_inflation(flow, self.size, inflation);
             }
             state.notify_waiters(self.lane);
         }
@@ -321,7 +352,7 @@ impl Drop for Permit {
         queue.requests_in_flight -= 1;
         queue.bytes_in_flight -= self.size;
         if let Some(flow) = self.flow {
-            queue.waiters.record_completion(flow);
+            queue.waiters.record_completion(flow, self.size);
         }
         if let Some(traffic) = self.traffic {
             let duration = self.has_reply.get_mut().then(|| self.sent_at.elapsed());

@@ -131,6 +131,11 @@ impl Store {
         Self { client }
     }
 
+    /// Sets how many servers share the store. Each of more servers starts its background reads more slowly.
+    pub fn set_server_count(&self, server_count: usize) {
+        self.client.scheduler.set_server_count(server_count);
+    }
+
     /// Slows `Upkeep` and `Fill` reads for a few round trips, so that the link has no queue when
     /// the large reads of a waiting client arrive. See `journal/cold-open.md`.
     pub fn reserve_link(&self) {

@@ -12,8 +12,6 @@ use tokio::time::Instant;
 const MAXIMUM_BYTES: f64 = 256e6;
 /// A round is one window of bytes, and at least this many samples.
 const ROUND_SAMPLE_COUNT: f64 = 8.0;
-/// The share of the distance to the target that one round corrects.
-const GAIN: f64 = 0.2;
 /// The ramp stops at this inflation and reverses above it.
 const RAMP_INFLATION: f64 = 0.22;
 /// A round whose mean inflation is below this shows spare capacity.
@@ -25,9 +23,14 @@ const SATURATION_EXCESS: f64 = 0.08;
 const SEVERE_EXCESS: f64 = 0.3;
 const MAXIMUM_PACING_INTERVAL_S: f64 = 2.0;
 
-/// The parameters that distinguish the background window from the prefetch window.
+/// The parameters that distinguish the kinds of window.
 pub(crate) struct Profile {
     pub minimum_bytes: f64,
+    /// The share of the distance to the target that one round corrects.
+    pub gain: f64,
+    /// What a window of 250 kB adds to the target. A smaller one tolerates more delay, which makes
+    /// the windows on a shared link converge.
+    pub convergence_inflation: f64,
     /// The growth of the window's logarithm in a round trip, while there is no delay.
     pub ramp_rate: f64,
     /// Inflation that is ignored, before and after saturation. The window that ignores more takes
@@ -101,8 +104,14 @@ impl Window {
 
     /// Paces requests at one window a round trip, even where a request exceeds the window.
     pub fn record_send(&mut self, size: f64, now: Instant) {
-        let interval_s = (self.round_trip_s * size / self.bytes).min(MAXIMUM_PACING_INTERVAL_S);
+        let interval_s = self.compute_send_interval(size).as_secs_f64();
         self.next_send_at = advance_deadline(self.next_send_at, now, interval_s);
+    }
+
+    pub fn compute_send_interval(&self, size: f64) -> Duration {
+        Duration::from_secs_f64(
+            (self.round_trip_s * size / self.bytes).min(MAXIMUM_PACING_INTERVAL_S),
+        )
     }
 
     pub fn record_completion(&mut self, size: f64, duration_s: f64) {
@@ -114,9 +123,8 @@ impl Window {
         (size / self.bytes).min(1.0 / ROUND_SAMPLE_COUNT)
     }
 
-    /// A smaller window tolerates more delay, which makes the windows on a shared link converge.
     fn compute_target_inflation(&self) -> f64 {
-        0.09 + 0.025 * (250e3 / self.bytes).sqrt()
+        0.09 + self.profile.convergence_inflation * (250e3 / self.bytes).sqrt()
     }
 
     /// Applies the sample of a request of `size` bytes. Unless `is_in_use`, the window cannot grow.
@@ -130,7 +138,7 @@ impl Window {
         let target = self.compute_target_inflation();
         let weight = self.compute_weight(size);
         let ramp = self.ramp_share * self.profile.ramp_rate * (size / self.bytes).min(0.25);
-        let step = GAIN * weight * (target - inflation)
+        let step = self.profile.gain * weight * (target - inflation)
             + ramp * (1.0 - inflation / RAMP_INFLATION).clamp(-2.0, 4.0);
         if is_in_use || step < 0.0 {
             self.bytes = (self.bytes * step.exp()).clamp(self.profile.minimum_bytes, MAXIMUM_BYTES);

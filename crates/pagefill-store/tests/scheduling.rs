@@ -116,11 +116,14 @@ async fn fill_without_the_scheduler_delays_misses() {
 
 #[tokio::test(start_paused = true)]
 async fn tenants_get_equal_shares_whatever_their_queue_depth() {
-    let (_, stores) = create_servers(1, Tuning::default());
-    let readers = [("a/a/1", 200), ("a/b/1", 16)]
-        .map(|(key, depth)| Reader::start(&stores[0], key, Fill, depth));
-    let rates = join_all(readers.iter().map(|reader| reader.measure_mb_per_s(10))).await;
-    assert!((rates[0] / rates[1] - 1.0).abs() < 0.1, "{rates:?} MB/s");
+    for seed in 1..=4 {
+        let (_, stores) = create_servers(1, Tuning::default());
+        fastrand::seed(seed);
+        let readers = [("a/a/1", 200), ("a/b/1", 16)]
+            .map(|(key, depth)| Reader::start(&stores[0], key, Fill, depth));
+        let rates = join_all(readers.iter().map(|reader| reader.measure_mb_per_s(10))).await;
+        assert!((rates[0] / rates[1] - 1.0).abs() < 0.1, "{rates:?} MB/s");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -261,15 +264,34 @@ async fn duplicates_cover_a_failover_burst_but_not_one_busy_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_the_first_small_reads_of_a_quiet_tenant_get_a_third_copy() {
+async fn only_the_first_small_reads_of_a_tenant_get_a_third_copy() {
     let (network, stores) = create_servers(1, Tuning::default());
-    for _ in 0..2 {
+    for third_copy_count in [16, 0] {
         let before = network.lock().request_count;
         let reads = join_all((0..20).map(|_| stores[0].get_range("a/a", 0..4096, Urgent))).await;
         assert!(reads.iter().all(Result::is_ok));
-        sleep(Duration::from_secs(60)).await;
-        assert_eq!(network.lock().request_count - before, 16 * 3 + 4 * 2);
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(
+            network.lock().request_count - before,
+            20 * 2 + third_copy_count
+        );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn duplicates_do_not_overload_a_link_that_single_reads_fit() {
+    let (network, stores) = create_servers(4, Tuning::default());
+    // The reads take 65% of the slow link, and each is of another tenant.
+    network.lock().links = Vec::from([2e6, 100e6].map(Link::new));
+    let reads = (0..6000).map(async |index| {
+        sleep(Duration::from_millis(5 * index)).await;
+        let (started_at, key) = (Instant::now(), format!("{}/{index}", index % 2));
+        let store = &stores[fastrand::usize(..stores.len())];
+        store.get_range(&key, 0..12_700, Urgent).await.unwrap();
+        started_at.elapsed().as_millis()
+    });
+    let maximum = join_all(reads).await.into_iter().max().unwrap();
+    assert!(maximum < 1500, "the slowest read took {maximum} ms");
 }
 
 #[tokio::test(start_paused = true)]
@@ -345,6 +367,35 @@ async fn fill_moves_to_the_store_links_that_have_room() {
     // Equal rates for all tenants would stop at 180 MB/s.
     assert!(rates.iter().sum::<f64>() >= 240.0, "{rates:?} MB/s");
     assert!(p99 <= 125, "p99 is {p99} ms on the slowest link");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_slow_store_link_does_not_collect_the_window() {
+    let (network, stores) = create_servers(2, Tuning::default());
+    network.lock().links = Vec::from([5e6, 100e6, 100e6].map(Link::new));
+    let keys = ["0/a", "0/b", "1/a", "1/b", "1/c", "2/a", "2/b", "2/c"];
+    let start_readers = |store| keys.map(|key| Reader::start(store, key, Fill, 8));
+    let readers = Vec::from_iter(stores.iter().flat_map(start_readers));
+    sleep(Duration::from_secs(3)).await;
+    let rates = join_all(readers.iter().map(|reader| reader.measure_mb_per_s(10)));
+    let (rates, p99) = tokio::join!(rates, measure_p99(&stores[0], "0/c", Commit));
+    assert!(rates.iter().sum::<f64>() >= 160.0, "{rates:?} MB/s");
+    assert!(rates[0] + rates[1] >= 0.5, "{rates:?} MB/s");
+    assert!(p99 <= 150, "p99 is {p99} ms on the slowest link");
+}
+
+#[tokio::test(start_paused = true)]
+async fn baseline_learned_behind_a_queue_does_not_outlast_it() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    for extra_ms in [500, 0] {
+        network.lock().extra_latency = Duration::from_millis(extra_ms);
+        for _ in 0..150 {
+            stores[0].get_range("a/a", 0..4096, Commit).await.unwrap();
+        }
+    }
+    let _reader = Reader::start(&stores[0], "a/a", Fill, 200);
+    let p99 = measure_p99(&stores[0], "b/b", Commit).await;
+    assert!(p99 <= 125, "p99 is {p99} ms");
 }
 
 #[tokio::test(start_paused = true)]
