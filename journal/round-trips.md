@@ -151,3 +151,16 @@ A cold indexed read with two copies, 142 samples of each schema at 200 MB. The o
 ## Memory
 
 With 70 owned and 70 standby tenants of 30 GB, the peak was 1,588 MiB. I blamed the mapped checksum files; unmapping them during a fill gave 1,355. The larger cause was that each of 140 volumes held up to 48 partly received reads, which the fair queue interleaved. One limit for the server gave 802.
+
+It later rose to 1,011 MiB. That run was not repeated; these are `pagefill-bench memory --templates 4GB --fork`, with 140 volumes on each of two servers.
+
+| Servers' disks | Peak of each server on `9ebe8db`, MiB | On `4071645` |
+|---|---|---|
+| ext4, one run | 1,135 and 1,178, with up to 482 of mapped files | 794 and 797, with up to 52 |
+| tmpfs, two runs | 599 to 784 | 712 to 781 |
+
+**Checksums** are 4 bytes a page, and a standby's interior pages touch nearly all of their file. They were unmapped only within a later write or after a sync, so each volume's last writes stayed mapped while a busy disk delayed its sync. They are now unmapped 200 ms after a write. On tmpfs a sync is immediate and the change gains nothing at this size, so it may not explain the 1,011 MiB, which were measured there. Reads alone still map up to 30 MB for a 30 GB tenant until its next write; that was not measured.
+
+**The heap** holds about 1.2 MB for each volume of 4 GB, by `heaptrack` with 30 volumes: 0.6 of divisions and the rest of the decoded summary, 0.4 of trailers, 0.13 of subtree extents and 0.03 of page bitmaps. That is about 165 MiB for 140. Trailers and divisions do not grow in proportion to the size (`cold-open.md`). The extents and bitmaps do, which extrapolates to about 170 MiB at 30 GB. SQLite's connections held another 0.8 MB a volume.
+
+**The allocator** keeps freed memory for 1 s. `MIMALLOC_PURGE_DELAY=10` lowered the peak on ext4 to 580 and 627 MiB, but cold reads under the fill took 205 / 531 ms against 171 / 468, in one run each. The default stays.
