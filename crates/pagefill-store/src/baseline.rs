@@ -44,6 +44,7 @@ const RUN_SPACING: Duration = Duration::from_millis(4);
 /// What else a server is reading.
 #[derive(Clone, Copy)]
 pub(crate) enum Load {
+    /// Other servers may have a queue, which raises the baseline no higher than its ceiling.
     Idle,
     /// Reads that calibration slows down.
     Background,
@@ -153,7 +154,7 @@ impl Baseline {
         let is_idle = match load {
             Load::Foreground => false,
             Load::Background => is_drained || !self.is_established(),
-            Load::Idle => is_drained || !self.is_precise(),
+            Load::Idle => true,
         };
         Sampling { is_idle, is_in_run }
     }
