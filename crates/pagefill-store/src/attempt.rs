@@ -2,6 +2,7 @@
 
 use std::{
     ops::Range,
+    pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -22,6 +23,7 @@ use crate::{
 /// Once a larger reply begins, the other copies of the request are cancelled: their bytes would
 /// cost more than their connections.
 const MAX_REDUNDANT_REPLY_BYTES: u64 = 256 << 10;
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One copy of a request, admitted by the scheduler.
 pub(crate) struct Attempt {
@@ -51,9 +53,19 @@ impl Attempt {
         }
     }
 
-    /// Awaits one step of a reply under the stall timeout.
+    /// Awaits one step of a reply under the stall timeout, and beyond it while the budget has no retry.
     pub async fn await_progress<T>(&self, step: impl Future<Output = T>) -> Result<T, Failure> {
-        await_within(self.stall_timeout, step).await
+        let mut step = pin!(step);
+        let mut result = await_within(self.stall_timeout, &mut step).await;
+        while result.is_err()
+            && !self.is_superseded()
+            && !self.request.client.budgets.lock().take_stall_retry()
+        {
+            if let Ok(output) = timeout(STALL_POLL_INTERVAL, &mut step).await {
+                result = Ok(output);
+            }
+        }
+        result
     }
 
     /// Reads the object, or exactly `range` of it, unless it has `known_version`.

@@ -55,6 +55,8 @@ pub(crate) struct Budgets {
     third_by_flow: Vec<TokenBucket>,
     late: TokenBucket,
     retries: TokenBucket,
+    /// A stalled read may only be in a long queue, which a second attempt would lengthen.
+    stall_retries: TokenBucket,
     suspended_until: Instant,
     /// When the first failure after the latest success occurred, and the latest failure's cause.
     outage: Option<(Instant, String)>,
@@ -73,6 +75,7 @@ impl Budgets {
             third_by_flow: vec![TokenBucket::new(16.0, 0.02); FLOW_BUDGET_COUNT],
             late: TokenBucket::new(256.0, 2.0),
             retries: TokenBucket::new(256.0, 50.0),
+            stall_retries: TokenBucket::new(64.0, 1.0),
             suspended_until: Instant::now(),
             outage: None,
             latency_mean: 0.06,
@@ -101,6 +104,15 @@ impl Budgets {
 
     pub fn take_retry(&mut self) -> bool {
         self.retries.take_token()
+    }
+
+    pub fn take_stall_retry(&mut self) -> bool {
+        self.stall_retries.take_token()
+    }
+
+    /// Reports a prompt reply after a stall. Where connections are at fault, retries thus multiply.
+    pub fn record_stall_recovery(&mut self) {
+        self.stall_retries.add_tokens(4.0);
     }
 
     pub fn record_throttle(&mut self) {

@@ -230,7 +230,14 @@ impl Request {
             };
             let sent_at = Instant::now();
             let race = self.race_duplicates(permit, stall_timeout, &send);
-            let cause = match tokio::time::timeout_at(deadline, race).await {
+            let result = tokio::time::timeout_at(deadline, race).await;
+            if stall_timeout > INITIAL_STALL_TIMEOUT
+                && sent_at.elapsed() < INITIAL_STALL_TIMEOUT / 2
+                && matches!(result, Ok(Ok(_) | Err(Failure::NotFound)))
+            {
+                self.client.budgets.lock().record_stall_recovery();
+            }
+            let cause = match result {
                 Ok(Ok(value)) => return Ok(value),
                 Ok(Err(Failure::NotFound)) => {
                     let key = self.key.clone();

@@ -280,18 +280,54 @@ async fn only_the_first_small_reads_of_a_tenant_get_a_third_copy() {
 
 #[tokio::test(start_paused = true)]
 async fn duplicates_do_not_overload_a_link_that_single_reads_fit() {
+    let latencies = read_over_slow_link(Duration::ZERO).await;
+    let maximum = latencies.into_iter().max().unwrap();
+    assert!(maximum < 1500, "the slowest read took {maximum} ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_do_not_sustain_a_queue_that_exceeds_the_stall_timeout() {
+    let latencies = read_over_slow_link(Duration::from_secs(4)).await;
+    let maximum = latencies.iter().rev().take(1000).max().unwrap();
+    assert!(
+        *maximum < 1500,
+        "the slowest of the last reads took {maximum} ms"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_on_more_dead_connections_than_the_stall_budget_are_all_retried() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    network.lock().extra_latency = Duration::from_secs(3600);
+    let reads = (0..300).map(|_| stores[0].get_range("a/a", 0..4096, Urgent));
+    let restore_network = async {
+        sleep(Duration::from_secs(2)).await;
+        network.lock().extra_latency = Duration::ZERO;
+    };
+    let started_at = Instant::now();
+    let (results, ()) = tokio::join!(join_all(reads), restore_network);
+    assert!(results.iter().all(Result::is_ok));
+    assert!(
+        started_at.elapsed() < Duration::from_secs(6),
+        "{:?}",
+        started_at.elapsed()
+    );
+}
+
+/// Returns the latencies, in ms, of 60 s of reads, each of another tenant. Every other read uses a
+/// link that they fill to 65%, and that starts with `initial_queue`.
+async fn read_over_slow_link(initial_queue: Duration) -> Vec<u128> {
     let (network, stores) = create_servers(4, Tuning::default());
-    // The reads take 65% of the slow link, and each is of another tenant.
     network.lock().links = Vec::from([2e6, 100e6].map(Link::new));
-    let reads = (0..6000).map(async |index| {
+    network.lock().links[0].busy_until += initial_queue;
+    let reads = (0..12_000).map(async |index| {
         sleep(Duration::from_millis(5 * index)).await;
         let (started_at, key) = (Instant::now(), format!("{}/{index}", index % 2));
         let store = &stores[fastrand::usize(..stores.len())];
-        store.get_range(&key, 0..12_700, Urgent).await.unwrap();
-        started_at.elapsed().as_millis()
+        let result = store.get_range(&key, 0..12_700, Urgent).await;
+        result.map_or(u128::MAX, |_| started_at.elapsed().as_millis())
     });
-    let maximum = join_all(reads).await.into_iter().max().unwrap();
-    assert!(maximum < 1500, "the slowest read took {maximum} ms");
+    join_all(reads).await
 }
 
 #[tokio::test(start_paused = true)]

@@ -34,7 +34,7 @@ pub static CONTENTS: LazyLock<Bytes> = LazyLock::new(|| {
 #[derive(Debug)]
 pub struct Link {
     units_per_s: f64,
-    busy_until: Instant,
+    pub busy_until: Instant,
 }
 
 impl Link {
