@@ -18,7 +18,7 @@ Against the stand-in, duplicates took idle p99 from 83 to 78 ms. On the uniform 
 
 `Urgent` uses both kinds. `Commit` and `Prefetch` use only the late one, since commits are the steady cost and a PUT costs about twelve GETs. The background classes use neither. A busy tenant's small records use `PipelinedCommit`, which is always sent twice; see [commit latency](commit-latency.md).
 
-A quiet tenant's first 16 urgent reads of up to 64 KiB, or of a whole object, get a third copy from the same budgets. [round-trips.md](round-trips.md) has the gain and the cost.
+A tenant's first 16 urgent reads of up to 64 KiB, or of a whole object, get a third copy from the same budgets. [round-trips.md](round-trips.md) has the gain and the cost.
 
 ## Budgets
 
@@ -26,6 +26,8 @@ A quiet tenant's first 16 urgent reads of up to 64 KiB, or of a whole object, ge
 |---|---|---|
 | Immediate duplicates, server | 4,096 | 100/s |
 | Immediate duplicates, tenant | 256 | 5/s |
+| Third copies, tenant | 16 | 0.02/s |
+| Retries of stalled reads | 64 | 1/s, and 4 for each that is answered promptly |
 | Late duplicates | 256 | 2/s, and 0.1 for each success |
 | Retries | 256 | 50/s, and 0.2 for each success |
 
@@ -44,6 +46,20 @@ With only a server-wide budget, one busy tenant would keep it empty and a failov
 ## Wrong guess
 
 Late duplicates of 2 MB prefetch reads made congestion worse: in a queue every read is late, so each was sent again. With scans on a 1 Gbit/s link, miss p99 was 1,206 ms. A late duplicate is now sent only if the most recent reply was on time, which separates a tail from a queue. That gave 952 ms; the rest was the initial prefetch window.
+
+## Copies and retries in a queue
+
+With the fill under control, one slow link still [collapsed](rack-loss.md#the-collapse-on-one-machine): its queue grew by 3 s every second. Misses alone took about two thirds of it, three copies each.
+
+- **Third copies were the rule, not the exception.** "Quiet" meant fewer than 32 tokens used of a bucket that refills at 5 a second, which is true of nearly every tenant. That fits the fleet's 30,000 store requests a second for 3,000 client requests. They now have their own bucket, which hardly refills. The first cold read after a crash is unchanged, at 107 / 145 ms against 107 / 147. A busy tenant's later misses lose the third copy; on the long-tailed model their p99 rises from about 75 to 90 ms.
+- **A request whose copies are all late suspends copies** on its server for 5 s. A timer decides, since a reply from a long queue comes too late. A limit for each tenant would not work: most tenants send one request in seconds. The timer restarts when a late duplicate joins a single attempt, or a long tail would set it off.
+- **Retries were a second, independent failure.** In the model, a link at 65% load with an initial queue of 4 s never recovered, because every read was abandoned after 3 s and sent again.
+
+| Remedy for the retries | Result |
+|---|---|
+| A stall timeout of twice the slowest recent reply | Still no recovery: the queue outgrew the second attempt's 6 s before any reply could teach it |
+| Count a stall itself as a slow reply | Not built: after dead connections, no read would be retried within its 10 s |
+| Abandon a stalled read only with a token, and refill tokens when a retry is answered promptly | Chosen. The queue drains, and 300 reads on dead connections all succeed within 6 s |
 
 ## Idle connections
 

@@ -120,15 +120,55 @@ Rejected:
 | A base target of 0.04 to 0.08 | 1.19 to 1.22 against 1.24, but at 0.08 a lone server already lost 2 points of its link |
 | Twice the window's gain | No change |
 
+## A window for each tenant
+
+The weights above were tuned on a wrong model. It reserved the client's link at the time that a reply would leave the shared link, so one queued reply delayed all others of that server, and every server saw the slow link in its mean. With the links in true series, the model shows the fleet's [collapse](rack-loss.md#the-collapse-on-one-machine).
+
+Cases, with `--virtual-time --tenants 5 --queue-depth 8 --read-bytes 1000000 --misses-per-s 200 --seconds 25`:
+
+| Case | Further arguments |
+|---|---|
+| Uneven | `--servers 100 --total-mb-per-s 300 --links 5 --link-ratio 2 --tenant-mb 20 --standbys 9` |
+| Slow | `--servers 54 --total-mb-per-s 127 --links 6 --slowest-link-factor 0.3 --standbys 9` |
+| Few | `--servers 4 --total-mb-per-s 600 --links 6 --slowest-link-factor 0.06 --tenants 12` |
+
+Each cell is p99 over idle, p99 of the first 3 s and of the rest in ms, and link use; means of 4 to 6 seeds. The constants were chosen on these cases.
+
+| Design | Uneven | Slow | Few |
+|---|---|---|---|
+| Weights, and one request in flight behind a long queue | 1.82, 172, 122, 84% | 4.82, 721, 172, 82% | 6.57, 627, 415, 82% |
+| A tenant's limit, cut at a threshold, from 128 kB | 1.50, 172, 101, 85% | 9.85, 836, 105, 83% | 1.86, 265, 121, 79% |
+| The same from an equal share of the server's window | 1.45, 144, 101, 86% | 1.90, 326, 96, 84% | 1.72, 181, 116, 79% |
+| And an initial window of 2 MB over the server count | 1.44, 138, 100, 86% | 1.58, 218, 97, 83% | 1.75, 127, 124, 80% |
+| A proportional limit, without the short-term weight | 1.32, 102, 92, 88% | 1.87, 212, 89, 85% | 1.31, 100, 92, 85% |
+| That limit as a multiple of the equal share | 1.29, 147, 88, 87% | 2.60, 354, 92, 85% | 1.65, 262, 90, 87% |
+| The server's own `Window` for each tenant | 1.23, 90, 87, 88% | 1.90, 211, 89, 86% | 1.27, 93, 90, 88% |
+| With the fairness rule and pacing (kept) | 1.37, 130, 94, 86% | 1.41, 209, 90, 84% | 1.32, 174, 89, 86% |
+
+The rejected rows were throwaway edits and are not in the history.
+
+- **The start decides most.** A limit acts only after the first replies, and by then every tenant on the slow link has its initial window in the queue.
+- **Independent windows are unfair.** Two tenants on one link got 87 and 13 MB/s, because noise had ended one ramp. A tenant that has been no slower than the mean now returns to 1.2 equal shares: 0.96 to 1.04 over 12 seeds. Doing so only after 1 s of samples left ratios up to 2.4, and doing it from any size raised the first seconds of Few to 415 ms. The rule costs about 0.1 in Uneven.
+- **Pacing** takes a tenant below one request a round trip. After it the long-term weight gains only 0.02 to 0.15, but 0.8 where misses load the slow link, and it stays.
+- **A rise of the store's latency** must not shrink the tenants' windows, or calibration gets no samples: one seed in 12 stayed at 34 MB/s. The server's whole mean is subtracted, and a lone tenant is never judged slower than it.
+- A new tenant on a slow link still starts at its equal share. With tenants that finish and start, Few has a p99 of 2.4 times idle.
+
+### A baseline learned behind a queue
+
+Servers that opened their tenants behind a queue had baselines of 140 ms at the median and 1,500 at most, against a true 55. An idle server stopped learning after 128 samples, so it kept that value and later took the link from the others. `--initial-queue-ms 500` models it.
+
+A run of 4, 16 or 64 reads that is significantly faster now replaces the baseline, which is also at most four times the recent minimum. Those two changes took Slow with that option from 13.6 to 1.75 times idle, on the earlier model. Samples above nine times the minimum are ignored. An idle server keeps learning: on 57 real servers that lowered the highest baseline from 79 to 70 ms, and moved p99 by less than its noise. Errors of 10 to 25% remain, and still give servers windows from 16 kB to 3 MB.
+
 ## Starting a small fill
 
-A fill of 1 GB at 1 Gbit/s needs 4.4 s of link and takes 5.7 to 6.3 s, or 70 to 76%. The open and the delay before the working set take 0.3 s, the ramp 0.75 s, the dip after its overshoot 0.15 s, and calibration and other dips 0.3 s. The target allows 1.1 s, and is **not met**.
+A fill of 1 GB at 1 Gbit/s needs 4.4 s of link and takes 5.7 to 6.3 s, or 70 to 76%. The open and the delay before the working set take 0.3 s, the ramp 0.75 s, the dip after its overshoot 0.15 s, and calibration and other dips 0.3 s. The target allows 1.1 s. With an initial window that the servers divide, a lone server starts at 2 MB and reaches 76 to 78%, which is still **not met**. In a cluster of more than 16 the start is slower than before, by up to 0.2 s (computed).
 
 | Option | Result |
 |---|---|
 | A ramp of 0.7 or 0.9 a round trip above 400 kB | Model, 8 seeds: 76 and 78% in the first 5 s against 79%, since the overshoot is followed by an undershoot; p99 of the first 3 s rose from 98 to 123 and 135 ms |
 | The fill beside the working set (`06d0025`, removed by the commit "Load the working set before the fill again") | 70 to 76% against 75%, and the working set was up to 0.35 s later. The ramp bounds the start, not the gaps between the steps |
-| An initial window of 1 MB for a server with one tenant | Not built. It would save about 0.5 s, but such a server cannot tell that hundreds of others start with it |
+| An initial window of 1 MB for a server with one tenant | Such a server cannot tell that hundreds of others start with it. The member count bounds that, and was used instead |
+| At 10 Gbit/s, reads in order of page number as in a restore | 4.3 to 4.5 s for 1 GB on ext4, against 4.4 to 4.6. Not kept |
 
 ## Limits
 
@@ -136,4 +176,3 @@ A fill of 1 GB at 1 Gbit/s needs 4.4 s of link and takes 5.7 to 6.3 s, or 70 to 
 - The slowest server gets 0.06-0.33 of the mean rate in the first 30 s, and 0.48 over 300 s.
 - Background uploads have a fixed limit of 16 MiB in flight and no delay control.
 - Background reads that stall for one tenant alone hold their part of the window until they time out.
-- Weights alone let one link among 20 collapse on real machines; see the second campaign in [rack-loss.md](rack-loss.md).

@@ -135,3 +135,27 @@ Mistakes in the method:
 
 - The sixth run, a crash of 60 s, never started: its script waited for the previous rack to report back. So there are two crashes rather than three, no whole first minute and no hydration time.
 - Cloning 42,000 tenants through one shard exhausted its 20,000 descriptors. Give each client a different shard as its endpoint.
+
+## The collapse on one machine
+
+The stand-in's `--link-shares` and the `failover` benchmark reproduce the overloaded link with 60 servers on one machine, in about two minutes. [docs/performance.md](../docs/performance.md#a-rack-on-one-machine) has the command. One link of six has 7 MB/s.
+
+| Build, one run each unless stated | Longest queue | Failed misses, of 2,500 | Miss p50 / p99, ms |
+|---|---|---|---|
+| `9ebe8db` | 69 s, growing | 281 | 189 / timeout |
+| With a baseline that recovers and a window for each tenant | 61 s, growing | 294 | 87 / timeout |
+| With fewer copies, pacing and no queued samples in the baseline too (`86afaa0`) | 1.0 s | 0 | 76 / 506 |
+| With the budget for stalled reads (`1d5733f`), two runs | 0.6 s | 0 | 71 / 403 |
+
+There were four causes, of which the list above had named two:
+
+1. Baselines learned during the opening of the tenants, up to 30 times too high.
+2. A server's whole window could collect in the slow link. Both are in [fill-scheduler.md](fill-scheduler.md#a-window-for-each-tenant).
+3. Nearly every miss was sent three times.
+4. Past 3 s, every read was abandoned and sent again. Both are in [duplicate-requests.md](duplicate-requests.md#copies-and-retries-in-a-queue).
+
+I expected the first two to suffice, and they changed nothing at the tail. My first version of the stand-in's links also had the model's error, and showed queues of only 2.6 s.
+
+**The first answer is bound by CPU and bytes.** With 2,000 MB/s of egress, 315 lost tenants kept 22 cores at 95% for 200 ms, or 13 ms each, stand-in and client included. The profile is flat: 45% kernel, 15% the ping thread, 13% the stand-in, and no function of the product above 4%. In the fleet, 2,400 first requests of 0.1 MB were also 150 ms of the whole egress. Neither was reduced. Smaller frames would cut the bytes, at a cost in compression.
+
+None of this has run on real machines. The four false failovers of the second campaign did not recur, and stay unexplained.
