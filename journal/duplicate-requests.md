@@ -49,7 +49,7 @@ Late duplicates of 2 MB prefetch reads made congestion worse: in a queue every r
 
 ## Copies and retries in a queue
 
-With the fill under control, one slow link still [collapsed](rack-loss.md#the-collapse-on-one-machine): its queue grew by 3 s every second. Misses alone took about two thirds of it, three copies each.
+With the fill under control, one slow link still [collapsed](rack-loss.md#the-collapse-on-one-machine): its queue grew by 3 s every second. By the servers' counters, misses alone took about half of it, at three copies each.
 
 - **Third copies were the rule, not the exception.** "Quiet" meant fewer than 32 tokens used of a bucket that refills at 5 a second, which is true of nearly every tenant. That fits the fleet's 30,000 store requests a second for 3,000 client requests. They now have their own bucket, which hardly refills. The first cold read after a crash is unchanged, at 107 / 145 ms against 107 / 147. A busy tenant's later misses lose the third copy; on the long-tailed model their p99 rises from about 75 to 90 ms.
 - **A request whose copies are all late suspends copies** on its server for 5 s. A timer decides, since a reply from a long queue comes too late. A limit for each tenant would not work: most tenants send one request in seconds. The timer restarts when a late duplicate joins a single attempt, or a long tail would set it off.

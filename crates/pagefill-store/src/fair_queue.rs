@@ -1,8 +1,7 @@
 //! The order in which one lane admits its tenants' requests: weighted start-time fair queueing.
 //!
-//! A background tenant is skipped while its own window is full. That leaves it at least one request
-//! in flight, which can be too much for a slow path. So its weight also falls while its delay
-//! exceeds the mean. See `journal/fill-scheduler.md`.
+//! A background tenant is skipped while its own window is full, and its weight falls while its
+//! delay exceeds the mean. See `journal/fill-scheduler.md`.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
