@@ -186,11 +186,14 @@ impl Scheduler {
     /// Queues a request for `size` bytes of tenant `flow`.
     pub fn enqueue_request(&self, lane: Lane, flow: u64, size: u64) -> Waiter {
         let notify = Arc::new(Notify::new());
-        let ticket = (self.0.lock().get_queue(lane).waiters).insert_waiter(
-            flow,
-            size > SMALL_REQUEST_BYTES,
-            notify.clone(),
-        );
+        let mut state = self.0.lock();
+        let is_large = size > SMALL_REQUEST_BYTES;
+        let ticket = (state.get_queue(lane).waiters).insert_waiter(flow, is_large, notify.clone());
+        // The insertion advances the start time of a flow that was skipped for its full window,
+        // which can make another flow's waiter the first.
+        if lane.get_traffic() == Some(Traffic::Background) {
+            state.notify_waiters(lane);
+        }
         Waiter {
             scheduler: self.clone(),
             lane,
@@ -359,5 +362,48 @@ impl Drop for Permit {
             state.congestion.release_read(traffic, self.size, duration);
         }
         state.notify_waiters(self.lane);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn waiter_is_woken_when_an_insertion_moves_another_flow_behind_it() {
+        let scheduler = Scheduler::new(Tuning::default(), Duration::ZERO);
+        let enqueue = |flow, size| scheduler.enqueue_request(Lane::Fill, flow, size);
+        let acquire = async |flow, size| enqueue(flow, size).acquire_permit(size, false).await;
+        // With 16 other flows active, one request fills the window of flow 0.
+        let mut permits = Vec::new();
+        for flow in 1..=16 {
+            permits.push(acquire(flow, 1).await);
+        }
+        permits.push(acquire(0, 8000).await);
+        // Flow 0 is skipped, so the virtual time passes its start time.
+        let _skipped_waiter = enqueue(0, 1 << 20);
+        for _ in 0..3 {
+            acquire(1, 1).await;
+        }
+        drop(permits);
+        sleep(Duration::from_secs(5)).await;
+
+        let insert_waiter = async {
+            sleep(Duration::from_millis(1)).await;
+            enqueue(0, 1 << 20)
+        };
+        let (permit, _inserted_waiter) = tokio::join!(
+            async {
+                tokio::select! {
+                    biased;
+                    () = sleep(Duration::from_secs(1)) => None,
+                    permit = acquire(17, 1) => Some(permit),
+                }
+            },
+            insert_waiter
+        );
+        assert!(permit.is_some(), "flow 17 is first and was not admitted");
     }
 }
