@@ -13,7 +13,10 @@ use futures::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::reply::{CHUNK_SIZE, Chunk, Payload};
@@ -169,8 +172,10 @@ impl Transfer {
         let (header, client_link) = (self.schedule_bytes(HEADER_SIZE), self.links[1].clone());
         let Payload { length, chunks } = payload;
         let (shared_sender, mut shared_receiver) = mpsc::channel(WINDOW_CHUNK_COUNT);
+        let (sender, mut receiver) = mpsc::channel(WINDOW_CHUNK_COUNT);
+        let client = sender.clone();
         tokio::spawn(async move {
-            let mut chunks = pin!(chunks.take_until(shared_sender.closed()));
+            let mut chunks = pin!(chunks.take_until(client.closed()));
             while let Some(chunk) = chunks.next().await {
                 let passage = self.schedule_bytes(chunk.as_ref().map_or(0, Chunk::get_length));
                 if shared_sender.send((chunk, passage)).await.is_ok() && length > CHUNK_SIZE {
@@ -178,17 +183,18 @@ impl Transfer {
                 }
             }
         });
-        let header_delivery = header.cross_client_link(client_link.as_deref()).await;
-        let (sender, mut receiver) = mpsc::channel(WINDOW_CHUNK_COUNT);
+        // Bytes that are queued on the shared link cross the client's even if the response is abandoned.
+        let (header_sender, header_receiver) = oneshot::channel();
         tokio::spawn(async move {
+            _ = header_sender.send(header.cross_client_link(client_link.as_deref()).await);
             while let Some((chunk, passage)) = shared_receiver.recv().await {
                 let delivery = passage.cross_client_link(client_link.as_deref()).await;
-                if sender.send((chunk, delivery)).await.is_err() {
-                    return;
-                }
+                _ = sender.send((chunk, delivery)).await;
             }
         });
-        wait_until(header_delivery).await;
+        if let Ok(header_delivery) = header_receiver.await {
+            wait_until(header_delivery).await;
+        }
         stream::poll_fn(move |context| receiver.poll_recv(context))
             .then(|(chunk, delivery)| async move {
                 wait_until(delivery).await;
@@ -295,6 +301,21 @@ mod tests {
         let (slow_seconds, fast_seconds) = tokio::join!(download(5.0), download(50.0));
         assert_near(slow_seconds, 10.0);
         assert_near(fast_seconds, 1.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn abandoned_bytes_on_the_shared_link_also_cross_the_client_link() {
+        // The response is abandoned before its headers arrive, and after.
+        for queued_bytes in [50_000_000, 0] {
+            let (links, start) = ([10.0, 20.0].map(Link::new), Instant::now());
+            let [shared_link, client_link] = links.clone().map(Option::unwrap);
+            shared_link.enqueue_bytes(start, queued_bytes);
+            let download = measure_download(links, start, 40);
+            let result = tokio::time::timeout(Duration::from_millis(500), download).await;
+            assert!(result.is_err());
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            assert_near(client_link.get_stats().busy_seconds, 0.5);
+        }
     }
 
     #[tokio::test(start_paused = true)]
