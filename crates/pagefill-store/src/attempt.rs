@@ -57,15 +57,21 @@ impl Attempt {
     pub async fn await_progress<T>(&self, step: impl Future<Output = T>) -> Result<T, Failure> {
         let mut step = pin!(step);
         let mut result = await_within(self.stall_timeout, &mut step).await;
-        while result.is_err()
-            && !self.is_superseded()
-            && !self.request.client.budgets.lock().take_stall_retry()
-        {
+        while result.is_err() && !self.is_superseded() && !self.acquire_stall_retry() {
             if let Ok(output) = timeout(STALL_POLL_INTERVAL, &mut step).await {
                 result = Ok(output);
             }
         }
         result
+    }
+
+    /// All copies share one token: the retry is sent only once each of them has failed.
+    fn acquire_stall_retry(&self) -> bool {
+        let has_token = &self.request.has_stall_retry;
+        let is_acquired = has_token.load(Ordering::Relaxed)
+            || self.request.client.budgets.lock().take_stall_retry();
+        has_token.store(is_acquired, Ordering::Relaxed);
+        is_acquired
     }
 
     /// Reads the object, or exactly `range` of it, unless it has `known_version`.

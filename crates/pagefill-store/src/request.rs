@@ -74,6 +74,8 @@ pub(crate) struct Request {
     /// Admits the first attempt, for a part of a divided read.
     permit: Mutex<Option<Permit>>,
     pub is_finished: AtomicBool,
+    /// Whether a copy of the current attempt has taken a token for a retry after a stall.
+    pub has_stall_retry: AtomicBool,
     pub large_reply_started: Notify,
 }
 
@@ -97,6 +99,7 @@ impl Request {
             lane: Lane::select(priority, size, operation != Operation::Get),
             flow: hasher.finish(),
             is_finished: AtomicBool::new(false),
+            has_stall_retry: AtomicBool::new(false),
             large_reply_started: Notify::new(),
             permit: Mutex::new(None),
         }))
@@ -117,6 +120,7 @@ impl Request {
             size: permit.size,
             permit: Mutex::new(Some(permit)),
             is_finished: AtomicBool::new(false),
+            has_stall_retry: AtomicBool::new(false),
             large_reply_started: Notify::new(),
             ..*self
         })
@@ -229,6 +233,7 @@ impl Request {
                 permit
             };
             let sent_at = Instant::now();
+            self.has_stall_retry.store(false, Ordering::Relaxed);
             let race = self.race_duplicates(permit, stall_timeout, &send);
             let result = tokio::time::timeout_at(deadline, race).await;
             if stall_timeout > INITIAL_STALL_TIMEOUT

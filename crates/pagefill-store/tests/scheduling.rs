@@ -266,11 +266,12 @@ async fn duplicates_cover_a_failover_burst_but_not_one_busy_tenant() {
 #[tokio::test(start_paused = true)]
 async fn only_the_first_small_reads_of_a_tenant_get_a_third_copy() {
     let (network, stores) = create_servers(1, Tuning::default());
-    for third_copy_count in [16, 0] {
+    // The tenant regains one third copy in the 60 s between the rounds.
+    for third_copy_count in [16, 1] {
         let before = network.lock().request_count;
         let reads = join_all((0..20).map(|_| stores[0].get_range("a/a", 0..4096, Urgent))).await;
         assert!(reads.iter().all(Result::is_ok));
-        sleep(Duration::from_secs(30)).await;
+        sleep(Duration::from_secs(60)).await;
         assert_eq!(
             network.lock().request_count - before,
             20 * 2 + third_copy_count
@@ -312,6 +313,26 @@ async fn reads_on_more_dead_connections_than_the_stall_budget_are_all_retried() 
         "{:?}",
         started_at.elapsed()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn duplicated_reads_on_dead_connections_are_retried_after_an_earlier_outage() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    network.lock().extra_latency = Duration::from_secs(3600);
+    // The first outage empties the stall budget. The pause ends the suspension of duplicates.
+    join_all((0..100).map(|_| stores[0].get_range("a/a", 0..4096, Commit))).await;
+    sleep(Duration::from_secs(6)).await;
+    let reads = (0..70).map(async |index| {
+        sleep(Duration::from_millis(index)).await;
+        let key = format!("a/{index}");
+        stores[0].get_range(&key, 0..4096, Urgent).await
+    });
+    let restore_network = async {
+        sleep(Duration::from_secs(2)).await;
+        network.lock().extra_latency = Duration::ZERO;
+    };
+    let (results, ()) = tokio::join!(join_all(reads), restore_network);
+    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 0);
 }
 
 /// Returns the latencies, in ms, of 60 s of reads, each of another tenant. Every other read uses a
