@@ -16,6 +16,7 @@ use pagefill_storage::{
     list_registered_tenants, sweep_deleted_tenant,
 };
 use pagefill_store::Priority;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     ErrorKind, Node, NodeState, NodeStatus, Operation, RequestError, TenantState, TenantStatus,
@@ -25,6 +26,8 @@ use crate::{
 };
 
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
+const PEER_RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
+const PEER_RETRY_DELAY: Duration = Duration::from_millis(100);
 const HANDOVER_CONCURRENCY: usize = 64;
 const MAX_DRAIN_ROUND_COUNT: usize = 4;
 
@@ -187,21 +190,34 @@ impl Node {
             .iter()
             .find(|member| member.id == node_id)
             .ok_or_else(unknown)?;
-        let others = members
-            .iter()
-            .filter(|other| *other != member)
-            .map(|other| self.peers.call_live(other, Request::Ping));
-        if !join_all(others)
-            .await
-            .into_iter()
-            .flatten()
-            .any(|reply| matches!(reply, Reply::Load(load) if !load.is_draining))
-        {
+        if !self.wait_for_other_server(member).await {
             return Err(ErrorKind::InvalidRequest.with_message(format!(
                 "no other server is up to take the tenants of {node_id}"
             )));
         }
         self.peers.call_live(member, Request::Drain).await.map(drop)
+    }
+
+    /// Returns whether a server besides `member` is up and not draining. Silent ones are asked again
+    /// until `PEER_RECOVERY_TIMEOUT`, since a failure of theirs may be on record that has just ended.
+    async fn wait_for_other_server(&self, member: &NodeIdentity) -> bool {
+        let deadline = Instant::now() + PEER_RECOVERY_TIMEOUT;
+        loop {
+            let members = self.get_members();
+            let others = members
+                .iter()
+                .filter(|other| *other != member)
+                .map(|other| self.peers.call_live(other, Request::Ping));
+            let replies = join_all(others).await;
+            let is_up = |reply: &Reply| matches!(reply, Reply::Load(load) if !load.is_draining);
+            if replies.iter().flatten().any(is_up) {
+                return true;
+            }
+            if replies.iter().all(Result::is_ok) || Instant::now() >= deadline {
+                return false;
+            }
+            sleep(PEER_RETRY_DELAY).await;
+        }
     }
 
     /// Hands a tenant to its standby or another server. With none left, the tenant is closed.

@@ -219,3 +219,19 @@ async fn standby_that_returns_from_a_partition_leaves_the_tenant_with_its_owner(
     sleep(SETTLING_TIME).await;
     assert_eq!(get_epoch().await, epoch);
 }
+
+#[tokio::test(start_paused = true)]
+async fn drain_waits_for_peers_that_were_silent_until_just_now() {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 2).await;
+    network.silent_ids.lock().insert("1".to_owned());
+    let error = nodes[0].drain_node("0").await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::InvalidRequest);
+    let end_partition = async {
+        sleep(Duration::from_millis(200)).await;
+        network.silent_ids.lock().clear();
+    };
+    tokio::join!(nodes[0].drain_node("0"), end_partition)
+        .0
+        .unwrap();
+}
