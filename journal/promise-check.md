@@ -255,3 +255,54 @@ The 49 black-box tests passed, and `cold_descents` also with `PAGEFILL_TEST_SEED
 The shared scan of sockets (`586b81a`) was read by a second reviewer who did not write it. A call uses only a scan that began after it, so it sees the same sockets as before, and no limit, timing or workload changed.
 
 One change to the scheduler, `4151d08`, came after the independent runs. Its author repeated `pagefill-faults run --seed 5200 --cluster-count 8 --fault-count 50` on it (29,708 acknowledged writes, longest recovery 6.1 s) and 3,000 simulation seeds, without a violation.
+
+## After the tenants' windows and the stall budget
+
+A fourth reader, who had written none of the product, read every change to the crates from 3027d25 to 1d5733f, other than the benchmark's, and repeated the runs. The changes add no promise. They bear on P5 and P14 (waits end), P6 (restore) and P28 (the heap limit). That reader also wrote the fixes below, which nobody else has reviewed.
+
+### What it found
+
+None gave a wrong answer or lost data. Each fix has a test that failed before it.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| Each copy of a stalled read took a token, but the retry needs all copies to fail, so a few tokens retried nothing. In the network model, after an earlier outage had emptied the budget, 70 of 70 reads on dead connections failed at 10 s although the store was back after 2 s | Reading | The copies share one token. All 70 finish in 3.5 s, against 3.3 s without a budget |
+| A lost wake-up: queueing a request advances the start time of a tenant that was skipped for its full window, and the waiter that became first was not notified. The lane then waited for an unrelated event, or 30 s. In 100 random runs of the model it caused no pause over 0.5 s | Reading | Queueing a background request notifies the first waiter |
+| `drain` was refused with "no other server is up" after one round of pings, which a peer's recorded silence can end at once. Each harness failure directly followed a partition; the pings were not traced. Seed 402 had met this refusal before | Harness, seeds 6001, 6204 and 6300 | Silent peers are asked again for up to 5 s |
+
+One cost of the stall budget remains. With the budget emptied by an earlier outage, 500 reads and connections that are dead for 5 s, 154 reads fail at their 10 s timeout in the model. Without a budget all finish, in 9.3 s. P5 allows those errors.
+
+Reading found no defect in the suspension of duplicates, the writeback of a restore, the unmapping of checksums or the heap limit.
+
+### Review of the test changes
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| Third copies | **Weaker; tightened** | The counts stayed exact, but the pause fell from 60 s to 30 s, before the first token returns, so nothing checked the refill. It is 60 s again, and expects 16 and then 1 |
+| Equal shares | Stricter | The same limit and workload, with seeds 1 to 4 in place of 1 |
+| Link of the network model | As strict | Every byte still crosses both links, abandoned or not |
+| Link of the stand-in | **Softer in one case; restored** | A reply that was abandoned while queued on the shared link no longer crossed the client's: 0 s of link time for 10 MB at 20 MB/s, in place of 0.5 s. Benchmarks of 1ce117f to 1d5733f with both caps ran with that discount; its effect on them was not measured |
+
+### Runs
+
+Release builds on 32 cores, with the four runs and the simulation at once, at a load average of about 200. The code of 353d988 has every fix but that of `drain`. A failed cluster stopped at the refused `drain`, so its history was neither judged nor counted. No judged history had a violation.
+
+| Commit | Arguments of `pagefill-faults run` | Faults | Acknowledged writes | Acknowledged reads | Indeterminate writes | Restores checked | Longest recovery | Failed seeds |
+|---|---|---|---|---|---|---|---|---|
+| 353d988 | `--seed 6000 --cluster-count 8 --fault-count 130` | 915 | 40,027 | 126,208 | 914 | 992 | 9.5 s | 6001 |
+| 353d988 | `--seed 6100 --cluster-count 1 --fault-count 100 --store-endpoint URL` (SeaweedFS 4.18) | 100 | 6,330 | 21,480 | 150 | 135 | 4.8 s | None |
+| 353d988 | `--seed 6200 --cluster-count 6 --fault-count 100 --first-byte-ms 30-80` | 505 | 19,447 | 60,832 | 522 | 550 | 9.1 s | 6204 |
+| 353d988 | `--seed 6300 --cluster-count 2 --server-count 12 --idle-server-count 10 --fault-count 70 --first-byte-ms 30-80` | 70 | 4,051 | 12,794 | 59 | 95 | 7.1 s | 6300 |
+| a4058e3 | `--seed 6000 --cluster-count 8 --fault-count 130` | 1,046 | 43,696 | 130,059 | 1,006 | 1,338 | 12.1 s | None |
+| a4058e3 | `--seed 6101 --cluster-count 1 --fault-count 100 --store-endpoint URL` (SeaweedFS 4.18) | 100 | 7,635 | 22,563 | 126 | 146 | 4.4 s | None |
+| a4058e3 | `--seed 6200 --cluster-count 6 --fault-count 100 --first-byte-ms 30-80` | 604 | 20,538 | 64,609 | 626 | 778 | 9.6 s | None |
+| a4058e3 | `--seed 6300 --cluster-count 2 --server-count 12 --idle-server-count 10 --fault-count 70 --first-byte-ms 30-80` | 141 | 8,282 | 23,266 | 138 | 230 | 11.5 s | None |
+
+The stand-in runs had all 33 kinds of fault, and the SeaweedFS runs 23. Another 66 restores failed while faults were running; their errors are not recorded.
+
+| Commit | Arguments of `pagefill-sim run` | Successful writes | Successful reads | Failed seeds |
+|---|---|---|---|---|
+| 353d988 | `--first-seed 4000000 --count 30000` | 1,106,771 | 1,127,141 | 0 |
+| a4058e3 | `--first-seed 4100000 --count 8000` | 296,097 | 302,945 | 0 |
+
+The harness's tenants are about 9 MB and its links have no cap, so it reaches neither the unmapping between syncs (over 524,288 pages) nor a queue on a store link. Its data was on tmpfs, where writeback does nothing.
