@@ -15,7 +15,7 @@ use pagefill_format::{
 use pagefill_storage::{StorageError, get_unix_time_ms, run_blocking, upload_layer};
 use pagefill_store::Priority;
 use pagefill_volume::{Change, Volume};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
     ErrorKind, Node, RequestError,
@@ -37,6 +37,9 @@ const MAX_DUPLICATED_RECORD_BYTES: usize = 256 << 10;
 
 /// Writes are refused once the bucket has not taken a record for this long.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
+/// A write waits this long for a stall to end before it is refused. An owner that a partition has
+/// just released needs a round trip to learn that its records are stored, or that it is deposed.
+const STALL_RECOVERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_UNCHECKPOINTED_BYTES: u64 = 1 << 30;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -128,8 +131,20 @@ impl Owner {
             .await;
     }
 
+    async fn wait_until_not_stalled(&self) {
+        loop {
+            let record_stored = self.record_stored.notified();
+            if !self.commits.lock().is_stalled() {
+                return;
+            }
+            record_stored.await;
+        }
+    }
+
     /// Refuses a write that could only add to a backlog.
-    pub fn check_write_backlog(&self, volume: &Volume) -> Result<(), RequestError> {
+    pub async fn check_write_backlog(&self, volume: &Volume) -> Result<(), RequestError> {
+        let recovery = timeout(STALL_RECOVERY_TIMEOUT, self.wait_until_not_stalled());
+        self.deposed.run_until_cancelled(recovery).await;
         let queue = self.commits.lock();
         let cause = if queue.is_stalled() {
             queue
@@ -259,6 +274,7 @@ impl Owner {
             queue.stall_deadlines.pop_front();
             queue.last_error = None;
         }
+        self.record_stored.notify_waiters();
         if let Some(standby) = standby {
             self.short_lease.send_replace(ShortLease::new(
                 standby.map_or(Grantor::Nobody, Grantor::Standby),

@@ -137,7 +137,10 @@ impl Node {
         let job = create_owner_job(replica, owner, pipeline, request_id)?;
         let needs_write_lock = job.needs_write_lock();
         if needs_write_lock {
-            owner.check_write_backlog(&replica.volume)?;
+            match owner.check_write_backlog(&replica.volume).await {
+                Err(_) if owner.deposed.is_cancelled() => return Ok(None),
+                result => result?,
+            }
             // Writers fetch their pages concurrently, and only then queue for the write lock.
             replica.database.prefetch(&job.workload).await;
         }

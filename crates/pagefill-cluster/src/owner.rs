@@ -76,6 +76,7 @@ pub(crate) struct Owner {
     pub durable_txid: watch::Sender<Txid>,
     pub commits: Mutex<CommitQueue>,
     pub commit_due: Notify,
+    pub record_stored: Notify,
     /// Set once no earlier owner can hold a lease.
     pub is_settled: watch::Sender<bool>,
     pub short_lease: watch::Sender<ShortLease>,

@@ -170,6 +170,7 @@ impl Node {
             writers: Default::default(),
             commits: Default::default(),
             commit_due: Default::default(),
+            record_stored: Default::default(),
             is_settled: Default::default(),
             short_lease: watch::Sender::new(ShortLease::new(Grantor::Nobody)),
             replication: Default::default(),

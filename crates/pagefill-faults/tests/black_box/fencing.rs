@@ -5,15 +5,18 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use pagefill_faults::{
     audit,
     network::{Endpoint, list_links_across},
 };
 use pagefill_s3sim::{Fault, FaultKind};
-use pagefill_testkit::{HranaError, Statement, wait_until};
-use tokio::time::sleep;
+use pagefill_testkit::{HranaError, Statement, StatementResult, wait_until};
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 
 use crate::scenario::*;
 
@@ -273,6 +276,63 @@ async fn partitioned_owner_serves_no_stale_read() -> Result<()> {
             .execute("UPDATE item SET tag = tag + 1 WHERE id = 1 RETURNING tag")
             .await?;
     }
+    scenario.finish().await
+}
+
+/// Starts a write and requires that it is still waiting after `duration`.
+async fn start_waiting_write(
+    scenario: &Scenario,
+    sql: &'static str,
+    duration: Duration,
+) -> Result<JoinHandle<Result<StatementResult, HranaError>>> {
+    let client = scenario.build_client();
+    let mut write = tokio::spawn(async move { client.execute(TENANT, sql).await });
+    match timeout(duration, &mut write).await {
+        Ok(result) => bail!("{sql} ended within {duration:?} with no store: {result:?}"),
+        Err(_) => Ok(write),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_owner_refuses_a_write_only_if_the_stall_lasts() -> Result<()> {
+    let scenario = Scenario::start_paused(1).await?;
+    let links = [(Endpoint::Server(0), Endpoint::Store)];
+    scenario.deployment.network.block_links(&links);
+    let (first_sql, second_sql) = ("PRAGMA user_version = 77", "PRAGMA user_version = 78");
+    let first = start_waiting_write(&scenario, first_sql, Duration::from_secs(7)).await?;
+    let refusal = (scenario.build_client())
+        .execute(TENANT, "PRAGMA application_id = 1")
+        .await;
+    ensure!(
+        matches!(&refusal, Err(error) if error.to_string().contains("the write was refused")),
+        "expected a refusal during the stall, got {refusal:?}"
+    );
+    let second = start_waiting_write(&scenario, second_sql, Duration::from_millis(100)).await?;
+    scenario.deployment.network.unblock_links(&links);
+    scenario.compare_result(first_sql, first.await?)?;
+    scenario.compare_result(second_sql, second.await?)?;
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_to_a_stalled_and_deposed_owner_reaches_the_successor() -> Result<()> {
+    let mut scenario = Scenario::start_paused(2).await?;
+    let owner = scenario.find_owner().await?;
+    let mut links = list_links_across(&[owner], 2);
+    links.push((Endpoint::Server(owner), Endpoint::Store));
+    scenario.entry_index = owner;
+    scenario.deployment.network.block_links(&links);
+    let (first_sql, second_sql) = ("PRAGMA user_version = 77", "PRAGMA user_version = 78");
+    let first = start_waiting_write(&scenario, first_sql, Duration::from_secs(1)).await?;
+    scenario.entry_index = 1 - owner;
+    let takeover = scenario.execute("UPDATE item SET tag = tag + 1 WHERE id = 1");
+    tokio::join!(takeover, sleep(Duration::from_secs(6))).0?;
+    scenario.entry_index = owner;
+    let second = start_waiting_write(&scenario, second_sql, Duration::from_millis(100)).await?;
+    scenario.deployment.network.unblock_links(&links);
+    // The two writes are concurrent, so `finish` overwrites the value that they leave.
+    scenario.compare_result(first_sql, first.await?)?;
+    scenario.compare_result(second_sql, second.await?)?;
     scenario.finish().await
 }
 
