@@ -113,7 +113,7 @@ type PlannedRead = (Arc<Layer>, Arc<RoaringBitmap>, BulkRead);
 ///
 /// Newest layers come first: compaction replaces those soonest. In the oldest, trees with random
 /// keys span the whole file and come first, and the others then advance through the file together.
-fn plan_reads(
+pub fn plan_reads(
     assignments: Vec<(Arc<Layer>, RoaringBitmap)>,
     priority: Priority,
     concurrency: usize,

@@ -26,8 +26,8 @@ pub use creation::{create_empty_tenant, fork_tenant, import_database};
 pub use deletion::{finish_deletion, sweep_deleted_tenant};
 pub use error::StorageError;
 pub use frame_run::FrameRun;
-pub use image::{upload_layer, write_pages};
-pub use layer::{Layer, SubtreeExtent};
+pub use image::{plan_reads, upload_layer, write_pages};
+pub use layer::{BulkRead, Layer, SubtreeExtent};
 pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, ReceiptLookup};
 pub use restore::{BackupReport, RestoreTarget, restore_database};
 pub use stack::LayerStack;
@@ -35,3 +35,4 @@ pub use task::{
     BlockingExecutor, Progress, block_on, get_unix_time_ms, install_blocking_executor, run_blocking,
 };
 pub use verification::verify_tenant;
+pub use writeback::Writeback;

@@ -1,4 +1,4 @@
-//! Writes finished regions of a restored file to the disk while later ones download, so that the
+//! Writes finished regions of a restored or filled file to the disk while later ones download, so that the
 //! final sync has little left to do. It is a hint, on which neither contents nor durability depend.
 
 use std::{collections::VecDeque, fs::File, ops::Range, os::fd::AsRawFd, sync::Arc};
@@ -28,7 +28,7 @@ impl PendingReads {
     }
 }
 
-pub(crate) struct Writeback {
+pub struct Writeback {
     file: Arc<File>,
     page_size: PageSize,
     pending_reads: Mutex<PendingReads>,

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use pagefill_format::PageNumber;
-use pagefill_storage::{StorageError, run_blocking};
+use pagefill_storage::{StorageError, Writeback, run_blocking};
 use parking_lot::MutexGuard;
 use roaring::RoaringBitmap;
 use tokio::time::sleep;
@@ -146,6 +146,13 @@ impl Volume {
             self.sync_due.notify_one();
             MutexGuard::unlock_fair(file);
         }
+    }
+
+    /// Takes the file lock, since it may create the file.
+    pub(crate) fn create_writeback(&self) -> Result<Writeback, VolumeError> {
+        let _file = self.lock_file()?;
+        let writeback = self.file.create_writeback();
+        Ok(writeback.map_err(StorageError::for_path(&self.file.get_path()))?)
     }
 
     /// Frees the disk space of every page outside `retained_pages`.

@@ -3,13 +3,14 @@
 //! Both follow the current manifest and pin nothing, so compaction and collection never wait for them.
 
 use std::{
+    ops::Range,
     path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use pagefill_format::{PageSource, btree::DatabaseHeader};
-use pagefill_storage::{Layer, LayerStack, StorageError, run_blocking};
+use pagefill_storage::{Layer, LayerStack, StorageError, plan_reads, run_blocking};
 use pagefill_store::Priority;
 use roaring::{MultiOps, RoaringBitmap};
 use tokio::sync::Semaphore;
@@ -21,6 +22,7 @@ use crate::{
 const READS_PER_VOLUME: usize = 128;
 const READS_PER_SERVER: usize = 192;
 const UPKEEP_READS_PER_SERVER: usize = 64;
+const WRITEBACKS_PER_SERVER: usize = 4;
 /// Smaller upkeep reads hold too little memory to need a permit.
 const MIN_LIMITED_READ_BYTES: u64 = 64 << 10;
 const SPARSE_GAP_BYTES: u64 = 16 << 10;
@@ -38,6 +40,8 @@ pub struct BackgroundLimits {
     /// Separate, or a standby's upkeep would queue behind every fill.
     upkeep_reads: Semaphore,
     installs: Semaphore,
+    /// Starting a writeback blocks its thread while the disk's queue is full.
+    writebacks: Semaphore,
     /// Bytes of cold descents in flight.
     pub(crate) descent_bytes: Arc<Semaphore>,
 }
@@ -50,6 +54,7 @@ impl Default for BackgroundLimits {
             upkeep_reads: Semaphore::new(UPKEEP_READS_PER_SERVER),
             descent_bytes: Semaphore::new(MAX_DESCENT_BYTES_IN_FLIGHT).into(),
             installs: Semaphore::new(core_count.div_ceil(2).min(8)),
+            writebacks: Semaphore::new(WRITEBACKS_PER_SERVER),
         }
     }
 }
@@ -115,29 +120,57 @@ impl Volume {
             .max(budget / 8);
     }
 
-    /// Copies the absent pages among `pages`. With `is_dense` it reads large ranges, gaps included.
+    /// Assigns the absent pages among `pages` to the layers that hold them, newest first.
+    fn assign_absent_pages(
+        &self,
+        stack: &LayerStack,
+        pages: RoaringBitmap,
+    ) -> (Vec<(Arc<Layer>, RoaringBitmap)>, RoaringBitmap) {
+        stack.assign_pages((pages & stack.list_pages()) - &self.state.read().present)
+    }
+
+    /// Reads `range` of `layer` and writes those of `pages` that it holds to the file.
+    async fn copy_range(
+        self: &Arc<Self>,
+        layer: Arc<Layer>,
+        pages: Arc<RoaringBitmap>,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<(), VolumeError> {
+        let check_space = move |volume: &Self| match priority {
+            Priority::Fill => {
+                BackgroundLimits::check_disk_space(volume.file.get_parent_directory(), 0)
+            }
+            _ => Ok(()),
+        };
+        check_space(self)?;
+        let frames = layer.read_frames(range, 0, priority).await?;
+        let (_install, volume) = (self.limits.installs.acquire().await, self.clone());
+        run_blocking(move || {
+            frames.split()?.iter().try_for_each(|part| {
+                // Many reads were in flight at the first check.
+                check_space(&volume)?;
+                volume.stage_frames(layer.get_id(), part, |page_number| {
+                    pages.contains(page_number)
+                })?;
+                volume.flush_staged_pages()
+            })
+        })
+        .await
+    }
+
+    /// Copies the absent pages among `pages`, in reads that hold little else.
     async fn copy_pages(
         self: &Arc<Self>,
         stack: &LayerStack,
         pages: RoaringBitmap,
-        is_dense: bool,
     ) -> Result<(), VolumeError> {
-        let (priority, concurrency) = match is_dense {
-            true => (Priority::Fill, READS_PER_VOLUME),
-            false => (Priority::Upkeep, READS_PER_VOLUME / 4),
-        };
-        let absent_pages = (pages & stack.list_pages()) - &self.state.read().present;
-        let (assignments, unassigned_pages) = stack.assign_pages(absent_pages);
+        let (assignments, unassigned_pages) = self.assign_absent_pages(stack, pages);
         let plan_layer = |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
-            let ranges = match is_dense {
-                true => layer.plan_bulk_reads(&pages, priority).await?,
-                false => {
-                    let frames = layer
-                        .locate_pages(&pages.iter().collect::<Vec<_>>(), priority)
-                        .await?;
-                    layer.coalesce_frames(frames, SPARSE_GAP_BYTES, SPARSE_READ_BYTES)
-                }
-            };
+            let frames = layer
+                .locate_pages(&pages.iter().collect::<Vec<_>>(), Priority::Upkeep)
+                .await?;
+            let ranges = layer.coalesce_frames(frames, SPARSE_GAP_BYTES, SPARSE_READ_BYTES);
             let pages = Arc::new(pages);
             Ok::<_, VolumeError>(stream::iter(
                 ranges
@@ -145,50 +178,42 @@ impl Volume {
                     .map(move |range| Ok((layer.clone(), pages.clone(), range))),
             ))
         };
-        let copy_range = |(layer, pages, range): (
-            Arc<Layer>,
-            Arc<RoaringBitmap>,
-            std::ops::Range<u64>,
-        )| async move {
-            let limit = if is_dense {
-                &self.limits.reads
-            } else {
-                &self.limits.upkeep_reads
-            };
-            let is_limited = is_dense || range.end - range.start >= MIN_LIMITED_READ_BYTES;
-            let _read = if is_limited {
-                limit.acquire().await.ok()
-            } else {
-                None
-            };
-            let check_space = move |volume: &Self| {
-                if is_dense {
-                    BackgroundLimits::check_disk_space(volume.file.get_parent_directory(), 0)
-                } else {
-                    Ok(())
-                }
-            };
-            check_space(self)?;
-            let frames = layer.read_frames(range, 0, priority).await?;
-            let (_install, volume) = (self.limits.installs.acquire().await, self.clone());
-            run_blocking(move || {
-                frames.split()?.iter().try_for_each(|part| {
-                    // Many reads were in flight at the first check.
-                    check_space(&volume)?;
-                    volume.stage_frames(layer.get_id(), part, |page_number| {
-                        pages.contains(page_number)
-                    })?;
-                    volume.flush_staged_pages()
-                })
-            })
-            .await
-        };
         let reads = stream::iter(assignments)
             .then(plan_layer)
             .try_flatten()
             .boxed();
         reads
-            .try_for_each_concurrent(concurrency, copy_range)
+            .try_for_each_concurrent(READS_PER_VOLUME / 4, |(layer, pages, range)| async move {
+                let _read = match range.end - range.start {
+                    MIN_LIMITED_READ_BYTES.. => self.limits.upkeep_reads.acquire().await.ok(),
+                    _ => None,
+                };
+                self.copy_range(layer, pages, range, Priority::Upkeep).await
+            })
+            .await?;
+        check_unassigned_pages(&unassigned_pages)
+    }
+
+    /// Copies every absent page in large reads, which advance through the file. A sync of scattered
+    /// pages is many times slower than one of a finished region. See `journal/restore-speed.md`.
+    async fn copy_all_pages(self: &Arc<Self>, stack: &LayerStack) -> Result<(), VolumeError> {
+        let (assignments, unassigned_pages) = self.assign_absent_pages(stack, stack.list_pages());
+        let volume = self.clone();
+        let writeback = &run_blocking(move || volume.create_writeback()).await?;
+        plan_reads(assignments, Priority::Fill, 1)
+            .err_into()
+            .try_for_each_concurrent(READS_PER_VOLUME, |(layer, pages, read)| {
+                writeback.start_read(read.min_page_number);
+                async move {
+                    let read_permit = self.limits.reads.acquire().await;
+                    self.copy_range(layer, pages, read.range, Priority::Fill)
+                        .await?;
+                    drop(read_permit);
+                    let _writeback = self.limits.writebacks.acquire().await;
+                    writeback.finish_read(read.min_page_number).await;
+                    Ok::<_, VolumeError>(())
+                }
+            })
             .await?;
         check_unassigned_pages(&unassigned_pages)
     }
@@ -217,12 +242,12 @@ impl Volume {
     /// Copies what makes a miss one round trip, and then what makes misses rare.
     async fn copy_working_set(self: &Arc<Self>, stack: &LayerStack) -> Result<(), VolumeError> {
         self.download_indexes().await?;
-        self.copy_pages(stack, self.list_essential_pages(stack), false)
+        self.copy_pages(stack, self.list_essential_pages(stack))
             .await?;
         // Most hot pages come from the owner, and may still be on their way to the disk.
         let mut hot_pages = self.hot_set.lock().list_pages();
         hot_pages -= self.state.read().staged.keys().collect::<RoaringBitmap>();
-        self.copy_pages(stack, hot_pages, false).await
+        self.copy_pages(stack, hot_pages).await
     }
 
     /// Brings the page indexes, interior pages and hot set up to date.
@@ -273,7 +298,7 @@ impl Volume {
             }
             let copy = async {
                 self.download_indexes().await?;
-                self.copy_pages(&stack, stack.list_pages(), true).await
+                self.copy_all_pages(&stack).await
             };
             // A new snapshot makes the plan useless. Smaller merges only cost their part of one pass.
             let is_replaced = async {

@@ -13,7 +13,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
 };
@@ -23,6 +23,7 @@ use memmap2::{MmapRaw, UncheckedAdvice};
 use pagefill_format::{
     HistoryMark, PageNumber, PageSize, TenantName, compute_checksum, envelope::Envelope,
 };
+use pagefill_storage::Writeback;
 use parking_lot::RwLock;
 use roaring::RoaringBitmap;
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
@@ -68,7 +69,7 @@ impl Presence {
 }
 
 pub(crate) struct Handles {
-    pages: File,
+    pages: Arc<File>,
     checksum_file: File,
     checksums: RwLock<MmapRaw>,
 }
@@ -142,7 +143,7 @@ impl LocalFile {
         );
         let checksums = map_checksums(&checksum_file, page_count)?.into();
         Ok(self.handles.get_or_init(|| Handles {
-            pages,
+            pages: pages.into(),
             checksum_file,
             checksums,
         }))
@@ -185,7 +186,7 @@ impl LocalFile {
         self.handles
             .get()
             .into_iter()
-            .flat_map(|handles| [&handles.pages, &handles.checksum_file])
+            .flat_map(|handles| [&*handles.pages, &handles.checksum_file])
             .flat_map(|file| file.metadata())
             .map(|metadata| metadata.blocks() * 512)
             .sum()
@@ -266,6 +267,11 @@ impl LocalFile {
             self.page_count.store(page_count, Relaxed);
         }
         Ok(())
+    }
+
+    pub fn create_writeback(&self) -> io::Result<Writeback> {
+        let pages = self.get_or_create_handles()?.pages.clone();
+        Ok(Writeback::new(pages, self.page_size))
     }
 
     pub fn punch_hole(&self, pages: RangeInclusive<PageNumber>) -> io::Result<()> {

@@ -23,7 +23,7 @@ const PAGES_PER_PLANNING_BATCH: usize = 1 << 14;
 /// The size of a bulk read: small enough that it never holds a link for long.
 const BULK_READ_BYTES: u64 = 1 << 20;
 
-pub(crate) struct BulkRead {
+pub struct BulkRead {
     pub range: Range<u64>,
     /// No requested page of the read has a lower number.
     pub min_page_number: PageNumber,

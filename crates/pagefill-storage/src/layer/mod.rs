@@ -22,7 +22,7 @@ use pagefill_store::Priority;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
-pub(crate) use self::index::BulkRead;
+pub use self::index::BulkRead;
 use crate::{
     FrameRun, StorageError, TenantBucket,
     bucket::{report_corruption, retry_corrupt_read},
