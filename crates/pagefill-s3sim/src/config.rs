@@ -29,6 +29,21 @@ pub struct StoreArgs {
     /// GET, HEAD and LIST rate of one first key segment, above which the answer is 503 (0: unlimited)
     #[arg(long, env = "PAGEFILL_PREFIX_READS_PER_S", default_value_t = 3500)]
     pub prefix_reads_per_s: u32,
+    /// PUT and DELETE rate of one first key segment (0: unlimited)
+    #[arg(long, env = "PAGEFILL_PREFIX_WRITES_PER_S", default_value_t = 0)]
+    pub prefix_writes_per_s: u32,
+    /// GET, HEAD and LIST rate of a whole bucket; each shard has an equal part (0: unlimited)
+    #[arg(long, env = "PAGEFILL_BUCKET_READS_PER_S", default_value_t = 0)]
+    pub bucket_reads_per_s: u32,
+    /// PUT and DELETE rate of a whole bucket; each shard has an equal part (0: unlimited)
+    #[arg(long, env = "PAGEFILL_BUCKET_WRITES_PER_S", default_value_t = 0)]
+    pub bucket_writes_per_s: u32,
+    /// Close a connection that has carried no request for this many milliseconds (0: never)
+    #[arg(long, env = "PAGEFILL_IDLE_TIMEOUT_MS", default_value_t = 0)]
+    pub idle_timeout_ms: u32,
+    /// Delay of a new connection's first request in milliseconds, as for TCP and TLS handshakes
+    #[arg(long, env = "PAGEFILL_HANDSHAKE_MS", default_value_t = 0)]
+    pub handshake_ms: u32,
     /// Cap on each direction of a client's link; a client is a source IP and access key id (0: unlimited)
     #[arg(long, env = "PAGEFILL_CLIENT_MB_PER_S", default_value_t = 0.0)]
     pub client_mb_per_s: f64,
@@ -82,6 +97,11 @@ impl Config {
             latency_profile: LatencyProfile::Uniform,
             stream_mb_per_s: 0.0,
             prefix_reads_per_s: 0,
+            prefix_writes_per_s: 0,
+            bucket_reads_per_s: 0,
+            bucket_writes_per_s: 0,
+            idle_timeout_ms: 0,
+            handshake_ms: 0,
             client_mb_per_s: 0.0,
             total_mb_per_s: 0.0,
             link_shares: vec![NonZeroU32::MIN],

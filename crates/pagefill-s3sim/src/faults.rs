@@ -1,10 +1,14 @@
 //! Fault rules and their effect on response bodies.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::ensure;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use hyper::header::HeaderValue;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
@@ -27,6 +31,16 @@ pub enum FaultKind {
     Unavailable,
     /// Answers 500 `InternalError` without executing the request.
     InternalError,
+    /// Answers 403 `AccessDenied` without executing the request.
+    AccessDenied,
+    /// Answers with `status` and an HTML body, as a proxy does, without executing the request.
+    BareStatus { status: u16 },
+    /// Answers DeleteObjects with 501 `NotImplemented`.
+    NoBulkDelete,
+    /// Checks the condition of a write on arrival, and writes unconditionally at least 5 ms later.
+    CheckThenWrite,
+    /// Adds `offset_s` to the `Date` header of a successful response.
+    ShiftDate { offset_s: i32 },
     /// Answers a conditional write with 409 `ConditionalRequestConflict` without executing it.
     Conflict,
     /// Executes a write, then closes the connection without a response.
@@ -120,6 +134,12 @@ impl Fault {
                 "probability {probability} is not between 0 and 1"
             );
         }
+        if let FaultKind::BareStatus { status } = self.kind {
+            ensure!(
+                (200..600).contains(&status),
+                "status {status} is not between 200 and 599"
+            );
+        }
         if let Some(method) = &self.method {
             ensure!(
                 METHODS.contains(&method.to_uppercase().as_str()),
@@ -133,13 +153,15 @@ impl Fault {
         use FaultKind::*;
         let is_write = matches!(target.method, "PUT" | "DELETE");
         let is_applicable = match self.kind {
-            Conflict => is_write && target.is_conditional,
+            NoBulkDelete => target.is_bulk_delete,
+            Conflict | CheckThenWrite => is_write && target.is_conditional,
             LoseReply | ApplyLate { .. } => is_write,
             IgnoreConditions => target.is_conditional,
             CutBody | StallBody | ShortBody | OverlongBody | CorruptBody => {
                 matches!(target.method, "GET" | "LIST")
             }
             Down | Stall | Slow { .. } | Unavailable | InternalError => true,
+            AccessDenied | BareStatus { .. } | ShiftDate { .. } => true,
         };
         let matches_client = |id: &str| {
             id == target.client_id || target.client_id.splitn(2, '/').any(|part| part == id)
@@ -167,6 +189,7 @@ pub(crate) struct FaultTarget<'a> {
     pub key: &'a str,
     pub client_id: &'a str,
     pub is_conditional: bool,
+    pub is_bulk_delete: bool,
 }
 
 /// The active faults, and a token that is cancelled when they are replaced.
@@ -197,6 +220,13 @@ impl FaultTable {
             })
             .collect()
     }
+}
+
+/// Returns the `Date` header for `offset_s` from now.
+pub(crate) fn format_shifted_date(offset_s: i32) -> HeaderValue {
+    let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let time = UNIX_EPOCH + Duration::from_secs(now_s.saturating_add_signed(offset_s.into()));
+    HeaderValue::try_from(httpdate::fmt_http_date(time)).expect("an HTTP date is ASCII")
 }
 
 /// Applies `kind` to `payload` if it is a body fault.

@@ -4,11 +4,11 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use hyper::{server::conn::http1, service::service_fn};
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio::{
-    net::{TcpListener, TcpSocket},
+    net::{TcpListener, TcpSocket, TcpStream},
     runtime::Runtime,
     signal::unix::{SignalKind, signal},
 };
@@ -168,14 +168,27 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+async fn serve_connection(socket: TcpStream, source: SocketAddr, service: Arc<Service>) {
+    let to_duration = |ms: u32| (ms > 0).then(|| Duration::from_millis(ms.into()));
+    service.count_connection();
+    if let Some(handshake_delay) = to_duration(service.config.handshake_ms) {
+        tokio::time::sleep(handshake_delay).await;
+    }
+    let idle_timeout = to_duration(service.config.idle_timeout_ms);
+    let handler = service_fn(move |request| service.clone().handle_request(source.ip(), request));
+    // The timeout for a request's headers starts when the previous response ends.
+    _ = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(idle_timeout)
+        .serve_connection(TokioIo::new(socket), handler)
+        .await;
+}
+
 async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
     loop {
         match listener.accept().await {
             Ok((socket, source)) => {
-                let service = service.clone();
-                let handler =
-                    service_fn(move |request| service.clone().handle_request(source.ip(), request));
-                tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(socket), handler));
+                tokio::spawn(serve_connection(socket, source, service.clone()));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");

@@ -17,26 +17,29 @@ use tokio::time::Instant;
 
 use crate::{
     Config, FaultKind, Stats, control,
-    faults::{FaultTable, FaultTarget, damage_payload},
+    faults::{FaultTable, FaultTarget, damage_payload, format_shifted_date},
     link::{SharedLinks, Transfer, wait_until},
     reply::{Chunk, Payload, Reply, S3Error},
     s3::{Api, Operation, S3Request, get_prefix, split_path},
     shards::{HttpBody, Shards, create_http_body, stream_http_body},
     stats::Client,
     storage::Storage,
-    throttle::Throttle,
+    throttle::RateLimits,
 };
 
 /// Carries the client id on a request that another process forwarded.
 const FORWARDED_CLIENT_HEADER: &str = "x-s3sim-client";
 /// The end of a write's latency, at most half of it, is left for the group commit.
 const COMMIT_ALLOWANCE: Duration = Duration::from_millis(15);
+const MINIMUM_CHECK_TO_WRITE_DELAY: Duration = Duration::from_millis(5);
+const BARE_BODY: &str = "<html><body>No backend is available.</body></html>";
 
 pub struct Service {
-    config: Config,
+    pub config: Config,
     pub api: Api,
     pub faults: FaultTable,
-    throttle: Option<Throttle>,
+    read_limits: RateLimits,
+    write_limits: RateLimits,
     download_links: SharedLinks,
     upload_links: SharedLinks,
     /// Keyed by client id and by whether the client's requests are forwarded.
@@ -83,7 +86,8 @@ impl Service {
         Ok(Self {
             api: Api::new(Shards::new(&config, storage)?),
             faults: FaultTable::default(),
-            throttle: Throttle::new(config.prefix_reads_per_s),
+            read_limits: RateLimits::new(&config, false),
+            write_limits: RateLimits::new(&config, true),
             download_links: SharedLinks::new(link_mb_per_s, &config.link_shares),
             upload_links: SharedLinks::new(link_mb_per_s, &config.link_shares),
             clients: Mutex::default(),
@@ -103,6 +107,10 @@ impl Service {
             stats.add_client(client.id.clone(), client.get_stats());
         }
         stats
+    }
+
+    pub fn count_connection(&self) {
+        self.counters.lock().connection_count += 1;
     }
 
     pub async fn handle_request(
@@ -207,12 +215,10 @@ impl Service {
 
     /// Counts the request and returns whether the rate limit admits it.
     fn admit_request(&self, request: &S3Request, client: &Client, has_fault: bool) -> bool {
-        let throttle = self
-            .throttle
-            .as_ref()
-            .filter(|_| !request.operation.is_write());
-        let is_admitted = throttle
-            .is_none_or(|throttle| throttle.admit_read(get_prefix(&request.path), Instant::now()));
+        let is_admitted = match request.operation.is_write() {
+            true => self.write_limits.admit_request(&request.path),
+            false => self.read_limits.admit_request(&request.path),
+        };
         client.counters.lock().request_count += 1;
         let mut counters = self.counters.lock();
         counters.throttled_count += u64::from(!is_admitted);
@@ -238,10 +244,11 @@ impl Service {
             key: split_path(&request.path).1,
             client_id: &client.id,
             is_conditional: request.is_conditional(),
+            is_bulk_delete: request.operation == Operation::DeleteObjects,
         });
         let is_admitted = self.admit_request(&request, &client, !faults.is_empty());
         let mut rejection = (!is_admitted)
-            .then(|| S3Error::new(503, "SlowDown", "the prefix exceeded its read rate"));
+            .then(|| S3Error::new(503, "SlowDown", "the request rate exceeds the limit"));
 
         let [upload_link, download_link] = [&self.upload_links, &self.download_links]
             .map(|links| links.select_link(get_prefix(&request.path)));
@@ -259,6 +266,7 @@ impl Service {
 
         let mut latency = self.config.sample_latency();
         let (mut late_delay, mut is_reply_lost) = (None, false);
+        let (mut bare_status, mut is_check_separate) = (None, false);
         for (kind, replaced) in &faults {
             match *kind {
                 FaultKind::Down => return Err(io::Error::other("injected fault down")),
@@ -280,6 +288,14 @@ impl Service {
                         "injected fault",
                     ))
                 }
+                FaultKind::AccessDenied => {
+                    rejection = Some(S3Error::new(403, "AccessDenied", "injected fault"))
+                }
+                FaultKind::NoBulkDelete => {
+                    rejection = Some(S3Error::new(501, "NotImplemented", "injected fault"))
+                }
+                FaultKind::BareStatus { status } => bare_status = StatusCode::from_u16(status).ok(),
+                FaultKind::CheckThenWrite => is_check_separate = true,
                 FaultKind::LoseReply => is_reply_lost = true,
                 FaultKind::ApplyLate { delay_ms } => {
                     late_delay = Some(Duration::from_millis(delay_ms.into()))
@@ -302,11 +318,20 @@ impl Service {
         let (effect_time, first_byte_time) = (start + effect_delay, start + latency);
         let service = self.clone();
         let execution = async move {
+            let check = match is_check_separate {
+                true => service.api.check_and_remove_conditions(&mut request).await,
+                false => Ok(()),
+            };
+            if is_check_separate {
+                tokio::time::sleep(MINIMUM_CHECK_TO_WRITE_DELAY).await;
+            }
             wait_until(effect_time).await;
-            service
-                .api
-                .execute_request(&request, rejection.map_or(body, Err)?)
-                .await
+            if let Some(status) = bare_status {
+                return Ok(Reply::new(status, BARE_BODY).with_header("content-type", "text/html"));
+            }
+            let body = rejection.map_or(body, Err)?;
+            check?;
+            service.api.execute_request(&request, body).await
         };
         let reply = if late_delay.is_some() {
             tokio::spawn(execution);
@@ -329,6 +354,9 @@ impl Service {
             payload = Bytes::new().into();
         }
         for (kind, replaced) in faults.into_iter().filter(|_| status.is_success()) {
+            if let FaultKind::ShiftDate { offset_s } = kind {
+                headers.insert("date", format_shifted_date(offset_s));
+            }
             payload = damage_payload(payload, kind, replaced);
         }
         let length = payload.length;

@@ -20,6 +20,8 @@ pub struct Stats {
     pub throttled_count: u64,
     /// Requests that at least one fault selected.
     pub fault_count: u64,
+    /// Accepted TCP connections.
+    pub connection_count: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub object_count: u64,
@@ -52,6 +54,7 @@ impl Stats {
         self.delete_count += other.delete_count;
         self.throttled_count += other.throttled_count;
         self.fault_count += other.fault_count;
+        self.connection_count += other.connection_count;
         self.object_count += other.object_count;
         self.object_bytes += other.object_bytes;
         self.disk_bytes += other.disk_bytes;

@@ -179,6 +179,14 @@ impl Api {
         }
     }
 
+    /// Checks the conditions of a write now, so that its execution is unconditional.
+    pub async fn check_and_remove_conditions(&self, request: &mut S3Request) -> S3Result<()> {
+        let object = self.shards.get_storage()?.get_object(&request.path).await?;
+        request.check_write_conditions(object.map(|object| object.get_summary().etag))?;
+        request.remove_conditions();
+        Ok(())
+    }
+
     async fn replace_object(&self, request: &S3Request, object: Option<Object>) -> S3Result<()> {
         let storage = self.shards.get_storage()?;
         storage

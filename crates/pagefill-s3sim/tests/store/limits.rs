@@ -1,0 +1,75 @@
+use futures::future::join_all;
+use object_store::PutMode;
+
+use super::*;
+
+#[tokio::test]
+async fn optional_rate_limits_apply_to_their_own_scope_and_method() {
+    // The expected outcomes: whether reads, writes to one prefix, and writes to many are throttled.
+    for ([bucket_reads_per_s, prefix_writes_per_s, bucket_writes_per_s], expected) in [
+        ([1, 0, 0], [true, false, false]),
+        ([0, 1, 0], [false, true, false]),
+        ([0, 0, 1], [false, true, true]),
+    ] {
+        let (_store, client) = start_store(Config {
+            bucket_reads_per_s,
+            prefix_writes_per_s,
+            bucket_writes_per_s,
+            ..Config::zero_latency()
+        })
+        .await;
+        let is_throttled = async |key: String, is_write| {
+            let error = match is_write {
+                true => client.put(&key.into(), "x".into()).await.err(),
+                false => get_bytes(&client, &key).await.err(),
+            };
+            error.is_some_and(|error| error.to_string().contains("SlowDown"))
+        };
+        let mut actual = Vec::new();
+        for (separator, is_write) in [("", false), ("/", true), ("", true)] {
+            let send = |index| is_throttled(format!("a{separator}{index}/key"), is_write);
+            actual.push(join_all((0..50).map(send)).await.contains(&true));
+        }
+        assert_eq!(actual, expected);
+    }
+}
+
+#[tokio::test]
+async fn idle_connection_is_closed_but_a_slower_request_is_answered() {
+    let (store, _) = start_store(Config {
+        idle_timeout_ms: 500,
+        ..Config::zero_latency().with_first_byte_ms(700, 700)
+    })
+    .await;
+    let mut socket = TcpStream::connect(store.address()).await.unwrap();
+    let request = b"GET /test/key HTTP/1.1\r\nhost: store\r\n\r\n";
+    socket.write_all(request).await.unwrap();
+    let mut response = String::new();
+    let read = socket.read_to_string(&mut response);
+    let result = tokio::time::timeout(Duration::from_secs(30), read).await;
+    result.expect("the store closes the connection").unwrap();
+    assert_contains(response, "NoSuchKey");
+    assert_eq!(store.get_stats().connection_count, 1);
+}
+
+#[tokio::test]
+async fn check_then_write_rejects_a_later_write_but_not_a_concurrent_one() {
+    let (store, client) = start_store(Config::zero_latency().with_first_byte_ms(200, 200)).await;
+    store.set_faults(vec![Fault::new(FaultKind::CheckThenWrite)]);
+    let path = Path::from("key");
+    let create = || client.put_opts(&path, "x".into(), PutMode::Create.into());
+    let results = join_all((0..16).map(|_| create())).await;
+    assert!(results.iter().flatten().count() > 1);
+    assert_contains(create().await.unwrap_err(), "PreconditionFailed");
+}
+
+#[tokio::test]
+async fn access_is_denied_only_to_the_selected_client() {
+    let (store, client) = start_store(Config::zero_latency()).await;
+    store.set_faults(vec![
+        Fault::new(FaultKind::AccessDenied).with_client("expired"),
+    ]);
+    put_bytes(&client, "key", "x").await;
+    let result = get_bytes(&connect_client(&store, "expired"), "key").await;
+    assert_contains(result.unwrap_err(), "403 Forbidden");
+}
