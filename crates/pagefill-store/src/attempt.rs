@@ -14,7 +14,7 @@ use object_store::{GetOptions, ObjectStore, PutMode, path::Path};
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Version,
+    Object, Version,
     error::Failure,
     request::{Operation, Request},
     scheduler::{Lane, Permit, SMALL_REQUEST_BYTES},
@@ -79,7 +79,7 @@ impl Attempt {
         &self,
         range: Option<Range<u64>>,
         known_version: Option<Version>,
-    ) -> Result<(Bytes, Option<Version>), Failure> {
+    ) -> Result<Object, Failure> {
         let sent_at = Instant::now();
         let options = GetOptions::new()
             .with_range(range.clone())
@@ -99,6 +99,7 @@ impl Attempt {
             self.permit.record_first_byte();
             self.record_latency(sent_at);
         }
+        let version = require_version(reply.meta.e_tag.clone())?;
         let expected = range.unwrap_or(0..reply.meta.size);
         if expected.end > reply.meta.size {
             return Err(Failure::Permanent(format!(
@@ -106,7 +107,7 @@ impl Attempt {
                 reply.meta.size
             )));
         }
-        let (actual, version) = (reply.range.clone(), reply.meta.e_tag.clone().map(Version));
+        let (actual, modified) = (reply.range.clone(), reply.meta.last_modified.into());
         let expected_length = expected.end - expected.start;
         let (mut chunks, mut length) = (Vec::new(), 0);
         let mut stream = reply.into_stream();
@@ -124,7 +125,12 @@ impl Attempt {
             )));
         }
         // Always a copy: a chunk would pin the connection's much larger receive buffer.
-        Ok((chunks.concat().into(), version))
+        let bytes = chunks.concat().into();
+        Ok(Object {
+            bytes,
+            version,
+            modified,
+        })
     }
 
     /// Writes the object. Returns `None` if the store reports a failed condition or a conflict.
@@ -132,7 +138,7 @@ impl Attempt {
         &self,
         bytes: Bytes,
         mode: PutMode,
-    ) -> Result<Option<object_store::PutResult>, Failure> {
+    ) -> Result<Option<Version>, Failure> {
         use object_store::Error::{AlreadyExists, Precondition};
         let sent_at = Instant::now();
         let size = bytes.len() as u64;
@@ -146,7 +152,7 @@ impl Attempt {
                 if size <= SMALL_REQUEST_BYTES {
                     self.record_latency(sent_at);
                 }
-                Ok(Some(result))
+                require_version(result.e_tag).map(Some)
             }
             Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
             Err(error) => Err(error.into()),
@@ -156,6 +162,11 @@ impl Attempt {
     fn record_latency(&self, sent_at: Instant) {
         (self.request.client.budgets.lock()).record_latency(sent_at.elapsed());
     }
+}
+
+/// A successful reply without an ETag comes from something other than the store.
+fn require_version(e_tag: Option<String>) -> Result<Version, Failure> {
+    (e_tag.map(Version)).ok_or_else(|| Failure::Transient("the reply has no ETag".to_owned()))
 }
 
 async fn await_within<T>(limit: Duration, step: impl Future<Output = T>) -> Result<T, Failure> {

@@ -47,7 +47,11 @@ impl From<object_store::Error> for Failure {
         };
         match (error, status) {
             (_, Some(404)) if code == "NoSuchBucket" => Self::Permanent(cause),
-            (Error::NotFound { .. }, _) => Self::NotFound,
+            (Error::NotFound { .. }, Some(404)) if code == "NoSuchKey" => Self::NotFound,
+            // Only the store's own code proves absence: a proxy without a backend also sends 404.
+            (_, Some(404)) => Self::Transient(format!("{cause} without the code NoSuchKey")),
+            // An in-process store has no HTTP status.
+            (Error::NotFound { .. }, None) => Self::NotFound,
             (Error::NotModified { .. }, _) => Self::NotModified,
             (_, Some(429 | 503)) => Self::Throttled(cause),
             _ if message.contains("SlowDown") => Self::Throttled(cause),

@@ -8,10 +8,13 @@
 mod attempt;
 mod baseline;
 mod budget;
+mod clock;
 mod congestion;
 mod error;
 mod fair_queue;
 mod flow_window;
+mod http;
+mod listing;
 mod options;
 mod request;
 mod scheduler;
@@ -19,9 +22,11 @@ mod startup;
 mod store;
 mod window;
 
+pub use clock::StoreClock;
 pub use error::StoreError;
+pub use listing::ListEntry;
 pub use options::{Credentials, StoreOptions, Tuning};
-pub use store::{CreateOutcome, ListEntry, Object, ReadOutcome, Store, Version};
+pub use store::{CreateOutcome, Object, ReadOutcome, Store, Version};
 
 /// The scheduling class of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -7,7 +7,7 @@ use object_store::{
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
 };
 
-use crate::StoreError;
+use crate::{StoreClock, StoreError, http::InspectingConnector};
 
 /// Where the bucket is. Credentials and region come from the standard `AWS_*` variables.
 #[derive(clap::Args, Clone, Debug, Default)]
@@ -92,10 +92,14 @@ impl StoreOptions {
     }
 
     /// Builds a client with its own connection pool and with retries and timeouts disabled.
-    pub(crate) fn build_client(&self) -> Result<Arc<dyn ObjectStore>, StoreError> {
+    pub(crate) fn build_client(
+        &self,
+        clock: &Arc<StoreClock>,
+    ) -> Result<Arc<dyn ObjectStore>, StoreError> {
         use AmazonS3ConfigKey::{AccessKeyId, Client, Endpoint, S3Endpoint};
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(self.parse_location()?.0)
+            .with_http_connector(InspectingConnector(clock.clone()))
             .with_retry(RetryConfig {
                 max_retries: 0,
                 retry_timeout: Duration::ZERO,

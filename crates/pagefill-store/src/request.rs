@@ -20,7 +20,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Priority, StoreError, Tuning,
+    Priority, StoreClock, StoreError, Tuning,
     attempt::Attempt,
     budget::Budgets,
     congestion::MINIMUM_STREAM_BYTES_PER_S,
@@ -45,6 +45,7 @@ pub(crate) struct Client {
     pub background_backend: Arc<dyn ObjectStore>,
     /// Empty, or ends with a slash.
     pub key_prefix: String,
+    pub clock: Arc<StoreClock>,
     pub scheduler: Scheduler,
     pub budgets: Mutex<Budgets>,
     pub tuning: Tuning,

@@ -15,7 +15,7 @@ use object_store::{ObjectStore, PutMode, UpdateVersion, memory::InMemory};
 use parking_lot::Mutex;
 
 use crate::{
-    Priority, StoreError, StoreOptions, Tuning,
+    Priority, StoreClock, StoreError, StoreOptions, Tuning,
     attempt::Attempt,
     budget::Budgets,
     error::Failure,
@@ -36,6 +36,8 @@ pub struct Version(pub(crate) String);
 pub struct Object {
     pub bytes: Bytes,
     pub version: Version,
+    /// `Last-Modified`, by the store's clock. S3 truncates it to seconds.
+    pub modified: SystemTime,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,14 +53,6 @@ pub enum CreateOutcome {
     Created,
     /// The object holds these other bytes.
     Exists(Bytes),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ListEntry {
-    /// Relative to the store's prefix.
-    pub key: String,
-    pub size: u64,
-    pub modified: SystemTime,
 }
 
 /// A handle to the bucket. Clones share connections, budgets and the scheduler.
@@ -94,18 +88,24 @@ impl Store {
             "" => String::new(),
             prefix => format!("{prefix}/"),
         };
-        let backends = [options.build_client()?, options.build_client()?];
-        let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Ok(Self::new(backends, key_prefix, tuning, clock))
+        let clock = Arc::new(StoreClock::default());
+        let backends = [options.build_client(&clock)?, options.build_client(&clock)?];
+        let phase = Duration::from_millis(clock.get_unix_time_ms());
+        Ok(Self::new(backends, key_prefix, tuning, clock, phase))
     }
 
     pub fn from_object_store(backend: Arc<dyn ObjectStore>, tuning: Tuning) -> Self {
-        Self::new(
-            [backend.clone(), backend],
-            String::new(),
-            tuning,
-            Duration::ZERO,
-        )
+        Self::from_object_store_with_clock(backend, Arc::default(), tuning)
+    }
+
+    /// Like `from_object_store`, for a `backend` that reports its replies' dates to `clock`.
+    pub fn from_object_store_with_clock(
+        backend: Arc<dyn ObjectStore>,
+        clock: Arc<StoreClock>,
+        tuning: Tuning,
+    ) -> Self {
+        let backends = [backend.clone(), backend];
+        Self::new(backends, String::new(), tuning, clock, Duration::ZERO)
     }
 
     pub fn new_in_memory() -> Self {
@@ -116,7 +116,8 @@ impl Store {
         backends: [Arc<dyn ObjectStore>; 2],
         key_prefix: String,
         tuning: Tuning,
-        clock: Duration,
+        clock: Arc<StoreClock>,
+        phase: Duration,
     ) -> Self {
         let [urgent_backend, background_backend] = backends;
         let client = Arc::new(Client {
@@ -125,10 +126,32 @@ impl Store {
             key_prefix,
             budgets: Mutex::new(Budgets::new()),
             tuning: tuning.clone(),
-            scheduler: Scheduler::new(tuning, clock),
+            scheduler: Scheduler::new(tuning, phase),
+            clock,
             is_keepalive_running: false.into(),
         });
         Self { client }
+    }
+
+    /// Returns the current time according to the store's replies. See [`StoreClock`].
+    ///
+    /// Before the first successful reply, it is the wall clock's time; see `synchronize_clock`.
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.client.clock.get_unix_time_ms()
+    }
+
+    /// Sends one request, unless a reply has already corrected the clock.
+    pub async fn synchronize_clock(&self) -> Result<(), StoreError> {
+        if !self.client.clock.is_synchronized() {
+            (self.list_page("probes/clock", None, Priority::Commit)).await?;
+        }
+        Ok(())
+    }
+
+    /// Holds background requests back for a moment, so that the first reads of the tenants of a
+    /// failed server find the store's links free. Call it on learning that a peer has failed.
+    pub fn yield_background(&self) {
+        self.reserve_link();
     }
 
     /// Sets how many servers share the store. Each of more servers starts its background reads more slowly.
@@ -160,7 +183,7 @@ impl Store {
             .read_object(None, known_version)
             .await
         {
-            Ok((bytes, version)) => attach_version(bytes, version).map(ReadOutcome::Changed),
+            Ok(object) => Ok(ReadOutcome::Changed(object)),
             Err(Failure::NotModified) => Ok(ReadOutcome::Unchanged),
             Err(Failure::NotFound) => Ok(ReadOutcome::Missing),
             Err(failure) => Err(failure),
@@ -222,7 +245,7 @@ impl Store {
     ) -> Result<CreateOutcome, StoreError> {
         let current = self.compare_and_swap(key, &bytes, None, priority).await?;
         Ok(match current {
-            Some(object) if object.bytes != bytes => CreateOutcome::Exists(object.bytes),
+            Some((other, _)) if other != bytes => CreateOutcome::Exists(other),
             _ => CreateOutcome::Created,
         })
     }
@@ -239,8 +262,8 @@ impl Store {
         priority: Priority,
     ) -> Result<Option<Version>, StoreError> {
         let current = self.compare_and_swap(key, &bytes, expected.cloned(), priority);
-        let written = current.await?.filter(|object| object.bytes == bytes);
-        Ok(written.map(|object| object.version))
+        let written = current.await?.filter(|(actual, _)| *actual == bytes);
+        Ok(written.map(|(_, version)| version))
     }
 
     /// Returns the object as the conditional write left it or found it; never `None` for a create.
@@ -250,53 +273,10 @@ impl Store {
         bytes: &Bytes,
         expected: Option<Version>,
         priority: Priority,
-    ) -> Result<Option<Object>, StoreError> {
+    ) -> Result<Option<(Bytes, Version)>, StoreError> {
         let (size, bytes) = (bytes.len() as u64, bytes.clone());
         Request::new(&self.client, Operation::ConditionalPut, key, size, priority)?
             .execute(move |attempt| write_conditionally(attempt, bytes.clone(), expected.clone()))
-            .await
-    }
-
-    /// Lists, in key order, all objects below `prefix`, which consists of whole path segments.
-    pub async fn list(
-        &self,
-        prefix: &str,
-        priority: Priority,
-    ) -> Result<Vec<ListEntry>, StoreError> {
-        self.list_before(prefix, "\u{10ffff}", priority).await
-    }
-
-    /// Like `list`, for the keys that sort before `end_key`. Later pages are not requested.
-    pub async fn list_before(
-        &self,
-        prefix: &str,
-        end_key: &str,
-        priority: Priority,
-    ) -> Result<Vec<ListEntry>, StoreError> {
-        let end_key = Arc::<str>::from(end_key);
-        let prefix_length = self.client.key_prefix.len();
-        Request::new(&self.client, Operation::List, prefix, 0, priority)?
-            .execute(move |attempt| {
-                let end_key = end_key.clone();
-                async move {
-                    let mut listing = attempt.start_request("list").list(Some(attempt.get_path()));
-                    let mut entries = Vec::new();
-                    while let Some(metadata) = attempt.await_progress(listing.next()).await? {
-                        let metadata = metadata?;
-                        let key = metadata.location.as_ref().get(prefix_length..);
-                        if key.is_some_and(|key| key >= &*end_key) {
-                            break;
-                        }
-                        entries.extend(key.map(|key| ListEntry {
-                            key: key.to_owned(),
-                            size: metadata.size,
-                            modified: metadata.last_modified.into(),
-                        }));
-                    }
-                    entries.sort_by(|left, right| left.key.cmp(&right.key));
-                    Ok(entries)
-                }
-            })
             .await
     }
 
@@ -328,7 +308,7 @@ impl Store {
 async fn read_range(request: Arc<Request>, range: Range<u64>) -> Result<Bytes, StoreError> {
     let send = move |attempt: Attempt| {
         let range = range.clone();
-        async move { Ok(attempt.read_object(Some(range), None).await?.0) }
+        async move { Ok(attempt.read_object(Some(range), None).await?.bytes) }
     };
     request.execute(send).await
 }
@@ -364,7 +344,7 @@ async fn read_in_parts(request: Arc<Request>, range: Range<u64>) -> Result<Bytes
 
 async fn read_current_object(attempt: &Attempt) -> Result<Option<Object>, Failure> {
     match attempt.read_object(None, None).await {
-        Ok((bytes, version)) => attach_version(bytes, version).map(Some),
+        Ok(object) => Ok(Some(object)),
         Err(Failure::NotFound) => Ok(None),
         Err(failure) => Err(failure),
     }
@@ -374,10 +354,10 @@ async fn write_conditionally(
     attempt: Attempt,
     bytes: Bytes,
     expected: Option<Version>,
-) -> Result<Option<Object>, Failure> {
+) -> Result<Option<(Bytes, Version)>, Failure> {
     let mode = select_put_mode(expected.as_ref());
     let failure = match attempt.write_object(bytes.clone(), mode).await {
-        Ok(Some(result)) => return attach_version(bytes, result.e_tag.map(Version)).map(Some),
+        Ok(Some(version)) => return Ok(Some((bytes, version))),
         Ok(None) => describe_conflict(),
         // The reply may have been lost, and that of a second write could be lost the same way.
         Err(failure @ Failure::Transient(_)) => failure,
@@ -392,7 +372,7 @@ async fn write_conditionally(
         // The condition still holds, so the write failed or met a concurrent one (HTTP 409).
         return Err(failure);
     }
-    Ok(current)
+    Ok(current.map(|object| (object.bytes, object.version)))
 }
 
 pub(crate) fn select_put_mode(expected: Option<&Version>) -> PutMode {
@@ -402,11 +382,6 @@ pub(crate) fn select_put_mode(expected: Option<&Version>) -> PutMode {
             version: None,
         })
     })
-}
-
-fn attach_version(bytes: Bytes, version: Option<Version>) -> Result<Object, Failure> {
-    let version = version.ok_or_else(|| Failure::Permanent("reply has no ETag".to_owned()))?;
-    Ok(Object { bytes, version })
 }
 
 fn describe_conflict() -> Failure {

@@ -4,20 +4,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use pagefill_s3sim::{Config, Fault, FaultKind, Handle};
+use pagefill_s3sim::{Fault, FaultKind};
 use pagefill_store::{CreateOutcome, Priority::*, Store, StoreError, StoreOptions, Tuning};
 
-const KEY: &str = "ab/tenant/Az09._,=+@:-";
-
-async fn start_store() -> (Handle, Store) {
-    let stand_in = pagefill_s3sim::start(Config::zero_latency()).await.unwrap();
-    let options =
-        StoreOptions::for_stand_in("s3://bucket/some/prefix/", &format!("{}/", stand_in.url()));
-    (
-        stand_in,
-        Store::connect(&options, Tuning::default()).unwrap(),
-    )
-}
+use crate::{KEY, start_store};
 
 #[tokio::test]
 async fn keys_round_trip_below_the_store_prefix() {
