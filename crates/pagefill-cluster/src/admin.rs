@@ -40,14 +40,14 @@ impl Node {
         let first_attempt_epoch = AtomicU64::new(0);
         let create_request = |attempt: Attempt| {
             if attempt.retry_after_txid.is_none() {
-                first_attempt_epoch.store(attempt.epoch, Relaxed);
+                first_attempt_epoch.store(attempt.epoch.get(), Relaxed);
             }
             TenantRequest::Delete {
                 epoch: attempt.epoch,
-                first_attempt_epoch: first_attempt_epoch.load(Relaxed),
+                first_attempt_epoch: Epoch::new(first_attempt_epoch.load(Relaxed)),
             }
         };
-        self.route_to_owner(tenant, 0, None, create_request)
+        self.route_to_owner(tenant, Epoch::ZERO, None, create_request)
             .await
             .map(drop)
     }
@@ -57,9 +57,11 @@ impl Node {
         tenant: &TenantName,
         operation: Operation,
     ) -> Result<(), RequestError> {
-        self.route_to_owner(tenant, 0, None, |_| TenantRequest::Operate(operation))
-            .await
-            .map(drop)
+        self.route_to_owner(tenant, Epoch::ZERO, None, |_| {
+            TenantRequest::Operate(operation)
+        })
+        .await
+        .map(drop)
     }
 
     async fn request_status(

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use pagefill_format::{
     Commit, LayerEncoder, LayerId, LayerImage, LayerKind, LogRecord, NodeIdentity, PageNumber,
-    PageSource, Position, Receipt, Txid, encode_resident_layer, envelope::Envelope,
+    PageSource, Position, Receipt, Slot, Txid, encode_resident_layer, envelope::Envelope,
 };
 use pagefill_storage::{StorageError, get_unix_time_ms, run_blocking, upload_layer};
 use pagefill_store::Priority;
@@ -247,7 +247,10 @@ impl Owner {
             standby: standby.clone(),
         });
         let bytes = record.encode();
-        let earlier_count = (position.slot).saturating_sub(log.count_durable_slots(self.epoch));
+        let earlier_count = position
+            .slot
+            .get()
+            .saturating_sub(log.count_durable_slots(self.epoch));
         let (priority, sent_at) = (select_priority(earlier_count, bytes.len()), Instant::now());
         let conflicting_record = self
             .retry_forever(|| log.create_record(position, &bytes, priority))
@@ -297,7 +300,7 @@ impl Owner {
         .await;
         self.is_settled.send_replace(true);
         let (epoch, mut next_start) = (self.epoch, Instant::now());
-        for slot in 0u64.. {
+        for slot in (0..).map(Slot::new) {
             while self.commits.lock().group.is_none() {
                 self.commit_due.notified().await;
             }
@@ -311,10 +314,10 @@ impl Owner {
             let mut queue = self.commits.lock();
             let group = queue.group.take().unwrap_or_default();
             let txids = group.changes.iter().map(|change| change.txid);
-            if !txids.eq((txid + 1..).take(group.changes.len())) {
+            if !txids.eq((1..).map(|offset| txid + offset).take(group.changes.len())) {
                 tracing::error!(
                     tenant = %replica.tenant,
-                    txid,
+                    %txid,
                     "a committed change was never submitted; giving up ownership"
                 );
                 drop(queue);

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::{LogRecord, NodeIdentity, TenantName, envelope::Envelope};
+use pagefill_format::{Epoch, LogRecord, NodeIdentity, TenantName, envelope::Envelope};
 use pagefill_storage::StorageError;
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -207,7 +207,7 @@ impl Node {
         let position = replica.log.get_position();
         if position.epoch == update.route.position.epoch {
             // The owner may submit as many again as it has in flight before it fails.
-            let missing_count = update.route.position.slot.saturating_sub(position.slot);
+            let missing_count = update.route.position.slot.distance_from(position.slot);
             replica.probe_window.store(
                 missing_count
                     .saturating_add(update.in_flight_count.saturating_mul(2))
@@ -279,7 +279,9 @@ impl Node {
                 .is_none()
         {
             let has_failed = self.confirm_owner_failure(replica, owner).await;
-            return has_failed.then_some(TakeoverCause::Demand { min_epoch: 0 });
+            return has_failed.then_some(TakeoverCause::Demand {
+                min_epoch: Epoch::ZERO,
+            });
         }
         // An owner that cannot reach the bucket is replaced only if this server can, and it still cannot a while later.
         let is_stalled = || {
@@ -340,8 +342,11 @@ impl Node {
                 Some(owner) if is_standby => {
                     self.watch_owner(&replica, owner, is_owner_needed).await
                 }
-                owner => (is_owner_needed || owner == Some(&self.identity))
-                    .then_some(TakeoverCause::Demand { min_epoch: 0 }),
+                owner => (is_owner_needed || owner == Some(&self.identity)).then_some(
+                    TakeoverCause::Demand {
+                        min_epoch: Epoch::ZERO,
+                    },
+                ),
             };
             let result = match cause.filter(|_| result.is_ok() && !self.is_draining()) {
                 Some(cause) => self.acquire_ownership(&replica, cause).await.map(drop),

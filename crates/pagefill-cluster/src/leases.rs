@@ -72,7 +72,7 @@ impl Node {
         {
             let mut tenants = self.leases.tenants.lock();
             let leases = tenants.entry(tenant.clone()).or_default();
-            leases.min_epoch = leases.min_epoch.max(epoch.saturating_add(1));
+            leases.min_epoch = leases.min_epoch.max(epoch.next());
         }
         if let Some(replica) = self.find_replica(tenant) {
             replica.depose(epoch);

@@ -109,7 +109,7 @@ impl Replica {
         self.volume.discard_undurable_changes();
         self.follower.lock().record_deposition();
         self.follower_wakeup.notify_one();
-        tracing::info!(tenant = %self.tenant, epoch = owner.epoch, "no longer the owner");
+        tracing::info!(tenant = %self.tenant, epoch = %owner.epoch, "no longer the owner");
     }
 
     /// Ends this server's ownership, if it is of `epoch` or an earlier one.
@@ -158,7 +158,7 @@ impl Replica {
                 .await?;
             // The first probe reads the whole tail, which says nothing about how fast the log grows.
             let is_first = !std::mem::replace(&mut self.follower.lock().has_caught_up, true);
-            let growth = self.log.get_position().slot.saturating_sub(start.slot);
+            let growth = self.log.get_position().slot.distance_from(start.slot);
             self.probe_window.store(
                 1 + growth.min(if is_first { 1 } else { MAX_PROBED_GROWTH }),
                 Relaxed,

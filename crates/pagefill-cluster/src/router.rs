@@ -268,7 +268,9 @@ impl Node {
     ) {
         loop {
             self.peers.wait_for_suspicion(owner).await;
-            _ = self.request_owner(tenant, 0, prefetch, true).await;
+            _ = self
+                .request_owner(tenant, Epoch::ZERO, prefetch, true)
+                .await;
             if self
                 .get_route(tenant)
                 .is_some_and(|route| route.position.epoch > epoch)
@@ -401,14 +403,19 @@ impl Node {
         // A baton is the client's word, so its epoch may cause a lookup but never a takeover.
         let stream_epoch = baton.stream.map(|(epoch, _)| epoch);
         if stream_epoch > self.get_route(tenant).map(|route| route.position.epoch) {
-            self.request_owner(tenant, 0, None, false).await?;
+            self.request_owner(tenant, Epoch::ZERO, None, false).await?;
         }
         let create_request = |attempt| TenantRequest::Execute {
             pipeline: pipeline.clone(),
             attempt,
         };
         match self
-            .route_to_owner(tenant, 0, Some(&pipeline.requests), create_request)
+            .route_to_owner(
+                tenant,
+                Epoch::ZERO,
+                Some(&pipeline.requests),
+                create_request,
+            )
             .await?
         {
             Reply::Response { body, route } => {

@@ -206,7 +206,7 @@ impl Node {
         let missing_page_count = replica.volume.count_missing_pages();
         tracing::info!(
             %tenant,
-            epoch = previous.position.epoch + 1,
+            epoch = %previous.position.epoch.next(),
             previous_owner,
             ?cause,
             takeover_ms,

@@ -100,7 +100,13 @@ pub struct LayerDescriptor {
 
 impl LayerDescriptor {
     pub fn validate(&self) -> Result<(), FormatError> {
-        let is_valid = [1, self.first_txid, self.id.last_txid, MAX_COUNTER].is_sorted()
+        let is_valid = [
+            Txid::FIRST,
+            self.first_txid,
+            self.id.last_txid,
+            Txid::new(MAX_COUNTER),
+        ]
+        .is_sorted()
             && [
                 self.trailer_offset,
                 self.summary_offset,

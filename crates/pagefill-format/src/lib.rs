@@ -4,6 +4,7 @@
 //! in proportion to the input.
 
 pub mod btree;
+mod counter;
 mod division;
 mod encoder;
 pub mod envelope;
@@ -18,6 +19,7 @@ pub mod page_index;
 mod resident;
 mod types;
 
+pub use counter::{Epoch, Slot, Txid};
 pub use division::{Divisions, Part};
 pub use encoder::LayerEncoder;
 pub use error::FormatError;
@@ -32,4 +34,4 @@ pub use log::{
 pub use manifest::{BootPack, ForkPin, Manifest, RestorePoint, TenantLifecycle};
 pub use outline::Outline;
 pub use resident::encode_resident_layer;
-pub use types::{Epoch, PageNumber, PageSize, TenantName, Txid, compute_checksum};
+pub use types::{PageNumber, PageSize, TenantName, compute_checksum};

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, FormatError, LayerImage, Txid, envelope::Envelope};
+use crate::{Epoch, FormatError, LayerImage, Slot, Txid, envelope::Envelope};
 
 const MAX_RECEIPT_COUNT: usize = 2048;
 const MAX_HISTORY_LENGTH: usize = 1024;
@@ -18,13 +18,13 @@ const MAX_HISTORY_LENGTH: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     pub epoch: Epoch,
-    pub slot: u64,
+    pub slot: Slot,
 }
 
 impl Position {
     pub fn add_slots(self, slot_count: u64) -> Self {
         Self {
-            slot: self.slot.saturating_add(slot_count),
+            slot: self.slot + slot_count,
             ..self
         }
     }
@@ -32,8 +32,8 @@ impl Position {
     /// Returns the first position of the next epoch.
     pub fn get_next_epoch(self) -> Self {
         Self {
-            epoch: self.epoch.saturating_add(1),
-            slot: 0,
+            epoch: self.epoch.next(),
+            slot: Slot::ZERO,
         }
     }
 
@@ -179,7 +179,7 @@ impl LogState {
     fn apply_commit(&mut self, commit: &Commit) -> Result<(), FormatError> {
         if let Some(LayerImage { descriptor, .. }) = &commit.layer {
             let (first_txid, last_txid) = (descriptor.first_txid, descriptor.id.last_txid);
-            if Some(first_txid) != self.txid.checked_add(1) || last_txid < first_txid {
+            if first_txid.checked_sub(1) != Some(self.txid) || last_txid < first_txid {
                 let reason = format!(
                     "txids {first_txid}..={last_txid} do not follow txid {}",
                     self.txid

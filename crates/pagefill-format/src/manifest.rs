@@ -76,7 +76,7 @@ impl Manifest {
 /// Fails unless `layers` cover txids 1 to `last_txid` without gaps.
 fn validate_chain(layers: &[LayerDescriptor], last_txid: Txid) -> Result<(), FormatError> {
     let reject = |reason: String| Err(FormatError::malformed("layer chain", reason));
-    let mut txid = 0;
+    let mut txid = Txid::ZERO;
     for layer @ LayerDescriptor { id, first_txid, .. } in layers {
         layer.validate()?;
         if *first_txid != txid + 1 {
@@ -87,7 +87,7 @@ fn validate_chain(layers: &[LayerDescriptor], last_txid: Txid) -> Result<(), For
         }
         txid = id.last_txid;
     }
-    match txid > 0 && txid == last_txid {
+    match txid > Txid::ZERO && txid == last_txid {
         true => Ok(()),
         false => reject(format!("layers end at txid {txid}, expected {last_txid}")),
     }
@@ -105,7 +105,7 @@ impl Envelope for Manifest {
             .iter()
             .map(|point| point.txid)
             .chain([self.state.txid]);
-        if self.revision.max(epoch).max(slot) > MAX_COUNTER || !txids.is_sorted() {
+        if self.revision.max(epoch.get()).max(slot.get()) > MAX_COUNTER || !txids.is_sorted() {
             return Err(FormatError::malformed(
                 Self::NAME,
                 "a revision, position or txid is out of range",

@@ -6,10 +6,6 @@ use crate::FormatError;
 
 /// One-based SQLite page number.
 pub type PageNumber = u32;
-/// Counts a tenant's committed transactions. An imported database is transaction 1.
-pub type Txid = u64;
-/// Counts a tenant's changes of ownership.
-pub type Epoch = u64;
 
 /// A SQLite page size in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

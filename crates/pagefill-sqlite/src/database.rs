@@ -212,7 +212,7 @@ impl Database {
             dependency_txid: file.dependency_txid.max(if may_reveal_file_size {
                 file.snapshot_txid
             } else {
-                0
+                Txid::ZERO
             }),
             is_expired: file.is_expired,
             misses: std::mem::replace(&mut file.misses, self.create_miss_resolver(None)).statistics,

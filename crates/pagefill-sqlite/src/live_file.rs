@@ -51,8 +51,8 @@ impl LiveFile {
             write_access: None,
             write_guard: None,
             changes: Vec::new(),
-            dependency_txid: 0,
-            snapshot_txid: 0,
+            dependency_txid: Txid::ZERO,
+            snapshot_txid: Txid::ZERO,
             last_error: None,
             is_expired: false,
         }

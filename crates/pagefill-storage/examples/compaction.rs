@@ -9,8 +9,8 @@ use std::{
 };
 
 use pagefill_format::{
-    Commit, LayerId, LayerKind, LogRecord, PageNumber, PageSize, PageSource, encode_resident_layer,
-    envelope::Envelope,
+    Commit, Epoch, LayerId, LayerKind, LogRecord, PageNumber, PageSize, PageSource,
+    encode_resident_layer, envelope::Envelope,
 };
 use pagefill_storage::{CompactionGoal, Compactor, Log, TenantBucket, import_database};
 use pagefill_store::{Priority, Store};
@@ -122,7 +122,7 @@ async fn main() -> Result<()> {
     let log = Arc::new(Log::open(bucket, Priority::Bulk).await?);
     let compactor = Compactor::new(
         log.clone(),
-        0,
+        Epoch::ZERO,
         Duration::ZERO,
         std::env::temp_dir(),
         source.clone(),

@@ -156,7 +156,7 @@ impl Compactor {
             .keys()
             .map(|id| id.last_txid)
             .max()
-            .unwrap_or(0);
+            .unwrap_or(Txid::ZERO);
         let first_free = stack.layers.len() - stack.get_layers_after(claimed_txid).len();
         let (tail_start, tail_record_count) = (manifest.layers.len(), head.count_tail_records());
         let is_tail_due = tail_record_count >= MAX_TAIL_RECORD_COUNT
@@ -241,10 +241,13 @@ impl Compactor {
 fn replace_layers(layers: &mut Vec<LayerDescriptor>, merged: &LayerDescriptor) -> bool {
     let find_boundary = |txid: Txid| layers.partition_point(|layer| layer.id.last_txid <= txid);
     let (start, end) = (
-        find_boundary(merged.first_txid - 1),
+        layers.partition_point(|layer| layer.id.last_txid < merged.first_txid),
         find_boundary(merged.id.last_txid),
     );
-    let is_aligned = layers[..start].last().map_or(0, |layer| layer.id.last_txid) + 1
+    let is_aligned = layers[..start]
+        .last()
+        .map_or(Txid::ZERO, |layer| layer.id.last_txid)
+        + 1
         == merged.first_txid
         && layers
             .get(end)
@@ -285,7 +288,7 @@ impl CompactionJob {
         let merged = image
             .upload(bucket, self.output_id, first_txid, priority, &|_, _| {})
             .await?;
-        let kind = if first_txid == 1 {
+        let kind = if first_txid == Txid::FIRST {
             "snapshot"
         } else {
             "change_file"

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fs::File, io::Write, os::unix::fs::FileExt, pat
 
 use pagefill_format::{
     BootPack, Epoch, ForkPin, FormatError, LayerId, LayerKind, LogState, Manifest, PageSize,
-    Position, TenantLifecycle, TenantName,
+    Position, Slot, TenantLifecycle, TenantName, Txid,
     btree::{DATABASE_HEADER_BYTES, DatabaseHeader, create_empty_database},
     envelope::Envelope,
 };
@@ -46,7 +46,10 @@ async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
             lifecycle: TenantLifecycle::Pending,
             page_size: PageSize::DEFAULT,
             state: LogState {
-                position: Position { epoch, slot: 0 },
+                position: Position {
+                    epoch,
+                    slot: Slot::ZERO,
+                },
                 epoch_nonce: fastrand::u64(..),
                 first_epoch: epoch,
                 timestamp_ms: get_unix_time_ms(),
@@ -168,8 +171,8 @@ async fn import_file(
         let snapshot = image
             .upload(
                 bucket,
-                LayerId::generate(LayerKind::Merge, epoch, 1),
-                1,
+                LayerId::generate(LayerKind::Merge, epoch, Txid::FIRST),
+                Txid::FIRST,
                 Priority::Bulk,
                 progress,
             )

@@ -320,7 +320,7 @@ impl Image {
         priority: Priority,
         progress: Progress<'_>,
     ) -> Result<LayerImage, StorageError> {
-        if first_txid == 1 {
+        if first_txid == Txid::FIRST {
             self.check_completeness()?;
         }
         let (page_size, page_count, pages) = (self.page_size, self.page_count, self.pages.clone());

@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream::FuturesOrdered};
 use pagefill_format::{
-    BootPack, Epoch, LogRecord, Manifest, Position, Seal, TenantLifecycle, envelope::Envelope,
+    BootPack, Epoch, LogRecord, Manifest, Position, Seal, Slot, TenantLifecycle, envelope::Envelope,
 };
 use pagefill_store::{CreateOutcome, Priority, ReadOutcome, Version};
 use parking_lot::{Mutex, MutexGuard};
@@ -39,7 +39,7 @@ const MIN_EPOCH_WINDOW: u64 = 4;
 const MIN_AUDIT_WINDOW: u64 = 64;
 
 /// A position, and its record unless the slot is free.
-type Slot = (Position, Option<LogRecord>);
+type SlotRead = (Position, Option<LogRecord>);
 
 pub trait LogObserver: Send + Sync {
     /// Called after every change of the head, in order, with the head locked.
@@ -128,7 +128,7 @@ impl Log {
     pub fn count_durable_slots(&self, epoch: Epoch) -> u64 {
         let position = self.get_position();
         if position.epoch == epoch {
-            position.slot
+            position.slot.get()
         } else {
             0
         }
@@ -294,9 +294,9 @@ impl Log {
     /// and otherwise those whose responses have arrived.
     async fn apply_window(
         &self,
-        mut slots: impl Stream<Item = Result<Slot, StorageError>> + Unpin,
+        mut slots: impl Stream<Item = Result<SlotRead, StorageError>> + Unpin,
         is_exhaustive: bool,
-    ) -> Result<Option<Slot>, StorageError> {
+    ) -> Result<Option<SlotRead>, StorageError> {
         let end = loop {
             match slots.try_next().await? {
                 Some((position, Some(commit @ LogRecord::Commit(_)))) => {
@@ -311,7 +311,7 @@ impl Log {
             false => slots.next().now_or_never().flatten(),
         } {
             if let Ok((position, Some(LogRecord::Commit(commit)))) = slot {
-                let slot = commit.durable_slot_count;
+                let slot = Slot::new(commit.durable_slot_count);
                 self.record_proof(Position { slot, ..position });
             }
         }
@@ -367,7 +367,7 @@ impl Log {
                 None => window *= 4,
                 Some((position, Some(seal))) => {
                     // `window` estimates the whole tail, so the next epoch gets only the remainder.
-                    let remainder = window - (position.slot - start.slot + 1);
+                    let remainder = window - (position.slot.distance_from(start.slot) + 1);
                     window = remainder.max(window.min(MIN_EPOCH_WINDOW));
                     self.apply(position, seal)?;
                 }

@@ -20,7 +20,7 @@ pub(crate) fn add_restore_point(manifest: &mut Manifest) {
     }
     // Points thin out with age: the one to go leaves the smallest gap relative to its age.
     let get_relative_gap = |[before, point, after]: &[RestorePoint; 3]| {
-        (after.txid - before.txid) * 1000 / (floor_txid - point.txid + 1)
+        after.txid.distance_from(before.txid) * 1000 / (floor_txid.distance_from(point.txid) + 1)
     };
     if points.len() > MAX_POINT_COUNT
         && let Some((index, _)) = points

@@ -51,7 +51,7 @@ impl LayerStack {
     pub fn get_txid(&self) -> Txid {
         self.layers
             .last()
-            .map_or(0, |layer| layer.get_id().last_txid)
+            .map_or(Txid::ZERO, |layer| layer.get_id().last_txid)
     }
 
     pub fn get_page_count(&self) -> u32 {

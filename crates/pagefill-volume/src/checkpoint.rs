@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefill_format::PageNumber;
+use pagefill_format::{PageNumber, Txid};
 use pagefill_storage::{StorageError, Writeback, run_blocking};
 use parking_lot::MutexGuard;
 use roaring::RoaringBitmap;
@@ -72,7 +72,7 @@ impl Volume {
             .map(|(txid, _)| *txid);
         let max_txid = oldest_reader
             .filter(|_| !expires_readers)
-            .unwrap_or(u64::MAX);
+            .unwrap_or(Txid::MAX);
         let Some(index) = state
             .checkpoints
             .iter()

@@ -79,7 +79,7 @@ impl Volume {
         }
         if state.present.contains(page_number) {
             drop(state);
-            return Ok(self.file.read_page(page_number, page).then_some(0));
+            return Ok(self.file.read_page(page_number, page).then_some(Txid::ZERO));
         }
         let version = match state.staged.get(&page_number) {
             Some(version) => Some(version.clone()),
@@ -98,7 +98,7 @@ impl Volume {
         };
         Ok(version
             .map(|version| page.copy_from_slice(&version))
-            .map(|()| 0))
+            .map(|()| Txid::ZERO))
     }
 }
 

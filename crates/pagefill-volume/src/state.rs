@@ -52,9 +52,9 @@ impl State {
             changes: VecDeque::new(),
             change_page_count: 0,
             versions: HashMap::new(),
-            header_txid: 0,
+            header_txid: Txid::ZERO,
             readers: Mutex::default(),
-            min_readable_txid: 0,
+            min_readable_txid: Txid::ZERO,
             generation: 0,
         }
     }
@@ -167,7 +167,7 @@ impl State {
         self.staged.clear();
         self.checkpoints.clear();
         self.base = target;
-        self.header_txid = 0;
+        self.header_txid = Txid::ZERO;
         self.generation += 1;
     }
 }

@@ -89,7 +89,7 @@ impl LayerEncoder {
         }
         let small_tree_page_count = pages.len() as usize / PAGES_PER_SMALL_TREE_PAGE;
         let small_tree_leaves = match first_txid {
-            1 => layout.list_small_tree_leaves(&*source, small_tree_page_count) & &pages,
+            Txid::FIRST => layout.list_small_tree_leaves(&*source, small_tree_page_count) & &pages,
             _ => RoaringBitmap::new(),
         };
         let mut interior_pages: Vec<_> = layout.ancestors.values().flatten().copied().collect();

@@ -71,9 +71,9 @@ impl LogHead {
             .rev()
             .take_while(|end| end.seal_position >= floor);
         sealed
-            .map(|end| end.seal_position.add_slots(1).slot)
-            .fold(self.state.position.slot, u64::saturating_add)
-            .saturating_sub(floor.slot)
+            .map(|end| end.seal_position.add_slots(1).slot.get())
+            .fold(self.state.position.slot.get(), u64::saturating_add)
+            .saturating_sub(floor.slot.get())
     }
 
     pub(super) fn can_trust_slot(&self, position: Position) -> bool {

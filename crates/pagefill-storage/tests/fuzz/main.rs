@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use mutation::*;
 use pagefill_format::{
-    LayerEncoder, LayerId, LayerImage, LayerKind, LayerSummary, PageSize,
+    Epoch, LayerEncoder, LayerId, LayerImage, LayerKind, LayerSummary, PageSize, Txid,
     btree::{BtreePage, DatabaseHeader, iter_columns},
     compute_checksum,
     envelope::Envelope,
@@ -30,8 +30,8 @@ static ALLOCATOR: BoundedAllocator = BoundedAllocator;
 
 const LAYER_ID: LayerId = LayerId {
     kind: LayerKind::Merge,
-    epoch: 0,
-    last_txid: 1,
+    epoch: Epoch::ZERO,
+    last_txid: Txid::FIRST,
     nonce: 7,
 };
 
@@ -67,7 +67,7 @@ fn mutate_page(page: &[u8]) -> Vec<u8> {
 fn create_encoder(stored: &[u32], source: Pages) -> LayerEncoder {
     LayerEncoder::new(
         LAYER_ID,
-        1,
+        Txid::FIRST,
         source.count_pages(),
         PageSize::try_from(512).unwrap(),
         stored.iter().collect(),
@@ -361,12 +361,17 @@ async fn metadata_objects_are_used_or_rejected() {
         let is_valid = pagefill_storage::verify_tenant(&store, &names[0], &|_, _| {})
             .await
             .is_ok();
-        _ = restore_pages(&store, "app", RestoreTarget::Txid(fastrand::u64(..7))).await;
+        _ = restore_pages(
+            &store,
+            "app",
+            RestoreTarget::Txid(Txid::new(fastrand::u64(..7))),
+        )
+        .await;
         _ = fork_tenant(
             &store,
             &names[0],
             &names[1],
-            RestoreTarget::Txid(fastrand::u64(..7)),
+            RestoreTarget::Txid(Txid::new(fastrand::u64(..7))),
         )
         .await;
         if let Ok(log) = open_log(&store, "app").await {

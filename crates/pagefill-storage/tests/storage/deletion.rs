@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefill_format::{Manifest, envelope::Envelope};
+use pagefill_format::{Manifest, Txid, envelope::Envelope};
 use pagefill_storage::{
     CompactionGoal, RestoreTarget::Latest, StorageError, TenantBucket, create_empty_tenant,
     fork_tenant, list_deleted_tenants, list_registered_tenants, sweep_deleted_tenant,
@@ -212,7 +212,7 @@ async fn sweep_that_races_a_recreation_leaves_the_tenant_registered() {
             1,
             "delay {delay_ms}"
         );
-        assert_eq!(owner.verify().await.unwrap(), 1);
+        assert_eq!(owner.verify().await.unwrap(), Txid::FIRST);
     }
 }
 

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use pagefill_format::SEGMENT_BYTES;
+use pagefill_format::{SEGMENT_BYTES, Txid};
 use pagefill_storage::{
     RestoreTarget, StorageError, create_empty_tenant, import_database, restore_database,
 };
@@ -25,7 +25,7 @@ async fn every_page_size_round_trips() {
         owner.check_backup().await;
         owner.rewrite_backup().await;
         owner.check_backup().await;
-        assert_eq!(owner.verify().await.unwrap(), 4);
+        assert_eq!(owner.verify().await.unwrap(), Txid::new(4));
     }
 }
 

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use pagefill_format::{LogRecord, Position};
+use pagefill_format::{LogRecord, Position, Slot, Txid};
 use pagefill_storage::{CompactionGoal, Log, RestoreTarget, StorageError};
 use tokio::time::sleep;
 
@@ -80,7 +80,7 @@ async fn takeover_from_a_busy_owner_keeps_every_acknowledged_commit() {
         assert!(successor.seal(epoch, generate_seal(), 1).await.unwrap());
     };
     let (acknowledged_txid, ()) = tokio::join!(write_until_deposed, seal);
-    assert!(acknowledged_txid > 20);
+    assert!(acknowledged_txid > Txid::new(20));
     assert_eq!(successor.lock_head().state.txid, acknowledged_txid);
 }
 
@@ -141,11 +141,11 @@ async fn gap_in_a_failed_pipeline_ends_the_log() {
         let record = crashed.prepare_small_record().await;
         assert!(!crashed.append_record(record).await);
     }
-    assert_eq!(crashed.verify().await.unwrap(), 4);
+    assert_eq!(crashed.verify().await.unwrap(), Txid::new(4));
     let mut owner = crashed.start_successor().await;
     assert!(!crashed.append_record(delayed_record).await);
     owner.commit_small_writes(2).await;
-    assert_eq!(owner.verify().await.unwrap(), 6);
+    assert_eq!(owner.verify().await.unwrap(), Txid::new(6));
     owner.check_backup().await;
 }
 
@@ -157,7 +157,7 @@ async fn lost_record_is_an_error_and_never_an_older_state() {
         for slot in first_slot..first_slot + lost_count {
             owner
                 .delete_record(Position {
-                    slot,
+                    slot: Slot::new(slot),
                     ..owner.position
                 })
                 .await;
@@ -174,7 +174,7 @@ async fn lost_record_is_an_error_and_never_an_older_state() {
                 .await
                 .err(),
         ];
-        let readable_txid = first_slot + 1;
+        let readable_txid = Txid::new(first_slot + 1);
         for error in errors {
             assert!(
                 matches!(error, Some(StorageError::LogGap { txid, .. }) if txid == readable_txid),
@@ -205,7 +205,7 @@ async fn lost_seal_is_an_error() {
     first.delete_record(first.position).await;
     assert!(matches!(
         second.verify().await,
-        Err(StorageError::LogGap { txid: 4, .. })
+        Err(StorageError::LogGap { txid, .. }) if txid == Txid::new(4)
     ));
 }
 
@@ -217,12 +217,21 @@ async fn seal_in_the_slot_of_a_lost_record_does_not_count() {
     owner.delete_record(position).await;
     let result = successor.seal(position.epoch, generate_seal(), 3).await;
     assert!(
-        matches!(result, Err(StorageError::LogGap { txid: 1, .. })),
+        matches!(
+            result,
+            Err(StorageError::LogGap {
+                txid: Txid::FIRST,
+                ..
+            })
+        ),
         "{result:?}"
     );
     assert!(matches!(
         owner.verify().await,
-        Err(StorageError::LogGap { txid: 1, .. })
+        Err(StorageError::LogGap {
+            txid: Txid::FIRST,
+            ..
+        })
     ));
 }
 

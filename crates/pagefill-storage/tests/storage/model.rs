@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagefill_format::Txid;
 use pagefill_storage::{
     CompactionGoal::*, CompactionJob, Garbage, RestoreTarget, StorageError, sweep_deleted_tenant,
 };
@@ -12,7 +13,7 @@ use crate::support::*;
 const STEP_COUNT: usize = 150;
 
 fn choose_target(owner: &Owner) -> RestoreTarget {
-    RestoreTarget::Txid(fastrand::u64(1..=owner.get_txid()))
+    RestoreTarget::Txid(Txid::new(fastrand::u64(1..=owner.get_txid().get())))
 }
 
 /// Checks the outcome of a restore or fork: exact, or refused for a txid that is not retained.

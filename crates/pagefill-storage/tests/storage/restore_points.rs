@@ -1,5 +1,6 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use pagefill_format::Txid;
 use pagefill_storage::{CompactionGoal, RestoreTarget, list_registered_tenants};
 
 use crate::support::*;
@@ -43,9 +44,9 @@ async fn every_retained_txid_and_timestamp_restores_exactly() {
     for (&txid, pages) in owner
         .states
         .iter()
-        .filter(|(txid, _)| **txid % 45 < 3 || **txid > 360)
+        .filter(|(txid, _)| txid.get() % 45 < 3 || txid.get() > 360)
     {
-        let timestamp_ms = created_ms + 2 * (txid - 1);
+        let timestamp_ms = created_ms + 2 * (txid.get() - 1);
         for target in [
             RestoreTarget::Txid(txid),
             at_unix_ms(timestamp_ms),
@@ -74,15 +75,30 @@ async fn refusals_name_the_nearest_points() {
     let write = owner.get_pages().generate_write(5, 50);
     owner.commit(&write, 3).await;
 
-    assert_refused(&owner, RestoreTarget::Txid(0), &["oldest is txid 5"]).await;
-    assert_refused(&owner, RestoreTarget::Txid(4), &["oldest is txid 5"]).await;
     assert_refused(
         &owner,
-        RestoreTarget::Txid(7),
+        RestoreTarget::Txid(Txid::ZERO),
+        &["oldest is txid 5"],
+    )
+    .await;
+    assert_refused(
+        &owner,
+        RestoreTarget::Txid(Txid::new(4)),
+        &["oldest is txid 5"],
+    )
+    .await;
+    assert_refused(
+        &owner,
+        RestoreTarget::Txid(Txid::new(7)),
         &["group", "txid 5 at", "txid 8 at"],
     )
     .await;
-    assert_refused(&owner, RestoreTarget::Txid(9), &["newest is txid 8"]).await;
+    assert_refused(
+        &owner,
+        RestoreTarget::Txid(Txid::new(9)),
+        &["newest is txid 8"],
+    )
+    .await;
     assert_refused(
         &owner,
         RestoreTarget::Timestamp(UNIX_EPOCH - DAY),

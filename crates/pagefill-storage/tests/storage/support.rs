@@ -241,7 +241,7 @@ impl Owner {
         import_database(store, &parse_name(name), file.path(), &|_, _| {})
             .await
             .unwrap();
-        Self::acquire(store, name, [(1, pages)].into(), retention).await
+        Self::acquire(store, name, [(Txid::FIRST, pages)].into(), retention).await
     }
 
     /// Imports a database of about 100 pages into a new store.

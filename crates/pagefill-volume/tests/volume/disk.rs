@@ -1,6 +1,6 @@
 //! Restarts with a current, old, torn, damaged or foreign disk.
 
-use pagefill_format::{Position, compute_checksum};
+use pagefill_format::{Position, Slot, Txid, compute_checksum};
 use pagefill_storage::RestoreTarget;
 
 use crate::{server::*, support::*};
@@ -107,7 +107,10 @@ async fn foreign_disks_keep_no_page() {
     owner.commit_small_writes(2).await;
     let mut other_bucket = create_owner(1000).await;
     other_bucket.commit_small_writes(2).await;
-    let fork = owner.fork("fork", RestoreTarget::Txid(2)).await.unwrap();
+    let fork = owner
+        .fork("fork", RestoreTarget::Txid(Txid::new(2)))
+        .await
+        .unwrap();
     for source in [&other_bucket, &fork] {
         assert_eq!(check_restart(&owner, &fill_disk(source).await).await, 0);
     }
@@ -126,7 +129,7 @@ async fn disk_that_is_ahead_of_the_bucket_keeps_no_page() {
     let disk = fill_disk(&owner).await;
     owner
         .delete_record(Position {
-            slot: 1,
+            slot: Slot::new(1),
             ..owner.position
         })
         .await;
