@@ -11,12 +11,14 @@ use clap::Args;
 use futures::future::try_join_all;
 use pagefill_cluster::{TenantState, TenantStatus};
 use pagefill_format::TenantName;
+use pagefill_hrana::Value;
+use pagefill_process::wait_until;
 use pagefill_storage::{RestoreTarget, import_database, restore_database};
 use pagefill_store::{Store, Tuning};
-use pagefill_testkit::{HranaClient, Statement, Value, wait_until};
 use reqwest::Method;
 use rusqlite::Connection;
 use rustix::process::Signal;
+use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use crate::admin_client::AdminOptions;
@@ -88,7 +90,7 @@ impl DemoArgs {
         print_line(format!(
             "3. Committing {WRITE_COUNT_BEFORE_CRASH} orders to each"
         ))?;
-        let client = Client::new(&cluster.servers[0]);
+        let client = Client::new(&cluster.servers[0])?;
         let statuses = try_join_all(tenants.iter().map(|tenant| client.warm_up(tenant))).await?;
         let list_owned = |server: &Member| -> Vec<_> {
             let is_owned =
@@ -109,7 +111,7 @@ impl DemoArgs {
             .iter()
             .find(|server| server.pid != victim.pid)
             .context("no second server")?;
-        let (lost_tenants, client) = (list_owned(victim), Client::new(survivor));
+        let (lost_tenants, client) = (list_owned(victim), Client::new(survivor)?);
 
         print_line(format!(
             "4. Killing {} with SIGKILL and deleting its disk",
@@ -131,16 +133,38 @@ impl DemoArgs {
 }
 
 struct Client {
-    sql: HranaClient,
+    http: reqwest::Client,
+    url: String,
     admin: AdminOptions,
 }
 
 impl Client {
-    fn new(server: &Member) -> Self {
-        Self {
-            sql: HranaClient::new(&server.url, TIMEOUT),
+    fn new(server: &Member) -> Result<Self> {
+        Ok(Self {
+            http: reqwest::Client::builder()
+                .no_proxy()
+                .timeout(TIMEOUT)
+                .build()?,
+            url: server.url.clone(),
             admin: AdminOptions::from_url(&server.url),
-        }
+        })
+    }
+
+    /// Executes `sql` with one argument in autocommit mode, and returns its rows.
+    async fn execute(
+        &self,
+        tenant: &TenantName,
+        sql: &str,
+        argument: Value,
+    ) -> Result<Vec<Vec<Value>>> {
+        let statement = json!({"sql": sql, "args": [argument]});
+        let body = json!({"requests": [{"type": "execute", "stmt": statement}, {"type": "close"}]});
+        let request = self
+            .http
+            .post(format!("{}/t/{tenant}/v3/pipeline", self.url));
+        let response: serde_json::Value = request.json(&body).send().await?.json().await?;
+        serde_json::from_value(response["results"][0]["response"]["result"]["rows"].clone())
+            .with_context(|| format!("{tenant} answered {sql:?} with {response}"))
     }
 
     async fn get_status(&self, tenant: &TenantName) -> Result<TenantStatus> {
@@ -148,11 +172,9 @@ impl Client {
     }
 
     async fn insert_order(&self, tenant: &TenantName, order_id: i64) -> Result<()> {
-        let statement = Statement::new(
-            "INSERT INTO orders VALUES (?, unixepoch())",
-            [order_id.into()],
-        );
-        self.sql.execute(tenant.as_str(), statement).await?;
+        let sql = "INSERT INTO orders VALUES (?, unixepoch())";
+        self.execute(tenant, sql, Value::Integer { value: order_id })
+            .await?;
         Ok(())
     }
 
@@ -207,10 +229,13 @@ async fn fail_over(
     let query_tenant = async |tenant: &&TenantName| {
         let customer_id = fastrand::i64(1..=customer_count);
         let sql = "SELECT id, length(notes), (SELECT count(*) FROM orders) FROM customers WHERE email = ?";
-        let statement = Statement::new(sql, [format_email(customer_id).into()]);
-        let actual = client.sql.execute(tenant.as_str(), statement).await?.rows;
+        let email = Value::Text {
+            value: format_email(customer_id),
+        };
+        let actual = client.execute(tenant, sql, email).await?;
         let latency = crash_time.elapsed();
-        let expected = [[customer_id, 190, WRITE_COUNT_BEFORE_CRASH].map(Value::Integer)];
+        let expected =
+            [[customer_id, 190, WRITE_COUNT_BEFORE_CRASH].map(|value| Value::Integer { value })];
         ensure!(
             actual == expected,
             "{tenant} answered {actual:?}, expected {expected:?}"

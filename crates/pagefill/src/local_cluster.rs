@@ -6,15 +6,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
+use pagefill_process::{Process, allocate_address};
 use pagefill_store::StoreOptions;
-use pagefill_testkit::{Process, allocate_address, build_http_client, wait_until};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::Serialize;
 
 pub const STORE_LOCATION: &str = "s3://pagefill";
-const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const RACK_COUNT: usize = 3;
 
@@ -155,33 +154,8 @@ impl Member {
     }
 
     async fn wait_until_ready(&self, path: &str) -> Result<()> {
-        let client = build_http_client(Duration::from_secs(5));
-        wait_until(
-            &format!("{} is ready", self.node_id),
-            START_TIMEOUT,
-            || async {
-                if self.process.get_exit_status().is_none() {
-                    client
-                        .get(format!("{}/{path}", self.url))
-                        .send()
-                        .await?
-                        .error_for_status()?;
-                }
-                Ok(Some(()))
-            },
-        )
-        .await?;
-        if let Some(status) = self.process.get_exit_status() {
-            let log = fs::read_to_string(&self.log_path)?;
-            let message = log
-                .rfind("error: ")
-                .map_or("", |index| log[index..].trim_end());
-            bail!(
-                "{} ended with {status}; see {}\n{message}",
-                self.node_id,
-                self.log_path.display()
-            );
-        }
-        Ok(())
+        let url = format!("{}/{path}", self.url);
+        let result = self.process.wait_until_ready(&url).await;
+        result.with_context(|| format!("{} did not start", self.node_id))
     }
 }

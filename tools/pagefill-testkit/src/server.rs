@@ -8,9 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 
-use crate::address::allocate_address;
-use crate::process::Process;
-use crate::{AdminClient, StoreLocation};
+use crate::{AdminClient, Process, StoreLocation, allocate_address};
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
 

@@ -7,9 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::address::allocate_address;
 use crate::http::{build_http_client, send_request};
-use crate::process::Process;
+use crate::{Process, allocate_address};
 
 /// A pagefill binary together with the bucket that its commands use.
 #[derive(Clone, Debug)]

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Polls `check` until it returns `Ok(Some(value))`. An error is retried and reported on timeout.
@@ -82,13 +83,16 @@ impl Process {
     }
 
     /// Waits until a GET of `url` succeeds. Fails with the end of the log if the process exits.
-    pub(crate) async fn wait_until_ready(&self, url: &str) -> Result<()> {
-        let client = crate::build_http_client(Duration::from_secs(5));
+    pub async fn wait_until_ready(&self, url: &str) -> Result<()> {
+        let client = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(PROBE_TIMEOUT)
+            .build()?;
         let exit_status = wait_until(&format!("{url} answers"), START_TIMEOUT, || async {
             if let Some(status) = self.get_exit_status() {
                 return Ok(Some(Some(status)));
             }
-            crate::http::send_request(client.get(url)).await?;
+            client.get(url).send().await?.error_for_status()?;
             Ok(Some(None))
         })
         .await?;
@@ -96,7 +100,8 @@ impl Process {
             let log = read_to_string(&self.log_path).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             let tail = lines[lines.len().saturating_sub(20)..].join("\n");
-            bail!("the process for {url} ended with {status}:\n{tail}");
+            let log_path = self.log_path.display();
+            bail!("the process for {url} ended with {status}; {log_path} ends with:\n{tail}");
         }
         Ok(())
     }
