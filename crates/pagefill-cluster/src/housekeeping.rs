@@ -1,4 +1,4 @@
-//! A server's own housekeeping: its load, moves off it when it is overloaded, and unused files and objects.
+//! A server's own housekeeping: its load, moves off it when it is overloaded, and unused files.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -7,15 +7,13 @@ use std::{
 
 use futures::future::join_all;
 use pagefill_format::TenantName;
-use pagefill_storage::{
-    StorageError, TenantBucket, list_deleted_tenants, run_blocking, sweep_deleted_tenant,
-};
+use pagefill_storage::run_blocking;
 use tokio::time::{sleep, sleep_until};
 
 use crate::{
     Node,
     peers::FAILURE_SILENCE,
-    placement::{Load, choose_move, rank_members},
+    placement::{Load, choose_move},
     replica::Replica,
 };
 
@@ -149,24 +147,11 @@ impl Node {
         Ok(())
     }
 
-    /// Finishes deletions whose server died, or whose layers a fork was still using.
-    async fn sweep_deleted_tenants(&self) -> Result<(), StorageError> {
-        for tenant in list_deleted_tenants(&self.store).await? {
-            if rank_members(&self.get_members(), &tenant)[0] == &self.identity {
-                sweep_deleted_tenant(&TenantBucket::new(&self.store, &tenant)).await?;
-            }
-        }
-        Ok(())
-    }
-
     pub(crate) async fn run_cleanup(self: Arc<Self>) {
         loop {
             sleep(CLEANUP_INTERVAL.mul_f64(1.0 + fastrand::f64() / 2.0)).await;
             if let Err(error) = self.delete_unused_directories().await {
                 tracing::warn!(%error, "cannot delete an unused tenant directory");
-            }
-            if let Err(error) = self.sweep_deleted_tenants().await {
-                tracing::warn!(%error, "cannot sweep deleted tenants");
             }
         }
     }

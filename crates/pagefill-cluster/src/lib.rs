@@ -5,6 +5,7 @@
 //! detection (`peers`) affects only speed. `docs/guarantees.md` states the protocol.
 
 mod admin;
+mod collection;
 mod commit;
 mod error;
 mod execution;
@@ -25,6 +26,7 @@ mod replication;
 mod request_log;
 mod router;
 mod routes;
+mod settings;
 mod status;
 mod streams;
 mod takeover;

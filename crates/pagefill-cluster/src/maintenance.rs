@@ -277,29 +277,6 @@ impl Owner {
         }
     }
 
-    pub async fn collect_garbage(&self) -> Result<usize, StorageError> {
-        self.compactor.find_garbage().await?.delete().await
-    }
-
-    async fn run_collection(&self, node: &Node, replica: &Replica) {
-        let interval =
-            (node.options.retention / 4).clamp(Duration::from_secs(10), Duration::from_secs(3600));
-        let mut collected_revision = 0;
-        loop {
-            sleep(interval.mul_f64(0.5 + fastrand::f64())).await;
-            let revision = replica.log.lock_head().manifest.revision;
-            if revision > collected_revision || self.compactor.has_expired_references() {
-                match self.collect_garbage().await {
-                    // The collection's own change of the manifest is one revision.
-                    Ok(_) => collected_revision = revision + 1,
-                    Err(error) => {
-                        tracing::warn!(tenant = %replica.tenant, %error, "garbage collection failed")
-                    }
-                }
-            }
-        }
-    }
-
     async fn run_stream_expiry(&self) {
         loop {
             self.stream_opened.notified().await;

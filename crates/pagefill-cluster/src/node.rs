@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
-use pagefill_format::{NodeIdentity, TenantName};
-use pagefill_storage::run_blocking;
+use pagefill_format::{ClusterSettings, NodeIdentity, TenantName};
+use pagefill_storage::{StorageError, run_blocking};
 use pagefill_store::{Priority, Store, StoreError};
 use pagefill_volume::{BackgroundLimits, Volume};
 use parking_lot::Mutex;
@@ -56,6 +56,8 @@ pub enum StartError {
     },
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
 }
 
 pub struct Node {
@@ -64,6 +66,7 @@ pub struct Node {
     pub(crate) store: Store,
     pub(crate) peers: Arc<Peers>,
     pub(crate) members: watch::Sender<Arc<[NodeIdentity]>>,
+    pub(crate) settings: watch::Sender<ClusterSettings>,
     pub(crate) routes: RouteTable,
     pub(crate) leases: LeaseTable,
     pub(crate) replicas: Mutex<BTreeMap<TenantName, Arc<Replica>>>,
@@ -157,6 +160,7 @@ impl Node {
             identity,
             options,
             store,
+            settings: Default::default(),
             routes: RouteTable::default(),
             leases: LeaseTable::default(),
             replicas: Mutex::default(),
@@ -182,6 +186,7 @@ impl Node {
             self.store.warm_connections(),
         );
         check?;
+        self.join_settings().await?;
         tokio::try_join!(biased; self.renew_long_lease(), self.join_cluster())?;
         self.spawn(self.clone().run_long_lease());
         self.spawn(self.clone().run_membership());
@@ -189,6 +194,8 @@ impl Node {
         self.spawn(self.clone().run_load_measurement());
         self.spawn(self.clone().run_rebalancing());
         self.spawn(self.clone().run_cleanup());
+        self.spawn(self.clone().run_sweeps());
+        self.spawn(self.clone().run_settings_refresh());
         Ok(())
     }
 

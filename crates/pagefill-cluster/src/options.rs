@@ -59,15 +59,15 @@ pub struct NodeOptions {
     #[arg(long, env = "PAGEFILL_FILL_MB_PER_S", value_name = "N", value_parser = parse_rate)]
     pub fill_mb_per_s: Option<f64>,
 
-    /// How far back restore points are kept
+    /// Least time for which the cluster keeps restore points and deleted tenants; the longest
+    /// value of any server applies [default: 24h]
     #[arg(
         long,
         env = "PAGEFILL_RETENTION",
-        default_value = "24h",
         value_name = "DURATION",
         value_parser = humantime::parse_duration
     )]
-    pub retention: Duration,
+    pub retention: Option<Duration>,
 
     /// Longest time between snapshots of a tenant that changes; heavy changes cause one sooner
     #[arg(

@@ -153,7 +153,6 @@ impl Node {
         let compactor = Compactor::new(
             replica.log.clone(),
             epoch,
-            self.options.retention,
             self.get_scratch_directory(),
             replica.volume.clone(),
         );

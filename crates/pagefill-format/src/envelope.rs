@@ -24,6 +24,11 @@ pub trait Envelope: Serialize + DeserializeOwned {
         None
     }
 
+    /// Returns the version of an encoded envelope, without verifying it.
+    fn peek_version(bytes: &[u8]) -> Option<u8> {
+        bytes.get(MAGIC_BYTES).copied()
+    }
+
     fn encode(&self) -> Bytes {
         let header = [&Self::MAGIC[..], &[Self::VERSION]].concat();
         let mut bytes =

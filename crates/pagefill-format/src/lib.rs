@@ -17,6 +17,7 @@ mod manifest;
 mod outline;
 pub mod page_index;
 mod resident;
+mod settings;
 mod types;
 
 pub use counter::{Epoch, Slot, Txid};
@@ -34,4 +35,5 @@ pub use log::{
 pub use manifest::{BootPack, ForkPin, Manifest, RestorePoint, TenantLifecycle};
 pub use outline::Outline;
 pub use resident::encode_resident_layer;
+pub use settings::ClusterSettings;
 pub use types::{PageNumber, PageSize, TenantName, compute_checksum};

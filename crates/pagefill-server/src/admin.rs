@@ -13,6 +13,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 use pagefill_cluster::{Node, NodeStatus, Operation, TenantStatus};
 use pagefill_format::TenantName;
 
+use crate::admin_settings::build_settings_route;
 use crate::{ApiError, Authenticator, Permission, get_bearer_token};
 
 const OPERATIONS: [(&str, Operation); 6] = [
@@ -47,6 +48,7 @@ pub fn build_admin_router(
             "/admin/v1/tenants/{tenant}",
             get(get_tenant).put(create_tenant).delete(delete_tenant),
         )
+        .route("/admin/v1/settings", build_settings_route())
         .route("/admin/v1/nodes", get(list_nodes))
         .route("/admin/v1/nodes/{node_id}/drain", post(drain_node))
         .route("/metrics", get(async move || metrics.render()))

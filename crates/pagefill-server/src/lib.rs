@@ -1,6 +1,7 @@
 //! The HTTP front end of a pagefill server.
 
 mod admin;
+mod admin_settings;
 mod auth;
 mod backend;
 mod error;

@@ -119,11 +119,11 @@ async fn main() -> Result<()> {
     let imported =
         import_database(&bucket.store, &bucket.tenant, path.as_ref(), &|_, _| {}).await?;
     let source = Arc::new(FileSource(File::open(path)?, imported.page_size));
+    pagefill_storage::set_retention(&bucket.store, Duration::ZERO).await?;
     let log = Arc::new(Log::open(bucket, Priority::Bulk).await?);
     let compactor = Compactor::new(
         log.clone(),
         Epoch::ZERO,
-        Duration::ZERO,
         std::env::temp_dir(),
         source.clone(),
     );

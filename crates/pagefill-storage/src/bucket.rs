@@ -36,6 +36,21 @@ pub(crate) fn report_corruption(key: &str) -> impl Fn(FormatError) -> StorageErr
     }
 }
 
+pub(crate) async fn read_object<T: Envelope>(
+    store: &Store,
+    key: &str,
+    priority: Priority,
+) -> Result<Option<(T, Version)>, StorageError> {
+    retry_corrupt_read(|| async {
+        let Some(object) = store.get(key, priority).await? else {
+            return Ok(None);
+        };
+        let value = T::decode(&object.bytes).map_err(report_corruption(key))?;
+        Ok(Some((value, object.version)))
+    })
+    .await
+}
+
 async fn list_names(
     store: &Store,
     prefix: &str,
@@ -112,16 +127,7 @@ impl TenantBucket {
         key: &str,
         priority: Priority,
     ) -> Result<Option<(T, Version)>, StorageError> {
-        retry_corrupt_read(|| async {
-            let Some(object) = self.store.get(key, priority).await? else {
-                return Ok(None);
-            };
-            Ok(Some((
-                T::decode(&object.bytes).map_err(report_corruption(key))?,
-                object.version,
-            )))
-        })
-        .await
+        read_object(&self.store, key, priority).await
     }
 
     pub(crate) async fn read_manifest(

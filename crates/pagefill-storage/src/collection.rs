@@ -7,13 +7,15 @@
 use std::collections::BTreeSet;
 
 use pagefill_format::{
-    Epoch, ForkPin, LayerId, LayerKind, LogState, Manifest, Position, TenantLifecycle,
+    ClusterSettings, Epoch, ForkPin, LayerId, LayerKind, LogState, Manifest, Position,
+    TenantLifecycle,
 };
 use pagefill_store::Priority;
 
 use crate::{
     COLLECTION_GRACE, Compactor, StorageError, TenantBucket, get_unix_time_ms,
-    retention::count_expired_points,
+    read_cluster_settings,
+    retention::{count_expired_points, get_expiry_cutoff_ms},
 };
 
 /// Unreachable objects of one tenant.
@@ -148,12 +150,13 @@ impl Garbage {
 
 impl Compactor {
     /// Returns whether a collection would release a restore point or may release a pin.
-    pub fn has_expired_references(&self) -> bool {
+    pub fn has_expired_references(&self, settings: &ClusterSettings) -> bool {
         let manifest = self.log.lock_head().manifest.clone();
-        !manifest.pins.is_empty()
-            || count_expired_points(&manifest, self.retention, get_unix_time_ms()) > 0
+        let cutoff_ms = get_expiry_cutoff_ms(settings, get_unix_time_ms());
+        !manifest.pins.is_empty() || count_expired_points(&manifest, cutoff_ms) > 0
     }
 
+    /// Expires restore points by the retention in the bucket, and returns what is unreachable then.
     pub async fn find_garbage(&self) -> Result<Garbage, StorageError> {
         let bucket = &self.log.bucket;
         let inventory = Inventory::take(
@@ -161,11 +164,16 @@ impl Compactor {
             &bucket.read_active_manifest(Priority::Upkeep).await?.0.pins,
         )
         .await?;
+        let settings = read_cluster_settings(&bucket.store, Priority::Upkeep).await?;
+        let cutoff_ms = get_expiry_cutoff_ms(&settings, get_unix_time_ms());
         let (manifest, unpublished) = {
             let _publishing = self.publish_lock.lock().await;
             let unpublished = self.running_jobs.lock().keys().copied().collect();
             let release_pins = |manifest: &mut Manifest| {
                 inventory.release_pins(manifest);
+                manifest
+                    .restore_points
+                    .drain(..count_expired_points(manifest, cutoff_ms));
                 Ok(())
             };
             (self.publish(None, release_pins).await?, unpublished)

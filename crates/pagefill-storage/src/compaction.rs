@@ -2,7 +2,7 @@
 //!
 //! A merge reads backup objects only, so it runs the same on an incomplete database.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use pagefill_format::{
     BootPack, Divisions, Epoch, LayerDescriptor, LayerId, LayerKind, LogState, Manifest,
@@ -12,11 +12,7 @@ use pagefill_store::Priority;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{
-    Layer, LayerStack, Log, StorageError, get_unix_time_ms,
-    image::Image,
-    retention::{add_restore_point, count_expired_points},
-};
+use crate::{Layer, LayerStack, Log, StorageError, image::Image, retention::add_restore_point};
 
 const MAX_TAIL_RECORD_COUNT: u64 = 12;
 const MAX_TAIL_PAGE_COUNT: u64 = 2048;
@@ -50,7 +46,6 @@ pub enum CompactionGoal {
 pub struct Compactor {
     pub(crate) log: Arc<Log>,
     pub(crate) epoch: Epoch,
-    pub(crate) retention: Duration,
     scratch_directory: PathBuf,
     layout_hint: Arc<dyn PageSource>,
     /// The output of each running job, and whether the job includes the tail. Jobs never overlap:
@@ -118,7 +113,6 @@ impl Compactor {
     pub fn new(
         log: Arc<Log>,
         epoch: Epoch,
-        retention: Duration,
         scratch_directory: PathBuf,
         layout_hint: Arc<dyn PageSource>,
     ) -> Arc<Self> {
@@ -126,7 +120,6 @@ impl Compactor {
         Arc::new(Self {
             log,
             epoch,
-            retention,
             scratch_directory,
             layout_hint,
             running_jobs,
@@ -223,11 +216,7 @@ impl Compactor {
                 return Err(self.log.bucket.report_superseded());
             }
             manifest.writer_epoch = self.epoch;
-            change(manifest)?;
-            manifest
-                .restore_points
-                .drain(..count_expired_points(manifest, self.retention, get_unix_time_ms()));
-            Ok(())
+            change(manifest)
         });
         let manifest = manifest.await?;
         self.log

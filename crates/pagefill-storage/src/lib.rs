@@ -14,6 +14,7 @@ mod log;
 mod reads;
 mod restore;
 mod retention;
+mod settings;
 mod stack;
 mod task;
 mod verification;
@@ -30,6 +31,10 @@ pub use image::{plan_reads, upload_layer, write_pages};
 pub use layer::{BulkRead, Layer, SubtreeExtent};
 pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, ReceiptLookup};
 pub use restore::{BackupReport, RestoreTarget, restore_database};
+pub use settings::{
+    DEFAULT_RETENTION, raise_retention, read_cluster_settings, set_retention,
+    update_cluster_settings,
+};
 pub use stack::LayerStack;
 pub use task::{
     BlockingExecutor, Progress, block_on, get_unix_time_ms, install_blocking_executor, run_blocking,

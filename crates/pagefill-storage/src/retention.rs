@@ -1,8 +1,6 @@
 //! Chooses which restore points a manifest keeps.
 
-use std::time::Duration;
-
-use pagefill_format::{Manifest, RestorePoint};
+use pagefill_format::{ClusterSettings, Manifest, RestorePoint};
 
 const MAX_POINT_COUNT: usize = 32;
 /// Replaying this many transactions is cheaper than retaining one more set of layers.
@@ -32,13 +30,17 @@ pub(crate) fn add_restore_point(manifest: &mut Manifest) {
     }
 }
 
-/// Returns how many of the oldest restore points no state within `retention` needs.
-pub(crate) fn count_expired_points(manifest: &Manifest, retention: Duration, now_ms: u64) -> usize {
-    let cutoff_ms = if retention.is_zero() {
-        u64::MAX
-    } else {
-        now_ms.saturating_sub(retention.as_millis() as u64)
-    };
+/// Returns the time at or before which a state that has been replaced is no longer retained.
+pub(crate) fn get_expiry_cutoff_ms(settings: &ClusterSettings, now_ms: u64) -> Option<u64> {
+    match settings.retention_ms? {
+        _ if now_ms < settings.expiry_start_ms => None,
+        0 => Some(u64::MAX),
+        retention_ms => now_ms.checked_sub(retention_ms),
+    }
+}
+
+/// Returns how many of the oldest restore points no state after `cutoff_ms` needs.
+pub(crate) fn count_expired_points(manifest: &Manifest, cutoff_ms: Option<u64>) -> usize {
     let timestamps = manifest
         .restore_points
         .iter()
@@ -46,6 +48,6 @@ pub(crate) fn count_expired_points(manifest: &Manifest, retention: Duration, now
         .chain([manifest.state.timestamp_ms]);
     timestamps
         .skip(1)
-        .take_while(|next_timestamp_ms| *next_timestamp_ms <= cutoff_ms)
+        .take_while(|next_timestamp_ms| Some(*next_timestamp_ms) <= cutoff_ms)
         .count()
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use pagefill_server::{Claims, Permission, RootKey};
-use reqwest::{Certificate, Method, Response, Url};
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 
 use crate::token::compute_expiry;
@@ -49,9 +49,27 @@ impl AdminOptions {
 
     /// Sends a request for `/admin/v1/` + `segments`. Any status other than 2xx is an error.
     pub async fn send_request(&self, method: Method, segments: &[&str]) -> Result<Response> {
-        let mut request = self
+        self.execute(self.build_request(method, segments)?).await
+    }
+
+    /// Like `send_request`, with JSON in the request and in the response.
+    pub async fn send_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        segments: &[&str],
+        body: serde_json::Value,
+    ) -> Result<T> {
+        let request = self.build_request(method, segments)?.json(&body);
+        Ok(self.execute(request).await?.json().await?)
+    }
+
+    fn build_request(&self, method: Method, segments: &[&str]) -> Result<RequestBuilder> {
+        Ok(self
             .build_http_client()?
-            .request(method, self.build_url(segments)?);
+            .request(method, self.build_url(segments)?))
+    }
+
+    async fn execute(&self, mut request: RequestBuilder) -> Result<Response> {
         if let Some(token) = self.get_token()? {
             request = request.bearer_auth(token);
         }

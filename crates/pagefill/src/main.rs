@@ -10,6 +10,7 @@ mod operate;
 mod output;
 mod process;
 mod serve;
+mod settings;
 mod timestamp;
 mod token;
 
@@ -61,6 +62,8 @@ enum Command {
     Delete(operate::DeleteArgs),
     /// Move every tenant off a server
     Drain(operate::DrainArgs),
+    /// Show or change the cluster's retention
+    Settings(settings::SettingsArgs),
     /// Write a new cluster key file
     Keygen(token::KeygenArgs),
     /// Print a token for a tenant or for the admin API
@@ -83,6 +86,7 @@ impl Command {
             Self::Create(args) => args.run().await,
             Self::Delete(args) => args.run().await,
             Self::Drain(args) => args.run().await,
+            Self::Settings(args) => args.run().await,
             Self::Keygen(args) => args.run(),
             Self::Token(args) => args.run(),
         }

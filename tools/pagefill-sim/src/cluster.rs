@@ -80,7 +80,7 @@ impl Cluster {
     pub fn generate(directory: PathBuf) -> Arc<Self> {
         let mut options =
             Arguments::parse_from(["", "--data-dir=unset", "--node-id=unset"]).options;
-        options.retention = Duration::from_secs(choose(&[0, 0, 0, 0, 10, 3600]));
+        options.retention = Some(Duration::from_secs(choose(&[0, 0, 0, 0, 10, 3600])));
         options.snapshot_interval = Duration::from_secs(choose(&[2, 10, 3600, 3600]));
         options.rebalance_interval = Duration::from_secs(choose(&[0, 2]));
         options.fill_mb_per_s = choose(&[None, Some(0.05)]);

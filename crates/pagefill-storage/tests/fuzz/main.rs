@@ -380,7 +380,6 @@ async fn metadata_objects_are_used_or_rejected() {
             let compactor = Compactor::new(
                 log.clone(),
                 log.get_position().epoch,
-                DAY * fastrand::u32(..2),
                 std::env::temp_dir(),
                 hint,
             );
@@ -393,6 +392,7 @@ async fn metadata_objects_are_used_or_rejected() {
                     _ = job.run().await;
                 }
             }
+            _ = pagefill_storage::set_retention(&store, DAY * fastrand::u32(..2)).await;
             _ = compactor.find_garbage().await;
             _ = sweep_deleted_tenant(&log.bucket).await;
         }

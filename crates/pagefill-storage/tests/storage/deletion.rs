@@ -132,7 +132,7 @@ async fn recreated_tenant_shares_nothing_with_the_deleted_one() {
         if is_swept {
             sweep_all(&store).await;
             assert_eq!(
-                list_keys(&store, "").await.len(),
+                list_keys(&store, "app").await.len(),
                 3,
                 "the tombstone and two seals remain"
             );
@@ -175,7 +175,7 @@ async fn deletion_that_fails_at_any_instant_is_finished_by_a_sweep() {
         .await;
         sleep(Duration::from_secs(1)).await;
         sweep_all(&store).await;
-        assert_eq!(list_keys(&store, "").await.len(), 3, "delay {delay_ms}");
+        assert_eq!(list_keys(&store, "app").await.len(), 3, "delay {delay_ms}");
     }
 }
 

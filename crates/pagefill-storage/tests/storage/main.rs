@@ -6,5 +6,6 @@ mod import;
 mod log;
 mod model;
 mod restore_points;
+mod settings;
 mod support;
 mod verification;

@@ -14,7 +14,7 @@ use pagefill_format::{
 };
 use pagefill_storage::{
     CompactionGoal, Compactor, Log, RestoreTarget, StorageError, TenantBucket, finish_deletion,
-    fork_tenant, import_database, restore_database, upload_layer,
+    fork_tenant, import_database, restore_database, set_retention, upload_layer,
 };
 use pagefill_store::{Priority, Store, Tuning};
 
@@ -261,6 +261,7 @@ impl Owner {
         mut states: BTreeMap<Txid, Pages>,
         retention: Duration,
     ) -> Self {
+        set_retention(store, retention).await.unwrap();
         let log = Arc::new(open_log(store, name).await.unwrap());
         assert!(
             log.seal(log.get_position().epoch, generate_seal(), 3)
@@ -273,7 +274,6 @@ impl Owner {
         let compactor = Compactor::new(
             log.clone(),
             state.position.epoch,
-            retention,
             std::env::temp_dir(),
             layout_hint,
         );

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use pagefill_s3sim::{Config, Handle};
-use pagefill_testkit::{Cluster, StoreLocation, wait_until};
+use pagefill_testkit::{Cluster, Server, StoreLocation, wait_until};
 use rusqlite::Connection;
 use tempfile::TempDir;
 
@@ -76,6 +76,13 @@ impl Fixture {
 pub fn build_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(BINARY);
     command.args(arguments);
+    command
+}
+
+/// The URL has a trailing slash and no scheme, which both must be accepted.
+pub fn build_admin_command(server: &Server, arguments: &[&str]) -> Command {
+    let mut command = build_command(arguments);
+    command.env("PAGEFILL_URL", format!("{}/", server.address));
     command
 }
 

@@ -6,4 +6,5 @@ mod fixture;
 mod import;
 mod limits;
 mod operate;
+mod retention;
 mod security;

@@ -1,22 +1,15 @@
 //! The admin API, the commands that use it, and shutdown.
 
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
 use futures::future::join_all;
-use pagefill_testkit::{HranaClient, Server, Value, build_http_client, wait_until};
+use pagefill_testkit::{HranaClient, Value, build_http_client, wait_until};
 use reqwest::Method;
 
 use crate::fixture::{
-    Fixture, TIMEOUT, build_command, create_database, expect_failure, expect_json, expect_success,
+    Fixture, TIMEOUT, build_admin_command, create_database, expect_failure, expect_json,
+    expect_success,
 };
-
-/// The URL has a trailing slash and no scheme, which both must be accepted.
-fn build_admin_command(server: &Server, arguments: &[&str]) -> Command {
-    let mut command = build_command(arguments);
-    command.env("PAGEFILL_URL", format!("{}/", server.address));
-    command
-}
 
 #[tokio::test]
 async fn commands_create_list_drain_and_delete() {

@@ -1,0 +1,87 @@
+//! Schedules the deletion of unreachable objects: by each owner, and by a sweep for deleted tenants.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use pagefill_format::TenantName;
+use pagefill_storage::{StorageError, TenantBucket, list_deleted_tenants, sweep_deleted_tenant};
+use tokio::time::timeout;
+
+use crate::{Node, owner::Owner, placement::rank_members, replica::Replica};
+
+const MIN_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);
+const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+const SWEEP_CONCURRENCY: usize = 16;
+
+fn report_failure(tenant: &TenantName, error: &StorageError) {
+    tracing::warn!(%tenant, %error, "garbage collection failed");
+    metrics::counter!("pagefill_collection_failures_total").increment(1);
+}
+
+impl Owner {
+    pub async fn collect_garbage(&self) -> Result<usize, StorageError> {
+        self.compactor.find_garbage().await?.delete().await
+    }
+
+    pub async fn run_collection(&self, node: &Node, replica: &Replica) {
+        let mut collected_revision = 0;
+        loop {
+            node.wait_for_collection(MAX_COLLECTION_INTERVAL).await;
+            let revision = replica.log.lock_head().manifest.revision;
+            let settings = node.settings.borrow().clone();
+            if revision > collected_revision || self.compactor.has_expired_references(&settings) {
+                match self.collect_garbage().await {
+                    // The collection's own change of the manifest is one revision.
+                    Ok(_) => collected_revision = revision + 1,
+                    Err(error) => report_failure(&replica.tenant, &error),
+                }
+            }
+        }
+    }
+}
+
+impl Node {
+    /// Waits for about a quarter of the retention, or about `max_interval` if that is less.
+    async fn wait_for_collection(&self, max_interval: Duration) {
+        let mut settings = self.settings.subscribe();
+        loop {
+            let retention_ms = settings.borrow().retention_ms;
+            let interval = retention_ms
+                .map_or(max_interval, |ms| Duration::from_millis(ms / 4))
+                .clamp(MIN_COLLECTION_INTERVAL, max_interval)
+                .mul_f64(0.5 + fastrand::f64());
+            let change = settings.wait_for(|settings| settings.retention_ms != retention_ms);
+            if timeout(interval, change).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Deletes what a deleted tenant no longer retains, and logs a failure.
+    pub(crate) async fn sweep_tenant(self: Arc<Self>, tenant: TenantName) {
+        match sweep_deleted_tenant(&TenantBucket::new(&self.store, &tenant)).await {
+            // The name was created again, or another sweep has taken over.
+            Ok(()) | Err(StorageError::Superseded(_)) => {}
+            Err(error) => report_failure(&tenant, &error),
+        }
+    }
+
+    /// Finishes deletions whose server died, whose retention has ended or whose layers a fork was using.
+    pub(crate) async fn run_sweeps(self: Arc<Self>) {
+        loop {
+            self.wait_for_collection(MAX_SWEEP_INTERVAL).await;
+            let mut tenants = list_deleted_tenants(&self.store)
+                .await
+                .inspect_err(|error| tracing::warn!(%error, "cannot list the deleted tenants"))
+                .unwrap_or_default();
+            let members = self.get_members();
+            tenants.retain(|tenant| rank_members(&members, tenant)[0] == &self.identity);
+            stream::iter(tenants)
+                .for_each_concurrent(SWEEP_CONCURRENCY, |tenant| {
+                    self.clone().sweep_tenant(tenant)
+                })
+                .await;
+        }
+    }
+}
