@@ -242,6 +242,7 @@ impl Owner {
         let record = LogRecord::Commit(Commit {
             timestamp_ms: get_unix_time_ms(),
             durable_slot_count: log.count_durable_slots(self.epoch),
+            entry_count: 1,
             layer,
             receipts: group.receipts,
             standby: standby.clone(),

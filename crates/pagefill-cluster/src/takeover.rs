@@ -93,10 +93,7 @@ impl Node {
                 return Ok(route);
             }
             let started_at = Instant::now();
-            let successor = Successor::Owned(Ownership {
-                owner: self.identity.clone(),
-                standby: None,
-            });
+            let successor = Successor::Owned(Ownership::new(self.identity.clone()).into());
             if self.seal_epoch(replica, epoch, successor).await?
                 && self.activate_owner(replica, epoch + 1, &route)
             {
@@ -116,14 +113,7 @@ impl Node {
     ) -> Result<bool, StorageError> {
         self.retire_epoch(&replica.tenant, epoch);
         let window = replica.probe_window.load(Relaxed);
-        let seal = replica.log.seal(
-            epoch,
-            Seal {
-                nonce: fastrand::u64(..),
-                successor,
-            },
-            window,
-        );
+        let seal = replica.log.seal(epoch, Seal::new(successor), window);
         // A commit in a slot of the window costs the seal a second round trip, unless a probe reads it meanwhile.
         let probe = async {
             if window > 1 {

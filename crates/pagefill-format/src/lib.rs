@@ -19,6 +19,7 @@ pub mod page_index;
 mod resident;
 mod settings;
 mod types;
+mod version1;
 
 pub use counter::{Epoch, Slot, Txid};
 pub use division::{Divisions, Part};
@@ -29,8 +30,8 @@ pub use layer::{
 };
 pub use layout::{PageSource, list_tree_level};
 pub use log::{
-    Commit, EpochEnd, HistoryMark, LogRecord, LogState, NodeIdentity, Ownership, Position, Receipt,
-    RequestId, Seal, Successor,
+    Commit, Durability, EpochEnd, HistoryMark, LogRecord, LogState, NodeIdentity, Ownership,
+    Position, Receipt, RequestId, Seal, Successor,
 };
 pub use manifest::{BootPack, ForkPin, Manifest, RestorePoint, TenantLifecycle};
 pub use outline::Outline;

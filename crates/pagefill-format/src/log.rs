@@ -9,13 +9,15 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, FormatError, LayerImage, Slot, Txid, envelope::Envelope};
+use crate::{Epoch, FormatError, LayerImage, Slot, Txid, envelope::Envelope, version1};
 
 const MAX_RECEIPT_COUNT: usize = 2048;
 const MAX_HISTORY_LENGTH: usize = 1024;
 
 /// The address of a log record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Position {
     pub epoch: Epoch,
     pub slot: Slot,
@@ -64,11 +66,49 @@ pub struct NodeIdentity {
     pub address: String,
 }
 
+/// Where a tenant's commits must be before they are acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Durability {
+    #[default]
+    Bucket,
+    /// On the disks of the whole replica group, or else in the bucket.
+    Replicated,
+}
+
+impl fmt::Display for Durability {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The replica group of an epoch. It changes only by a seal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ownership {
     pub owner: NodeIdentity,
-    /// The only incarnation that may grant the owner short read leases.
     pub standby: Option<NodeIdentity>,
+    /// Present only if `standby` is.
+    pub witness: Option<NodeIdentity>,
+    /// Whether the members' disks may hold acknowledged commits that are not in the bucket yet.
+    pub is_replicated: bool,
+}
+
+impl Ownership {
+    /// Returns a group of one.
+    pub fn new(owner: NodeIdentity) -> Self {
+        Self {
+            owner,
+            standby: None,
+            witness: None,
+            is_replicated: false,
+        }
+    }
+
+    pub fn iter_members(&self) -> impl Iterator<Item = &NodeIdentity> {
+        std::iter::once(&self.owner)
+            .chain(&self.standby)
+            .chain(&self.witness)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,6 +138,8 @@ pub struct Commit {
     /// How many slots of this epoch held durable commits when this record was sent. It tells a
     /// lost record from the gap that an owner leaves when it fails with several in flight.
     pub durable_slot_count: u64,
+    /// How many entries, the units that the owner announces to its group, this record merges.
+    pub entry_count: u64,
     pub layer: Option<LayerImage>,
     pub receipts: Vec<Receipt>,
     /// `Some` replaces the standby.
@@ -106,11 +148,15 @@ pub struct Commit {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Successor {
-    Owned(Ownership),
+    Owned(Box<Ownership>),
     /// Written by an owner that has given up its leases.
     Released,
     /// Written by an owner that has given up its leases. The log ends here.
     Deleted,
+    /// Like `Released`, and transaction `txid` restores an earlier state. Its layers are in the manifest.
+    Restored {
+        txid: Txid,
+    },
 }
 
 /// Ends an epoch. The log continues at slot 0 of the next one.
@@ -119,6 +165,22 @@ pub struct Seal {
     /// Random; identifies the next epoch among all copies of this log.
     pub nonce: u64,
     pub successor: Successor,
+    /// Applied before the epoch ends: a tail that its owner did not ship, or the successor's first commit.
+    pub commits: Vec<Commit>,
+    /// `Some` changes the tenant's level.
+    pub durability: Option<Durability>,
+}
+
+impl Seal {
+    /// Returns a seal with a random nonce and no commits.
+    pub fn new(successor: Successor) -> Self {
+        Self {
+            nonce: fastrand::u64(..),
+            successor,
+            commits: Vec::new(),
+            durability: None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,10 +189,23 @@ pub enum LogRecord {
     Seal(Seal),
 }
 
+impl LogRecord {
+    pub fn get_commits(&self) -> &[Commit] {
+        match self {
+            Self::Commit(commit) => std::slice::from_ref(commit),
+            Self::Seal(seal) => &seal.commits,
+        }
+    }
+}
+
 impl Envelope for LogRecord {
     const NAME: &'static str = "log record";
     const MAGIC: [u8; 4] = *b"PFLR";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+
+    fn upgrade_body(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        version1::upgrade_body::<version1::LogRecord, Self>(version, body)
+    }
 }
 
 /// Identifies a durable state of a database, to prove later that it is an ancestor of another.
@@ -164,29 +239,52 @@ pub struct LogState {
     /// Holds the request of every commit after `receipt_floor_txid`.
     pub receipts: VecDeque<(RequestId, Txid)>,
     pub receipt_floor_txid: Txid,
+    /// The sum of `entry_count` over this epoch's records.
+    pub entry_count: u64,
+    pub durability: Durability,
+    /// The last transaction that restored an earlier state. No state before it is an ancestor.
+    pub restored_txid: Txid,
+}
+
+/// Returns the last txid of `commit`, or an error unless it follows `txid`.
+fn get_txid_after(txid: Txid, commit: &Commit) -> Result<Txid, FormatError> {
+    let Some(LayerImage { descriptor, .. }) = &commit.layer else {
+        return Ok(txid);
+    };
+    let (first_txid, last_txid) = (descriptor.first_txid, descriptor.id.last_txid);
+    if first_txid.checked_sub(1) != Some(txid) || last_txid < first_txid {
+        let reason = format!("txids {first_txid}..={last_txid} do not follow txid {txid}");
+        return Err(FormatError::malformed(LogRecord::NAME, reason));
+    }
+    Ok(last_txid)
 }
 
 impl LogState {
     /// Applies the record at `self.position`. An error leaves the state unchanged.
     pub fn apply(&mut self, record: &LogRecord) -> Result<(), FormatError> {
+        let commits = record.get_commits();
+        commits.iter().try_fold(self.txid, get_txid_after)?;
+        commits
+            .iter()
+            .try_for_each(|commit| self.apply_transactions(commit))?;
         match record {
-            LogRecord::Commit(commit) => self.apply_commit(commit)?,
+            LogRecord::Commit(commit) => {
+                if let (Some(standby), Some(ownership)) = (&commit.standby, &mut self.ownership) {
+                    ownership.standby.clone_from(standby);
+                }
+                self.entry_count = self.entry_count.saturating_add(commit.entry_count);
+                self.unsettled.clear();
+                self.position = self.position.add_slots(1);
+            }
             LogRecord::Seal(seal) => self.apply_seal(seal),
         }
         Ok(())
     }
 
-    fn apply_commit(&mut self, commit: &Commit) -> Result<(), FormatError> {
-        if let Some(LayerImage { descriptor, .. }) = &commit.layer {
-            let (first_txid, last_txid) = (descriptor.first_txid, descriptor.id.last_txid);
-            if first_txid.checked_sub(1) != Some(self.txid) || last_txid < first_txid {
-                let reason = format!(
-                    "txids {first_txid}..={last_txid} do not follow txid {}",
-                    self.txid
-                );
-                return Err(FormatError::malformed(LogRecord::NAME, reason));
-            }
-            self.txid = last_txid;
+    /// Applies the transactions of one of a record's commits, and leaves `position` unchanged.
+    pub fn apply_transactions(&mut self, commit: &Commit) -> Result<(), FormatError> {
+        self.txid = get_txid_after(self.txid, commit)?;
+        if commit.layer.is_some() {
             self.timestamp_ms = self.timestamp_ms.max(commit.timestamp_ms);
         }
         self.receipts.extend(
@@ -199,11 +297,6 @@ impl LogState {
         if let Some((_, txid)) = self.receipts.drain(..excess_count).next_back() {
             self.receipt_floor_txid = txid;
         }
-        if let (Some(standby), Some(ownership)) = (&commit.standby, &mut self.ownership) {
-            ownership.standby.clone_from(standby);
-        }
-        self.unsettled.clear();
-        self.position = self.position.add_slots(1);
         Ok(())
     }
 
@@ -220,13 +313,24 @@ impl LogState {
             Successor::Owned(ownership) => {
                 self.unsettled
                     .extend(previous.map(|previous| (self.position.epoch, previous)));
-                self.ownership = Some(ownership.clone());
+                self.ownership = Some(Ownership::clone(ownership));
             }
             Successor::Released => {}
             Successor::Deleted => self.is_deleted = true,
+            Successor::Restored { txid } if *txid == self.txid.next() => {
+                (self.txid, self.restored_txid) = (*txid, *txid);
+            }
+            Successor::Restored { .. } => {}
         }
         self.position = self.position.get_next_epoch();
+        self.entry_count = 0;
+        self.durability = seal.durability.unwrap_or(self.durability);
         self.epoch_nonce = seal.nonce;
+    }
+
+    /// Returns whether acknowledged commits may exist that are not in the bucket.
+    pub fn may_have_unshipped_tail(&self) -> bool {
+        (self.ownership.as_ref()).is_some_and(|ownership| ownership.is_replicated)
     }
 
     pub fn get_mark(&self) -> HistoryMark {
@@ -242,8 +346,10 @@ impl LogState {
             .history
             .iter()
             .filter(|end| end.seal_position.epoch >= self.first_epoch);
-        ends.map(|end| end.mark)
-            .chain([self.get_mark()])
-            .any(|end| end.epoch_nonce == mark.epoch_nonce && mark.txid <= end.txid)
+        mark.txid >= self.restored_txid
+            && ends
+                .map(|end| end.mark)
+                .chain([self.get_mark()])
+                .any(|end| end.epoch_nonce == mark.epoch_nonce && mark.txid <= end.txid)
     }
 }

@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Epoch, FormatError, LayerDescriptor, LayerId, LogState, PageSize, Position, TenantName, Txid,
-    envelope::Envelope, layer::MAX_COUNTER,
+    envelope::Envelope, layer::MAX_COUNTER, version1,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +96,11 @@ fn validate_chain(layers: &[LayerDescriptor], last_txid: Txid) -> Result<(), For
 impl Envelope for Manifest {
     const NAME: &'static str = "manifest";
     const MAGIC: [u8; 4] = *b"PFMF";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+
+    fn upgrade_body(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        version1::upgrade_body::<version1::Manifest, Self>(version, body)
+    }
 
     fn validate(&self) -> Result<(), FormatError> {
         let Position { epoch, slot } = self.state.position;

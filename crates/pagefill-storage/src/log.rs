@@ -165,23 +165,24 @@ impl Log {
         if head.state.position != position || head.state.is_deleted {
             return Ok(head.state.position > position);
         }
-        let layer = match &record {
-            LogRecord::Seal(_) if !head.can_trust_slot(position) => return Ok(false),
-            LogRecord::Seal(_) if head.is_commit_proven(position) => {
+        if let LogRecord::Seal(_) = record {
+            if !head.can_trust_slot(position) {
+                return Ok(false);
+            }
+            if head.is_commit_proven(position) {
                 return Err(self.report_gap(&head));
             }
-            LogRecord::Seal(_) => None,
-            LogRecord::Commit(commit) => commit.layer.clone(),
-        };
-        let layer = layer
-            .map(|image| Layer::new(&self.bucket, head.stack.page_size, image))
-            .transpose()?;
-        head.state.apply(&record)?;
-        if let Some(layer) = layer {
-            Arc::make_mut(&mut head.stack).layers.push(layer);
         }
-        if let LogRecord::Commit(commit) = record {
-            head.keep_responses(commit.receipts);
+        let layers = (record.get_commits().iter())
+            .filter_map(|commit| commit.layer.clone())
+            .map(|image| Layer::new(&self.bucket, head.stack.page_size, image))
+            .collect::<Result<Vec<_>, _>>()?;
+        head.state.apply(&record)?;
+        if !layers.is_empty() {
+            Arc::make_mut(&mut head.stack).layers.extend(layers);
+        }
+        for commit in record.get_commits() {
+            head.keep_responses(commit.receipts.clone());
         }
         self.announce(&head);
         Ok(true)

@@ -227,29 +227,33 @@ impl RestorePlan {
                 if matches!(record, LogRecord::Seal(_)) && self.is_stale_seal(state.position) {
                     return Err(StoreError::NotFound { key }.into());
                 }
-                let previous = (state.txid, state.timestamp_ms);
-                state.apply(&record)?;
-                if !self.target.includes(state.txid, state.timestamp_ms) {
-                    if matches!(self.target, RestoreTarget::Txid(txid) if txid != previous.0) {
-                        let (before, after) = (
-                            describe_point(previous.0, previous.1),
-                            describe_point(state.txid, state.timestamp_ms),
-                        );
-                        return Err(self.target.refuse(format!(
-                            "it was committed in a group; the nearest are {before} and {after}"
-                        )));
+                for commit in record.get_commits() {
+                    let Some(image) = &commit.layer else { continue };
+                    let txid = image.descriptor.id.last_txid;
+                    let timestamp_ms = state.timestamp_ms.max(commit.timestamp_ms);
+                    if !self.target.includes(txid, timestamp_ms) {
+                        if matches!(self.target, RestoreTarget::Txid(target) if target != state.txid)
+                        {
+                            let (before, after) = (
+                                describe_point(state.txid, state.timestamp_ms),
+                                describe_point(txid, timestamp_ms),
+                            );
+                            return Err(self.target.refuse(format!(
+                                "it was committed in a group; the nearest are {before} and {after}"
+                            )));
+                        }
+                        break 'log;
                     }
-                    state.txid = previous.0;
-                    break 'log;
-                }
-                if let LogRecord::Commit(commit) = record
-                    && let Some(image) = commit.layer
-                {
+                    state.apply_transactions(commit)?;
                     batch_bytes += image.trailer.len() as u64;
                     batch
                         .layers
-                        .push(Layer::new(bucket, batch.page_size, image)?);
+                        .push(Layer::new(bucket, batch.page_size, image.clone())?);
                 }
+                state.position = match record {
+                    LogRecord::Commit(_) => state.position.add_slots(1),
+                    LogRecord::Seal(_) => state.position.get_next_epoch(),
+                };
                 if batch_bytes > MAX_REPLAY_BATCH_BYTES {
                     apply(&batch).await?;
                     (batch.layers, batch_bytes) = Default::default();

@@ -196,13 +196,7 @@ pub fn generate_seal() -> Seal {
         rack: "rack".into(),
         address: "127.0.0.1:1".into(),
     };
-    Seal {
-        nonce: fastrand::u64(..),
-        successor: Successor::Owned(Ownership {
-            owner,
-            standby: None,
-        }),
-    }
+    Seal::new(Successor::Owned(Ownership::new(owner).into()))
 }
 
 pub async fn open_log(store: &Store, name: &str) -> Result<Log, StorageError> {
