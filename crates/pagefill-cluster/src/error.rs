@@ -14,6 +14,7 @@ pub enum ErrorKind {
     /// The only kind after which the request's writes may have been applied.
     OutcomeUnknown,
     Internal,
+    TokenRejected,
 }
 
 /// The failure of a whole request, as opposed to that of one statement in it.

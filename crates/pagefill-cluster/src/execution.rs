@@ -63,7 +63,7 @@ fn create_owner_job(
         owner: Some((owner.clone(), request_id)),
         workload,
         baton: pipeline.baton,
-        access: pipeline.access,
+        access: pipeline.grant.access,
         connection,
     })
 }
@@ -134,6 +134,7 @@ impl Node {
         request_id: RequestId,
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RequestError> {
+        self.check_grant(replica, pipeline.grant)?;
         let job = create_owner_job(replica, owner, pipeline, request_id)?;
         let needs_write_lock = job.needs_write_lock();
         if needs_write_lock {
@@ -205,7 +206,8 @@ impl Node {
         if replica.is_deleted() {
             return Ok(None);
         }
-        let (started_at, baton, access) = (Instant::now(), pipeline.baton, pipeline.access);
+        self.check_grant(replica, pipeline.grant)?;
+        let (started_at, baton, access) = (Instant::now(), pipeline.baton, pipeline.grant.access);
         let generation = replica.volume.get_generation();
         let job = Job {
             replica: replica.clone(),

@@ -10,6 +10,7 @@ mod commit;
 mod error;
 mod execution;
 mod follower;
+mod grant;
 mod housekeeping;
 mod job;
 mod leases;
@@ -33,6 +34,7 @@ mod takeover;
 mod tcp;
 
 pub use error::{ErrorKind, RequestError};
+pub use grant::Grant;
 pub use message::Operation;
 pub use node::{Node, StartError};
 pub use options::{Mechanism, NodeOptions, resolve_address};

@@ -4,11 +4,10 @@ use bytes::Bytes;
 use pagefill_format::{
     Epoch, LogState, NodeIdentity, Ownership, Position, RequestId, TenantName, Txid,
 };
-use pagefill_hrana::Access;
 use pagefill_volume::HotPageBatch;
 use serde::{Deserialize, Serialize};
 
-use crate::{Failover, Lane, RequestError, TenantStatus, placement::Load, streams::Baton};
+use crate::{Failover, Grant, Lane, RequestError, TenantStatus, placement::Load, streams::Baton};
 
 /// Who owned a tenant at a durable position of its log. It is a hint, and may be out of date.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,7 +61,7 @@ pub(crate) struct Pipeline {
     /// The JSON encoding of its stream requests.
     pub requests: Bytes,
     pub baton: Baton,
-    pub access: Access,
+    pub grant: Grant,
 }
 
 /// One delivery of a request that only the owner of `epoch` may execute.

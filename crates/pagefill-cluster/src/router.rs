@@ -5,11 +5,11 @@ use std::{future::ready, time::Duration};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use pagefill_format::{Epoch, NodeIdentity, RequestId, TenantName};
-use pagefill_hrana::{Access, Intent, PipelineRequest, classify_requests};
+use pagefill_hrana::{Intent, PipelineRequest, classify_requests};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    CallError, ErrorKind, Node, RequestError,
+    CallError, ErrorKind, Grant, Node, RequestError,
     message::{Attempt, Pipeline, Reply, Request, Route, TenantRequest},
     peers::FAILURE_SILENCE,
     placement::rank_members,
@@ -379,7 +379,7 @@ impl Node {
         &self,
         tenant: &TenantName,
         request: PipelineRequest,
-        access: Access,
+        grant: impl Into<Grant>,
     ) -> Result<Bytes, RequestError> {
         let baton = request
             .baton
@@ -392,7 +392,7 @@ impl Node {
         let pipeline = Pipeline {
             requests: requests.into(),
             baton,
-            access,
+            grant: grant.into(),
         };
         if baton.stream.is_none()
             && classify_requests(&request.requests) == Intent::ReadOnly

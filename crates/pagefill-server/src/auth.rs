@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::http::{HeaderMap, StatusCode, header};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
 use pagefill_hrana::Access;
 use parking_lot::RwLock;
@@ -37,6 +38,9 @@ pub struct Claims {
     pub admin_permission: Option<Permission>,
     #[serde(rename = "exp", skip_serializing_if = "Option::is_none")]
     pub expiry_unix_seconds: Option<u64>,
+    /// Compared with the time at which the tenant's tokens were revoked; 0 if absent.
+    #[serde(rename = "iat", skip_serializing_if = "Option::is_none")]
+    pub issued_at_unix_seconds: Option<f64>,
 }
 
 /// Decides what a request's token permits.
@@ -73,9 +77,9 @@ impl Authenticator {
         &self,
         token: Option<&str>,
         tenant: &TenantName,
-    ) -> Result<Access, ApiError> {
+    ) -> Result<Grant, ApiError> {
         let Some(verifier) = &self.0 else {
-            return Ok(Access::ReadWrite);
+            return Ok(Access::ReadWrite.into());
         };
         let claims = verifier.verify_token(token)?;
         if claims.tenant.as_deref() != Some(tenant.as_str()) {
@@ -83,9 +87,14 @@ impl Authenticator {
                 "the token is not valid for tenant {tenant}; create one with `pagefill token {tenant}`"
             )));
         }
-        Ok(match claims.tenant_permission {
+        let access = match claims.tenant_permission {
             Some(Permission::ReadOnly) => Access::ReadOnly,
             Some(Permission::ReadWrite) | None => Access::ReadWrite,
+        };
+        let issued_at_ms = (claims.issued_at_unix_seconds.unwrap_or(0.0) * 1000.0).round() as u64;
+        Ok(Grant {
+            access,
+            issued_at_ms: Some(issued_at_ms),
         })
     }
 

@@ -2,9 +2,9 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use pagefill_cluster::{Node, RequestError};
+use pagefill_cluster::{Grant, Node, RequestError};
 use pagefill_format::TenantName;
-use pagefill_hrana::{Access, PipelineRequest};
+use pagefill_hrana::PipelineRequest;
 
 /// Executes SQL for any tenant, whichever server owns it.
 #[async_trait]
@@ -14,7 +14,7 @@ pub trait Backend: Send + Sync {
         &self,
         tenant: &TenantName,
         request: PipelineRequest,
-        access: Access,
+        grant: Grant,
     ) -> Result<Bytes, RequestError>;
 }
 
@@ -24,8 +24,8 @@ impl Backend for Node {
         &self,
         tenant: &TenantName,
         request: PipelineRequest,
-        access: Access,
+        grant: Grant,
     ) -> Result<Bytes, RequestError> {
-        Node::execute(self, tenant, request, access).await
+        Node::execute(self, tenant, request, grant).await
     }
 }

@@ -43,6 +43,7 @@ impl From<RequestError> for ApiError {
             // Not 502 to 504, which proxies retry: the write may have been applied.
             ErrorKind::OutcomeUnknown => (StatusCode::INTERNAL_SERVER_ERROR, "OUTCOME_UNKNOWN"),
             ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "INTERNAL"),
+            ErrorKind::TokenRejected => (StatusCode::UNAUTHORIZED, "AUTH_JWT_INVALID"),
         };
         Self::new(status, code, error.message)
     }

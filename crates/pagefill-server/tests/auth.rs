@@ -24,6 +24,7 @@ fn authorize(
 ) -> Result<Access, &'static str> {
     authenticator
         .authorize_tenant(Some(token), &tenant.parse().unwrap())
+        .map(|grant| grant.access)
         .map_err(|error| error.code)
 }
 

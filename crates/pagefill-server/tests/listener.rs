@@ -6,8 +6,9 @@ use async_trait::async_trait;
 use axum::Router;
 use axum::routing::get;
 use bytes::Bytes;
+use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
-use pagefill_hrana::{Access, PipelineRequest};
+use pagefill_hrana::PipelineRequest;
 use pagefill_server::{AppState, Authenticator, Backend, Listener, RequestError, build_router};
 use tokio::sync::Barrier;
 use tokio::task::JoinHandle;
@@ -20,7 +21,7 @@ impl Backend for UnusedBackend {
         &self,
         _: &TenantName,
         _: PipelineRequest,
-        _: Access,
+        _: Grant,
     ) -> Result<Bytes, RequestError> {
         unreachable!("no SQL is sent")
     }

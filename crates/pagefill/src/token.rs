@@ -65,6 +65,7 @@ impl TokenArgs {
             tenant_permission: (!self.admin).then_some(permission),
             admin_permission: self.admin.then_some(permission),
             expiry_unix_seconds: self.expires_in.map(|lifetime| compute_expiry(*lifetime)),
+            issued_at_unix_seconds: Some(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1000.0),
         };
         let token = RootKey::read_file(&self.key_file)?.sign_token(&claims)?;
         if self.json {

@@ -7,8 +7,9 @@ use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
-use pagefill_hrana::{Access, Batch, PipelineRequest, StreamRequest};
+use pagefill_hrana::{Batch, PipelineRequest, StreamRequest};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
@@ -22,7 +23,7 @@ use crate::{ApiError, AppState, get_bearer_token};
 /// A request whose token was checked before its body was read.
 pub(super) struct Authorized<T> {
     tenant: TenantName,
-    access: Access,
+    grant: Grant,
     body: T,
 }
 
@@ -32,7 +33,7 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<AppState> for Authorized<
     async fn from_request(request: Request, state: &AppState) -> Result<Self, ApiError> {
         let (mut parts, body) = request.into_parts();
         let Tenant(tenant) = Tenant::from_request_parts(&mut parts, state).await?;
-        let access = state
+        let grant = state
             .authenticator
             .authorize_tenant(get_bearer_token(&parts.headers), &tenant)?;
         let json = Bytes::from_request(Request::from_parts(parts, body), state).await;
@@ -45,7 +46,7 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<AppState> for Authorized<
         })?;
         Ok(Self {
             tenant,
-            access,
+            grant,
             body: parse_json(json).await?,
         })
     }
@@ -55,7 +56,7 @@ pub(super) async fn serve_pipeline(
     State(state): State<AppState>,
     Authorized {
         tenant,
-        access,
+        grant,
         body,
     }: Authorized<PipelineRequest>,
 ) -> Result<impl IntoResponse, ApiError> {
@@ -64,7 +65,7 @@ pub(super) async fn serve_pipeline(
             "request {index} has an unknown type"
         )));
     }
-    let json = state.backend.execute(&tenant, body, access).await?;
+    let json = state.backend.execute(&tenant, body, grant).await?;
     Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
 
@@ -78,7 +79,7 @@ pub(super) async fn serve_cursor(
     State(state): State<AppState>,
     Authorized {
         tenant,
-        access,
+        grant,
         body,
     }: Authorized<CursorRequest>,
 ) -> Result<impl IntoResponse, ApiError> {
@@ -87,7 +88,7 @@ pub(super) async fn serve_cursor(
         tenant,
         baton: body.baton,
     };
-    let entries = stream.open_cursor(body.batch, access).await?;
+    let entries = stream.open_cursor(body.batch, grant).await?;
     let first_line = format!(
         "{}\n",
         serde_json::json!({"baton": stream.baton, "base_url": null})

@@ -4,8 +4,9 @@ use std::io::Cursor;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
+use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
-use pagefill_hrana::{Access, Batch, CursorChunk, PipelineRequest, StreamRequest, TemporarySpace};
+use pagefill_hrana::{Batch, CursorChunk, PipelineRequest, StreamRequest, TemporarySpace};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::fs::File;
@@ -48,13 +49,13 @@ impl BackendStream {
     pub async fn execute(
         &mut self,
         requests: Vec<StreamRequest>,
-        access: Access,
+        grant: Grant,
     ) -> Result<Vec<RawResult>, ApiError> {
         let request = PipelineRequest {
             baton: self.baton.clone(),
             requests,
         };
-        let json = self.backend.execute(&self.tenant, request, access).await?;
+        let json = self.backend.execute(&self.tenant, request, grant).await?;
         let response: RawResponse = serde_json::from_slice(&json).map_err(create_internal_error)?;
         self.baton = response.baton;
         Ok(response.results)
@@ -67,10 +68,10 @@ impl BackendStream {
     pub async fn open_cursor(
         &mut self,
         batch: Batch,
-        access: Access,
+        grant: Grant,
     ) -> Result<CursorLines, ApiError> {
         let mut chunk = self
-            .fetch_chunk(StreamRequest::SpoolBatch { batch }, access)
+            .fetch_chunk(StreamRequest::SpoolBatch { batch }, grant)
             .await?;
         if chunk.is_last {
             return Ok(Box::new(Cursor::new(chunk.lines)));
@@ -94,16 +95,16 @@ impl BackendStream {
                 let file = InspectReader::new(file, move |_| _ = &space);
                 return Ok(Box::new(BufReader::with_capacity(256 << 10, file)));
             }
-            chunk = self.fetch_chunk(StreamRequest::ReadSpool, access).await?;
+            chunk = self.fetch_chunk(StreamRequest::ReadSpool, grant).await?;
         }
     }
 
     async fn fetch_chunk(
         &mut self,
         request: StreamRequest,
-        access: Access,
+        grant: Grant,
     ) -> Result<CursorChunk, ApiError> {
-        let result = self.execute(vec![request], access).await?.pop();
+        let result = self.execute(vec![request], grant).await?.pop();
         match result
             .ok_or_else(|| create_internal_error("the pipeline returned no result"))?
             .into_result()

@@ -7,8 +7,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
+use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
-use pagefill_hrana::{Access, Limits, PipelineRequest, PipelineResponse, Session};
+use pagefill_hrana::{Limits, PipelineRequest, PipelineResponse, Session};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -37,7 +38,7 @@ impl Backend for SqliteBackend {
         &self,
         tenant: &TenantName,
         request: PipelineRequest,
-        access: Access,
+        grant: Grant,
     ) -> Result<Bytes, RequestError> {
         let mut sessions = self.sessions.lock();
         let mut session = match request.baton {
@@ -51,7 +52,7 @@ impl Backend for SqliteBackend {
                 Session::new(connection.unwrap(), Limits::default(), Box::new(|| None)).unwrap()
             }
         };
-        let results = session.execute(&request.requests, access);
+        let results = session.execute(&request.requests, grant.access);
         *self.baton_count.lock() += 1;
         let baton = (!session.is_closed()).then(|| self.baton_count.lock().to_string());
         sessions.extend(baton.clone().zip(Some(session)));

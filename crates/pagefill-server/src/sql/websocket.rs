@@ -226,18 +226,18 @@ impl Connection {
             outgoing: self.outgoing.clone(),
         };
         // The token is checked for every request, because it may have expired since `hello`.
-        let access = self
+        let grant = self
             .state
             .authenticator
             .authorize_tenant(self.token.as_deref(), &self.tenant);
-        let routed = access.map_err(convert_error).and_then(|access| {
+        let routed = grant.map_err(convert_error).and_then(|grant| {
             Ok((
                 self.router.route_request(request, &mut request_bytes)?,
-                access,
+                grant,
             ))
         });
         match routed {
-            Ok((Route::Stream(stream, operation), access)) => {
+            Ok((Route::Stream(stream, operation), grant)) => {
                 let permit_count = request_bytes.max(MIN_REQUEST_PERMITS) as u32;
                 responder.permit = self
                     .permits
@@ -247,7 +247,7 @@ impl Connection {
                     .ok();
                 if let Err(error) = stream.send(Job {
                     operation,
-                    access,
+                    grant,
                     responder,
                 }) {
                     error

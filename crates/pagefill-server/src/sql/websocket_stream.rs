@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagefill_cluster::Grant;
 use pagefill_hrana::{Access, Batch, Error, StreamRequest, StreamResponse};
 use tokio::io::AsyncBufReadExt;
 use tokio::sync::mpsc;
@@ -26,7 +27,7 @@ pub(super) enum Operation {
 
 pub(super) struct Job {
     pub operation: Operation,
-    pub access: Access,
+    pub grant: Grant,
     pub responder: Responder,
 }
 
@@ -38,7 +39,7 @@ pub(super) async fn serve_stream(stream: BackendStream, mut jobs: mpsc::Unbounde
         is_autocommit: true,
         failure: None,
     };
-    let mut access = Access::ReadOnly;
+    let mut grant = Grant::from(Access::ReadOnly);
     let mut queued_jobs = Vec::new();
     loop {
         match tokio::time::timeout(
@@ -49,23 +50,23 @@ pub(super) async fn serve_stream(stream: BackendStream, mut jobs: mpsc::Unbounde
         {
             Ok(0) => break,
             Ok(_) => {}
-            Err(_) => task.send_keepalive(access).await,
+            Err(_) => task.send_keepalive(grant).await,
         }
         // Clients send a statement and `close_stream` together. In one pipeline they take one
         // round trip, and any server can answer a read.
         let mut pipeline = Vec::new();
         for job in queued_jobs.drain(..) {
-            if job.access != access || !matches!(job.operation, Operation::Pipeline(_)) {
-                task.run_pipeline(std::mem::take(&mut pipeline), access)
+            if job.grant != grant || !matches!(job.operation, Operation::Pipeline(_)) {
+                task.run_pipeline(std::mem::take(&mut pipeline), grant)
                     .await;
-                access = job.access;
+                grant = job.grant;
             }
             let result = match job.operation {
                 Operation::Pipeline(request) => {
                     pipeline.push((request, job.responder));
                     continue;
                 }
-                Operation::OpenCursor(batch) => task.open_cursor(batch, access).await,
+                Operation::OpenCursor(batch) => task.open_cursor(batch, grant).await,
                 Operation::FetchCursor { max_count } => task.fetch_cursor(max_count).await,
                 Operation::CloseCursor => {
                     task.cursor = None;
@@ -74,14 +75,11 @@ pub(super) async fn serve_stream(stream: BackendStream, mut jobs: mpsc::Unbounde
             };
             job.responder.send_result(result.as_deref()).await;
         }
-        task.run_pipeline(pipeline, access).await;
+        task.run_pipeline(pipeline, grant).await;
     }
     if task.stream.baton.is_some() {
         // If this fails, the backend expires the stream.
-        let _ = task
-            .stream
-            .execute(vec![StreamRequest::Close], access)
-            .await;
+        let _ = task.stream.execute(vec![StreamRequest::Close], grant).await;
     }
 }
 
@@ -95,7 +93,7 @@ struct StreamTask {
 }
 
 impl StreamTask {
-    async fn run_pipeline(&mut self, pipeline: Vec<(StreamRequest, Responder)>, access: Access) {
+    async fn run_pipeline(&mut self, pipeline: Vec<(StreamRequest, Responder)>, grant: Grant) {
         let (mut requests, mut responders): (Vec<_>, Vec<_>) = pipeline.into_iter().unzip();
         let close_responder = match requests.last() {
             None => return,
@@ -107,7 +105,7 @@ impl StreamTask {
         };
         // Closing an unused stream needs no backend call.
         if self.failure.is_none() && (!responders.is_empty() || self.stream.baton.is_some()) {
-            match self.stream.execute(requests, access).await {
+            match self.stream.execute(requests, grant).await {
                 Ok(mut results) => {
                     self.is_autocommit = is_autocommit(results.pop());
                     for (responder, result) in responders.drain(..).zip(results) {
@@ -135,24 +133,24 @@ impl StreamTask {
 
     /// Keeps an idle stream from expiring, unless it is in a transaction. Ignores errors: if the
     /// stream is lost, its next request reports that.
-    async fn send_keepalive(&mut self, access: Access) {
+    async fn send_keepalive(&mut self, grant: Grant) {
         if self.is_autocommit
             && self.failure.is_none()
             && self.stream.baton.is_some()
             && let Ok(mut results) = self
                 .stream
-                .execute(vec![StreamRequest::GetAutocommit], access)
+                .execute(vec![StreamRequest::GetAutocommit], grant)
                 .await
         {
             self.is_autocommit = is_autocommit(results.pop());
         }
     }
 
-    async fn open_cursor(&mut self, batch: Batch, access: Access) -> Result<String, Error> {
+    async fn open_cursor(&mut self, batch: Batch, grant: Grant) -> Result<String, Error> {
         if let Some(error) = &self.failure {
             return Err(error.clone());
         }
-        let result = self.stream.open_cursor(batch, access).await;
+        let result = self.stream.open_cursor(batch, grant).await;
         self.cursor = Some(result.map_err(|error| self.record_failure(error))?);
         // The batch may have ended a transaction. The next keepalive finds out.
         self.is_autocommit = true;
