@@ -9,6 +9,7 @@ mod descent;
 mod error;
 mod fetch;
 mod fill;
+mod follow;
 mod hot_pages;
 mod hot_set;
 mod local_file;

@@ -3,11 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use pagefill_format::{PageNumber, TenantName, Txid};
+use pagefill_format::{Epoch, PageNumber, TenantName, Txid};
 
 use parking_lot::RwLockReadGuard;
 
-use crate::{Volume, VolumeError, state::State};
+use crate::{
+    Volume, VolumeError,
+    state::{Announcement, State},
+};
 
 /// Bytes of page 1 that change without changing any query's result: the change counter, the page
 /// count and the freelist, and then the two version fields.
@@ -38,7 +41,7 @@ impl Volume {
         &self.log.bucket.tenant
     }
 
-    /// Returns the newest state, which on an owner includes commits that are not durable yet.
+    /// Returns the newest state, which includes commits that are not durable yet.
     pub fn begin_snapshot(self: &Arc<Self>) -> Snapshot {
         let state = self.state.read();
         let (txid, page_count) = state.get_head();
@@ -171,33 +174,47 @@ impl Snapshot {
     ) -> Result<Arc<Change>, VolumeError> {
         pages.split_off(&(page_count + 1));
         // SQLite does not write the lock-byte page, or a page that it allocates and frees at once.
-        let mut old_header = vec![0; self.volume.page_size.get()];
-        let zero_page = Bytes::copy_from_slice(&old_header);
+        let zero_page = Bytes::from(vec![0; self.volume.page_size.get()]);
         for page_number in self.page_count + 1..=page_count {
             pages
                 .entry(page_number)
                 .or_insert_with(|| zero_page.clone());
         }
-        let is_header_known = self.read_page(1, &mut old_header)?.is_some();
-        let changes_header = pages
-            .get(&1)
-            .is_some_and(|header| !is_header_known || !has_same_header(&old_header, header));
         let change = Arc::new(Change {
             txid: self.txid + 1,
             page_count,
             pages: pages.into_iter().collect(),
         });
+        self.append_change(change.clone(), None).map(|()| change)
+    }
+
+    /// Makes `change` the next one, unless this snapshot is no longer the newest.
+    /// `announced_epoch` is that of its writer, if that is another server.
+    pub(crate) fn append_change(
+        &self,
+        change: Arc<Change>,
+        announced_epoch: Option<Epoch>,
+    ) -> Result<(), VolumeError> {
+        let mut old_header = vec![0; self.volume.page_size.get()];
+        let is_header_known = self.read_page(1, &mut old_header)?.is_some();
+        let changes_header = change.pages.first().is_some_and(|(page_number, header)| {
+            *page_number == 1 && !(is_header_known && has_same_header(&old_header, header))
+        });
 
         let mut state = self.volume.state.write();
         self.check_validity(&state)?;
-        if state.get_head().0 != self.txid {
+        let is_sealed =
+            announced_epoch.is_some_and(|epoch| epoch < state.get_durable_state().epoch);
+        if state.get_head().0 != self.txid || is_sealed {
             return Err(VolumeError::SnapshotExpired);
         }
-        state.push_change(change.clone());
         if changes_header {
             state.header_txid = change.txid;
         }
-        Ok(change)
+        let txids = self.txid + 1..=change.txid;
+        (state.announcements).extend(announced_epoch.map(|epoch| Announcement { txids, epoch }));
+        state.push_change(change);
+        Ok(())
     }
 }
 

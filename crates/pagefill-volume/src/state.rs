@@ -2,12 +2,13 @@
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
 use bytes::Bytes;
-use pagefill_format::{HistoryMark, LayerId, PageNumber, Txid};
-use pagefill_storage::LayerStack;
+use pagefill_format::{Epoch, HistoryMark, LayerId, PageNumber, Txid};
+use pagefill_storage::{LayerStack, LogHead};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
@@ -18,6 +19,23 @@ use crate::Change;
 pub(crate) struct DurableState {
     pub stack: Arc<LayerStack>,
     pub mark: HistoryMark,
+    pub epoch: Epoch,
+}
+
+impl From<&LogHead> for DurableState {
+    fn from(head: &LogHead) -> Self {
+        Self {
+            stack: head.stack.clone(),
+            mark: head.state.get_mark(),
+            epoch: head.state.position.epoch,
+        }
+    }
+}
+
+/// A change of another server that is not known to be durable.
+pub(crate) struct Announcement {
+    pub txids: RangeInclusive<Txid>,
+    pub epoch: Epoch,
 }
 
 pub(crate) struct State {
@@ -31,6 +49,8 @@ pub(crate) struct State {
     /// Every change after the base, oldest first.
     pub changes: VecDeque<Arc<Change>>,
     pub change_page_count: usize,
+    /// Oldest first.
+    pub announcements: VecDeque<Announcement>,
     /// For each page, the changes that wrote it, oldest first.
     versions: HashMap<PageNumber, VecDeque<(Txid, Bytes)>>,
     /// The last txid that changed more of page 1 than its counters.
@@ -38,7 +58,7 @@ pub(crate) struct State {
     /// The number of snapshots at each txid.
     pub readers: Mutex<BTreeMap<Txid, usize>>,
     pub min_readable_txid: Txid,
-    /// Increases when an owner is deposed or the base jumps, which expires every snapshot.
+    /// Increases when an owner is deposed or the base is reset, which expires every snapshot.
     pub generation: u64,
 }
 
@@ -51,6 +71,7 @@ impl State {
             checkpoints: VecDeque::new(),
             changes: VecDeque::new(),
             change_page_count: 0,
+            announcements: VecDeque::new(),
             versions: HashMap::new(),
             header_txid: Txid::ZERO,
             readers: Mutex::default(),
@@ -67,8 +88,31 @@ impl State {
             .map_or(base, |change| (change.txid, change.page_count))
     }
 
+    pub fn get_durable_state(&self) -> &DurableState {
+        self.checkpoints.back().unwrap_or(&self.base)
+    }
+
     pub fn get_durable_txid(&self) -> Txid {
-        self.checkpoints.back().unwrap_or(&self.base).mark.txid
+        self.get_durable_state().mark.txid
+    }
+
+    /// Returns whether `target` may hold other transactions than the announced ones, or ends inside one.
+    pub fn contradicts_announcements(&self, target: &DurableState) -> bool {
+        let txid = target.mark.txid;
+        let is_contradicted = |Announcement { txids, epoch }: &Announcement| {
+            if txid < *txids.start() {
+                *epoch < target.epoch
+            } else {
+                *epoch != target.epoch || txid < *txids.end()
+            }
+        };
+        self.announcements.iter().any(is_contradicted)
+    }
+
+    /// Makes every change up to `target` durable.
+    pub fn push_checkpoint(&mut self, target: DurableState) {
+        (self.announcements).retain(|announcement| *announcement.txids.end() > target.mark.txid);
+        self.checkpoints.push_back(target);
     }
 
     pub fn count_missing_pages(&self) -> u64 {
@@ -139,6 +183,7 @@ impl State {
     pub fn discard_undurable_changes(&mut self) {
         let durable_txid = self.get_durable_txid();
         self.retain_changes(|txid| txid <= durable_txid);
+        self.announcements.clear();
         self.header_txid = self.header_txid.min(durable_txid);
         self.generation += 1;
     }
@@ -161,9 +206,10 @@ impl State {
     }
 
     /// Moves the base to `target` without its pages: every page that may have changed becomes absent.
-    pub fn jump(&mut self, target: DurableState) {
+    pub fn reset_base(&mut self, target: DurableState) {
         drop_changed_pages(&mut self.present, &target.stack, self.base.mark.txid);
         self.retain_changes(|_| false);
+        self.announcements.clear();
         self.staged.clear();
         self.checkpoints.clear();
         self.base = target;

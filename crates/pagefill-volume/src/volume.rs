@@ -7,14 +7,14 @@ use std::{
 };
 
 use pagefill_format::{PageNumber, PageSize, PageSource, Txid};
-use pagefill_storage::{Layer, Log, LogHead, LogObserver, StorageError, run_blocking};
+use pagefill_storage::{Log, StorageError, run_blocking};
 use pagefill_store::Priority;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    BackgroundLimits, Change, VolumeError,
+    BackgroundLimits, VolumeError,
     descent::RecentParts,
     fetch::PendingReads,
     hot_set::HotSet,
@@ -61,13 +61,6 @@ pub struct VolumeStatus {
     pub presence_map: Vec<u8>,
 }
 
-fn get_durable_state(head: &LogHead) -> DurableState {
-    DurableState {
-        stack: head.stack.clone(),
-        mark: head.state.get_mark(),
-    }
-}
-
 impl Volume {
     /// Opens the volume in `directory` at the head of `log`. The caller passes every later head to
     /// `observe_head`, and calls `close` before it opens the directory again.
@@ -91,7 +84,7 @@ impl Volume {
             presence =
                 presence.filter(|presence| log.lock_head().state.descends_from(presence.mark));
         }
-        let base = get_durable_state(&log.lock_head());
+        let base = DurableState::from(&*log.lock_head());
         let (page_size, page_count, keeps_pages) = (
             base.stack.page_size,
             base.stack.get_page_count(),
@@ -172,7 +165,7 @@ impl Volume {
         .await;
     }
 
-    /// Drops the commits that are not known to be durable, when their owner is deposed.
+    /// Drops the commits that are not known to be durable, this server's and announced ones.
     /// No snapshot that began earlier can read or commit afterwards.
     pub fn discard_undurable_changes(&self) {
         self.state.write().discard_undurable_changes();
@@ -191,10 +184,6 @@ impl Volume {
             .layers
             .iter()
             .any(|layer| layer.find_subtree(page_number).is_some())
-    }
-
-    fn get_head_txid(&self) -> Txid {
-        self.state.read().get_head().0
     }
 
     pub fn count_missing_pages(&self) -> u64 {
@@ -240,49 +229,6 @@ impl Volume {
             path: self.file.get_path(),
             disk_error: self.disk_error.lock().clone(),
             presence_map: (0..PRESENCE_MAP_LENGTH).map(get_percentage).collect(),
-        }
-    }
-
-    /// Reads another owner's commit from its log record. Returns `None` if the record does not hold the pages.
-    fn decode_change(layer: &Layer) -> Option<Arc<Change>> {
-        let pages = layer.get_resident_frames()?.decode(|_| true).ok()?;
-        let (txid, page_count) = (
-            layer.get_id().last_txid,
-            layer.descriptor.database_page_count,
-        );
-        Some(Arc::new(Change {
-            txid,
-            page_count,
-            pages,
-        }))
-    }
-}
-
-impl LogObserver for Volume {
-    /// Changes of this server up to the new head are now durable. Those of other servers are laid over the volume.
-    fn observe_head(&self, head: &LogHead) {
-        let target = get_durable_state(head);
-        let changes: Option<Vec<_>> = head
-            .stack
-            .get_layers_after(self.get_head_txid())
-            .iter()
-            .map(|layer| Self::decode_change(layer))
-            .collect();
-        let mut state = self.state.write();
-        match changes {
-            Some(changes) => {
-                changes
-                    .into_iter()
-                    .for_each(|change| state.push_change(change));
-                state.checkpoints.push_back(target);
-                self.checkpoint_due.notify_one();
-            }
-            None => {
-                state.jump(target);
-                self.pages_lost.notify_one();
-                self.pages_arrived.notify_waiters();
-                self.sync_due.notify_one();
-            }
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Tests of a volume over an in-memory store with latency, in paused time.
 
+mod announcement;
 mod disk;
 mod fill;
 mod model;

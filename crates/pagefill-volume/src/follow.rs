@@ -1,0 +1,74 @@
+//! Applies the commits of other servers: durable ones from the log, and announced ones ahead of it.
+
+use std::sync::Arc;
+
+use pagefill_storage::{Layer, LogHead, LogObserver};
+use parking_lot::RwLockWriteGuard;
+
+use crate::{Change, Volume, state::DurableState};
+
+/// Reads a commit from its log record. Returns `None` if the record does not hold the pages.
+fn decode_change(layer: &Layer) -> Option<Arc<Change>> {
+    Some(Arc::new(Change {
+        txid: layer.get_id().last_txid,
+        page_count: layer.descriptor.database_page_count,
+        pages: layer.get_resident_frames()?.decode(|_| true).ok()?,
+    }))
+}
+
+impl Volume {
+    /// Makes `layer`, another server's commit that is announced but not known to be durable, the
+    /// next change. Returns false if it does not start at the txid after the head, is
+    /// from an earlier epoch than the log's head, or is not resident.
+    ///
+    /// The change becomes durable when the log's head reaches it within the layer's epoch. If the
+    /// log leaves that epoch first, or ends a layer inside this one, `observe_head` discards every
+    /// undurable change and applies the log's own layers.
+    pub fn accept_announced_layer(self: &Arc<Self>, layer: &Layer) -> bool {
+        let (snapshot, epoch) = (self.begin_snapshot(), layer.get_id().epoch);
+        layer.descriptor.first_txid == snapshot.txid + 1
+            && decode_change(layer)
+                .is_some_and(|change| snapshot.append_change(change, Some(epoch)).is_ok())
+    }
+}
+
+impl LogObserver for Volume {
+    /// Changes up to the new head are now durable. Layers beyond the volume's head are laid over it.
+    fn observe_head(&self, head: &LogHead) {
+        let target = DurableState::from(head);
+        loop {
+            let mut state = self.state.write();
+            if state.contradicts_announcements(&target) {
+                state.discard_undurable_changes();
+            }
+            let start = (state.get_head().0, state.generation);
+            // The first layer may repeat txids that the volume has. It holds their newest pages.
+            let layers = head.stack.get_layers_after(start.0);
+            let changes: Option<Vec<_>> = match layers {
+                [] => Some(Vec::new()),
+                _ => RwLockWriteGuard::unlocked(&mut state, || {
+                    layers.iter().map(|layer| decode_change(layer)).collect()
+                }),
+            };
+            if start != (state.get_head().0, state.generation) {
+                continue;
+            }
+            match changes {
+                Some(changes) => {
+                    for change in changes {
+                        state.push_change(change);
+                    }
+                    state.push_checkpoint(target);
+                    self.checkpoint_due.notify_one();
+                }
+                None => {
+                    state.reset_base(target);
+                    self.pages_lost.notify_one();
+                    self.pages_arrived.notify_waiters();
+                    self.sync_due.notify_one();
+                }
+            }
+            return;
+        }
+    }
+}
