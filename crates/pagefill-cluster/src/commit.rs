@@ -40,7 +40,6 @@ const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 /// A write waits this long for a stall to end before it is refused. An owner that a partition has
 /// just released needs a round trip to learn that its records are stored, or that it is deposed.
 const STALL_RECOVERY_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_UNCHECKPOINTED_BYTES: u64 = 1 << 30;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// What the next record will hold.
@@ -151,7 +150,7 @@ impl Owner {
                 .last_error
                 .clone()
                 .unwrap_or_else(|| "the object store has not taken the last commits".to_owned())
-        } else if volume.get_change_bytes() > MAX_UNCHECKPOINTED_BYTES {
+        } else if volume.is_over_memory_budget() {
             volume
                 .get_status()
                 .disk_error

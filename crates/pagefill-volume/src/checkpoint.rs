@@ -1,37 +1,36 @@
 //! Everything that changes the local file: checkpoints, fetched pages, eviction and syncs.
 
 use std::{
-    collections::BTreeMap,
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use bytes::Bytes;
-use pagefill_format::{PageNumber, Txid};
+use pagefill_format::PageNumber;
 use pagefill_storage::{StorageError, Writeback, run_blocking};
 use parking_lot::MutexGuard;
 use roaring::RoaringBitmap;
 use tokio::time::sleep;
 
-use crate::{Volume, VolumeError};
+use crate::{Volume, VolumeError, disk_task::CHECKPOINT_INTERVAL, state::Checkpoint};
 
-const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
-const SYNC_INTERVAL: Duration = Duration::from_secs(5);
-/// Beyond this, a checkpoint expires the snapshots that hold it back.
-const MAX_RETAINED_CHANGE_BYTES: u64 = 512 << 20;
 const PAGES_PER_FLUSH: usize = 1024;
+/// One small read restores a database of this size, so a restart keeps none of its pages.
+const MAX_TRANSIENT_BYTES: u64 = 64 << 10;
 /// Writes touch checksums at random, so those of a larger database are unmapped between syncs too.
 const MAX_MAPPED_PAGE_COUNT: u32 = 1 << 19;
-/// Counts from a write, so that a server's mapped checksums follow its write rate and not its tenants' sizes.
-const UNMAP_DELAY: Duration = Duration::from_millis(200);
 
 impl Volume {
-    /// Converts the result of a file operation, and keeps its error visible until one succeeds.
-    fn record_disk_result(&self, result: io::Result<()>) -> Result<(), VolumeError> {
-        let result = result.map_err(StorageError::for_path(&self.file.get_path()));
-        *self.disk_error.lock() = result.as_ref().err().map(ToString::to_string);
-        Ok(result?)
+    /// Converts the result of a file operation. An error stays in the status until pages are written again.
+    fn record_disk_result<T>(&self, result: io::Result<T>) -> Result<T, VolumeError> {
+        result.map_err(|error| {
+            let error = StorageError::for_path(&self.file.get_path())(error);
+            if self.disk_error.lock().replace(error.to_string()).is_none() {
+                tracing::warn!(tenant = %self.get_tenant(), %error, "a disk write failed");
+            }
+            error.into()
+        })
     }
 
     /// Resizes the file to `page_count` pages and writes `pages`. The caller holds the file lock.
@@ -45,73 +44,66 @@ impl Volume {
         if page_count > MAX_MAPPED_PAGE_COUNT {
             self.unmap_due.notify_one();
         }
-        self.record_disk_result(result)
+        self.record_disk_result(result)?;
+        self.disk_error.lock().take_if(|_| !pages.is_empty());
+        Ok(())
     }
 
-    /// Takes the file lock, and sets the incomplete marker before a file with holes can be changed.
-    fn lock_file(&self) -> Result<MutexGuard<'_, ()>, VolumeError> {
-        let guard = self.file_lock.lock();
+    /// Sets the incomplete marker before a file with holes can be changed. The caller holds the file lock.
+    fn prepare_file(&self) -> Result<(), VolumeError> {
         if self.closing.is_cancelled() {
             return Err(VolumeError::Closed);
         }
         if self.count_missing_pages() > 0 && self.file.is_named_complete() {
             self.record_disk_result(self.file.rename(false))?;
         }
-        Ok(guard)
+        Ok(())
+    }
+
+    fn lock_file(&self) -> Result<MutexGuard<'_, ()>, VolumeError> {
+        let guard = self.file_lock.lock();
+        self.prepare_file().map(|()| guard)
     }
 
     /// Writes durable changes to the file, as far as readers allow or with `expires_readers` all of them.
+    ///
+    /// The base moves even if the write fails. The pages are then staged, and may be evicted from
+    /// memory like any page that the bucket has.
     pub(crate) fn checkpoint(&self, expires_readers: bool) -> Result<(), VolumeError> {
-        let _file = self.lock_file()?;
-        let mut state = self.state.write();
-        let oldest_reader = state
-            .readers
-            .lock()
-            .range(state.min_readable_txid..)
-            .next()
-            .map(|(txid, _)| *txid);
-        let max_txid = oldest_reader
-            .filter(|_| !expires_readers)
-            .unwrap_or(Txid::MAX);
-        let Some(index) = state
-            .checkpoints
-            .iter()
-            .rposition(|target| target.mark.txid <= max_txid)
-        else {
+        let _file = self.file_lock.lock();
+        let Some(checkpoint) = self.state.write().begin_checkpoint(expires_readers) else {
             return Ok(());
         };
-        let (txid, page_count) = (
-            state.checkpoints[index].mark.txid,
-            state.checkpoints[index].stack.get_page_count(),
-        );
-        let changes: Vec<_> = state
-            .changes
-            .iter()
-            .take_while(|change| change.txid <= txid)
-            .cloned()
-            .collect();
-        let generation = state.generation;
-        state.min_readable_txid = txid;
-        drop(state);
+        let pages = checkpoint.list_pages();
+        let result =
+            (self.prepare_file()).and_then(|()| self.write_pages(checkpoint.page_count, &pages));
+        self.finish_checkpoint(&checkpoint, pages, result.is_ok());
+        result.or_else(|error| self.prepare_file().and(Err(error)))
+    }
 
-        // Every valid snapshot finds these pages in memory until `finish_checkpoint`.
-        let mut pages = BTreeMap::new();
-        changes
-            .iter()
-            .for_each(|change| pages.extend(change.pages.iter().cloned()));
-        let pages: Vec<_> = pages
-            .into_iter()
-            .take_while(|(page_number, _)| *page_number <= page_count)
-            .collect();
-        self.write_pages(page_count, &pages)?;
+    /// Moves the base to the newest durable state without the file, whose lock a stalled write may hold.
+    pub(crate) fn skip_checkpoints(&self) {
+        let Some(checkpoint) = self.state.write().begin_checkpoint(true) else {
+            return;
+        };
+        _ = self.record_disk_result::<()>(Err(io::ErrorKind::TimedOut.into()));
+        self.finish_checkpoint(&checkpoint, checkpoint.list_pages(), false);
+    }
 
-        let mut state = self.state.write();
-        if state.generation == generation {
-            state.finish_checkpoint(index, pages.iter().map(|(page_number, _)| *page_number));
+    fn finish_checkpoint(
+        &self,
+        checkpoint: &Checkpoint,
+        pages: Vec<(PageNumber, Bytes)>,
+        is_written: bool,
+    ) {
+        (self.state.write()).finish_checkpoint(checkpoint, pages, is_written);
+        if is_written {
             self.pages_arrived.notify_waiters();
-            self.sync_due.notify_one();
+        } else {
+            self.announce_staged_pages();
+            self.pages_lost.notify_one();
         }
-        Ok(())
+        self.sync_due.notify_one();
     }
 
     /// Writes the staged pages to the file.
@@ -123,26 +115,29 @@ impl Volume {
         loop {
             let file = self.lock_file()?;
             let state = self.state.read();
-            let staged = state.staged.range(next_page_number..).take(PAGES_PER_FLUSH);
-            let pages: Vec<_> = staged
-                .map(|(page_number, page)| (*page_number, page.clone()))
-                .collect();
-            let (generation, page_count) = (state.generation, state.base.stack.get_page_count());
+            let staged = state
+                .staged
+                .iter_from(next_page_number)
+                .take(PAGES_PER_FLUSH);
+            let pages =
+                Vec::from_iter(staged.map(|(page_number, page)| (page_number, page.clone())));
+            let (base_revision, page_count) =
+                (state.base_revision, state.base.stack.get_page_count());
             drop(state);
             let Some((last_page_number, _)) = pages.last() else {
                 return Ok(());
             };
             next_page_number = last_page_number + 1;
-            self.write_pages(page_count, &pages)?;
+            let result = self.write_pages(page_count, &pages);
+            let page_numbers = pages.iter().map(|(page_number, _)| *page_number).collect();
 
             let mut state = self.state.write();
-            if state.generation == generation {
-                for (page_number, _) in &pages {
-                    state.staged.remove(page_number);
-                    state.present.insert(*page_number);
-                }
+            if result.is_ok() && state.base_revision == base_revision {
+                state.record_written_pages(&page_numbers);
             }
             drop(state);
+            self.pages_flushed.notify_waiters();
+            result?;
             self.sync_due.notify_one();
             MutexGuard::unlock_fair(file);
         }
@@ -151,18 +146,24 @@ impl Volume {
     /// Takes the file lock, since it may create the file.
     pub(crate) fn create_writeback(&self) -> Result<Writeback, VolumeError> {
         let _file = self.lock_file()?;
-        let writeback = self.file.create_writeback();
-        Ok(writeback.map_err(StorageError::for_path(&self.file.get_path()))?)
+        self.record_disk_result(self.file.create_writeback())
     }
 
-    /// Frees the disk space of every page outside `retained_pages`.
-    pub(crate) fn evict_pages(&self, retained_pages: &RoaringBitmap) -> Result<(), VolumeError> {
-        let evicted = {
+    /// Frees the disk space of up to `max_count` pages outside the working set, lowest first.
+    /// Returns their number.
+    pub(crate) fn evict_cold_pages(&self, max_count: u64) -> Result<u64, VolumeError> {
+        let hot_pages = self.hot_set.lock().list_pages();
+        let retained_pages = self.list_essential_pages(&self.get_base_stack()) | hot_pages;
+        let evicted: RoaringBitmap = {
             let mut state = self.state.write();
-            let evicted = &state.present - retained_pages;
+            let mut evicted = &state.present - retained_pages;
+            evicted.remove_biggest(evicted.len().saturating_sub(max_count));
             state.present -= &evicted;
             evicted
         };
+        if evicted.is_empty() {
+            return Ok(0);
+        }
         self.pages_lost.notify_one();
         let mut ranges = evicted.iter();
         while let Some(range) = ranges.next_range() {
@@ -173,46 +174,51 @@ impl Volume {
             }
         }
         self.sync_due.notify_one();
-        Ok(())
+        Ok(evicted.len())
     }
 
     /// Makes the present pages durable, and clears the incomplete marker once they are all present.
-    fn sync(&self) -> Result<(), VolumeError> {
+    pub(crate) fn sync(&self) -> Result<(), VolumeError> {
         let _syncing = self.sync_lock.lock();
-        let (mark, pages, is_whole) = {
-            let _file = self.lock_file()?;
+        let file = self.lock_file()?;
+        let page_count = self.get_base_stack().get_page_count();
+        self.record_disk_result(self.file.resize(page_count))?;
+        let mut state = self.state.write();
+        let is_whole = state.count_missing_pages() == 0;
+        if is_whole {
+            state.present = state.base.stack.list_pages();
+        }
+        let (mark, pages) = (state.base.mark, state.present.clone());
+        let unsynced = std::mem::take(&mut state.unsynced);
+        drop((state, file));
+
+        let is_transient = self.page_size.to_byte_count(page_count) <= MAX_TRANSIENT_BYTES;
+        if let Err(error) = self.file.sync_pages(!is_transient) {
+            // Whatever the error, the kernel may have dropped the writes, and reports that only once.
+            let _file = self.file_lock.lock();
             let mut state = self.state.write();
-            let page_count = state.base.stack.get_page_count();
-            if state.count_missing_pages() == 0 {
-                state.present = state.base.stack.list_pages();
-            }
-            let presence = (
-                state.base.mark,
-                state.present.clone(),
-                state.count_missing_pages() == 0,
-            );
+            let lost_pages = std::mem::take(&mut state.unsynced) | unsynced;
+            state.present -= lost_pages;
             drop(state);
-            self.record_disk_result(self.file.resize(page_count))?;
-            presence
-        };
-        if let Err(error) = self.file.sync(self.log.bucket.tenant.clone(), mark, pages) {
-            if error.kind() != io::ErrorKind::StorageFull {
-                // After a failed sync the kernel may have dropped the writes.
-                self.state.write().present.clear();
-                self.pages_lost.notify_one();
-            }
+            self.pages_lost.notify_one();
+            self.prepare_file()?;
             return self.record_disk_result(Err(error));
+        }
+        if !is_transient {
+            let tenant = self.get_tenant().clone();
+            self.record_disk_result(self.file.write_presence(tenant, mark, pages))?;
         }
         let _file = self.lock_file()?;
         if is_whole && self.count_missing_pages() == 0 && !self.needs_scrub.load(Relaxed) {
             self.record_disk_result(self.file.rename(true))?;
+            *self.disk_error.lock() = None;
         }
         Ok(())
     }
 
     /// On return the file durably holds every durable change that no open snapshot holds back.
     pub async fn checkpoint_and_sync(self: &Arc<Self>) -> Result<(), VolumeError> {
-        let volume = self.clone();
+        let (_thread, volume) = (self.limits.syncs.acquire().await, self.clone());
         run_blocking(move || {
             volume
                 .checkpoint(false)
@@ -247,61 +253,5 @@ impl Volume {
         pages
             .into_iter()
             .try_for_each(|page_number| snapshot.read_page(page_number, &mut page).map(drop))
-    }
-
-    pub(crate) async fn run_disk_maintenance(self: Arc<Self>) {
-        let log_failure = |result: Result<(), VolumeError>| {
-            if let Err(error) = &result {
-                tracing::warn!(tenant = %self.log.bucket.tenant, %error, "disk write failed");
-            }
-            result.is_err()
-        };
-        let run_checkpoints = async {
-            loop {
-                self.checkpoint_due.notified().await;
-                while !self.state.read().checkpoints.is_empty() {
-                    sleep(CHECKPOINT_INTERVAL).await;
-                    let (volume, expires_readers) = (
-                        self.clone(),
-                        self.get_change_bytes() > MAX_RETAINED_CHANGE_BYTES,
-                    );
-                    if log_failure(run_blocking(move || volume.checkpoint(expires_readers)).await) {
-                        sleep(10 * CHECKPOINT_INTERVAL).await;
-                    }
-                }
-            }
-        };
-        let run_flushes = async {
-            loop {
-                self.flush_due.notified().await;
-                sleep(CHECKPOINT_INTERVAL).await;
-                let volume = self.clone();
-                if log_failure(run_blocking(move || volume.flush_staged_pages()).await) {
-                    sleep(10 * CHECKPOINT_INTERVAL).await;
-                    self.flush_due.notify_one();
-                }
-            }
-        };
-        let run_syncs = async {
-            loop {
-                self.sync_due.notified().await;
-                sleep(SYNC_INTERVAL).await;
-                self.resize_hot_set();
-                let volume = self.clone();
-                if log_failure(run_blocking(move || volume.sync()).await) {
-                    self.sync_due.notify_one();
-                }
-            }
-        };
-        let run_unmaps = async {
-            loop {
-                self.unmap_due.notified().await;
-                sleep(UNMAP_DELAY).await;
-                let volume = self.clone();
-                // A failure costs only memory, and the next sync repeats the call and reports it.
-                _ = run_blocking(move || volume.file.unmap_checksums()).await;
-            }
-        };
-        tokio::join!(biased; run_checkpoints, run_flushes, run_syncs, run_unmaps);
     }
 }

@@ -1,6 +1,6 @@
 //! The miss path: fetches pages that a query needs, in as few serial round trips as possible.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
@@ -12,8 +12,9 @@ use pagefill_storage::{FrameRun, Layer, LayerStack, run_blocking};
 use pagefill_store::Priority;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
+use tokio::time::timeout;
 
-use crate::{Volume, VolumeError, state::State};
+use crate::{Volume, VolumeError};
 
 pub(crate) const MAX_READ_BYTES: u64 = 2 << 20;
 /// More misses than this at once are a bulk access: they are coalesced widely and sent as prefetch.
@@ -22,13 +23,12 @@ const URGENT_GAP_BYTES: u64 = 32 << 10;
 pub(crate) const BULK_GAP_BYTES: u64 = 64 << 10;
 /// A round achieves nothing when compaction replaces a layer while it is being read.
 const MAX_ROUND_COUNT: usize = 16;
-/// So short a read decodes faster than a switch of threads, unless staging may have to wait for the disk.
+/// So short a read decodes faster than a switch of threads.
 const MAX_INLINE_DECODING_BYTES: u64 = 32 << 10;
-const MAX_INLINE_STAGED_COUNT: usize = 1024;
 /// A longer read that a client waits for is decoded in pieces of this size, on several threads.
 const URGENT_DECODING_BYTES: usize = 384 << 10;
 const URGENT_DECODING_THREAD_COUNT: usize = 4;
-const MAX_STAGED_BYTES: u64 = 128 << 20;
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Resolves once the pages of a ranged read are readable.
 pub(crate) type PendingRead = Shared<BoxFuture<'static, Result<(), VolumeError>>>;
@@ -75,8 +75,22 @@ impl Volume {
         self.state.read().base.stack.clone()
     }
 
-    pub(crate) fn has_staging_capacity(&self, state: &State) -> bool {
-        self.page_size.to_byte_count(state.staged.len() as u64) <= MAX_STAGED_BYTES
+    /// Wakes the readers and the flush of newly staged pages, and enforces the memory budget.
+    pub(crate) fn announce_staged_pages(&self) {
+        self.limits.evict_staged_pages();
+        self.pages_arrived.notify_waiters();
+        self.flush_due.notify_one();
+    }
+
+    /// Lets a working disk catch up, so that a scan does not evict the pages that it has read ahead.
+    async fn wait_for_flush(&self) {
+        loop {
+            let flush = timeout(FLUSH_TIMEOUT, self.pages_flushed.notified());
+            let is_waiting = self.is_flush_overdue() && self.disk_error.lock().is_none();
+            if !is_waiting || flush.await.is_err() {
+                return;
+            }
+        }
     }
 
     /// Decodes `frames`, and stages each page that `is_requested` selects, that is still absent, and
@@ -87,20 +101,14 @@ impl Volume {
         frames: &FrameRun,
         is_requested: impl Fn(PageNumber) -> bool,
     ) -> Result<(), VolumeError> {
-        let pages = frames.decode(|page_number| {
+        let mut pages = frames.decode(|page_number| {
             is_requested(page_number) && self.state.read().accepts_page(layer_id, page_number)
         })?;
-        if !self.has_staging_capacity(&self.state.read()) {
-            self.flush_staged_pages()?;
-        }
         let mut state = self.state.write();
-        for (page_number, page) in pages {
-            if state.accepts_page(layer_id, page_number) {
-                state.staged.insert(page_number, page);
-            }
-        }
+        pages.retain(|(page_number, _)| state.accepts_page(layer_id, *page_number));
+        state.staged.insert_pages(pages);
         drop(state);
-        self.pages_arrived.notify_waiters();
+        self.announce_staged_pages();
         Ok(())
     }
 
@@ -121,8 +129,7 @@ impl Volume {
         let (volume, layer) = (self.clone(), layer.clone());
         let task = tokio::spawn(async move {
             let read = async {
-                let is_inline = range.end - range.start + extra_bytes <= MAX_INLINE_DECODING_BYTES
-                    && volume.state.read().staged.len() < MAX_INLINE_STAGED_COUNT;
+                let is_inline = range.end - range.start + extra_bytes <= MAX_INLINE_DECODING_BYTES;
                 let frames = layer.read_frames(range, extra_bytes, priority).await?;
                 if is_inline {
                     let parts = frames.split()?;
@@ -139,7 +146,10 @@ impl Volume {
                 };
                 let stage_part = |part: FrameRun| {
                     let volume = volume.clone();
-                    run_blocking(move || volume.stage_frames(key.0, &part, |_| true))
+                    async move {
+                        volume.wait_for_flush().await;
+                        run_blocking(move || volume.stage_frames(key.0, &part, |_| true)).await
+                    }
                 };
                 let stagings = stream::iter(parts).map(Ok);
                 stagings
@@ -148,7 +158,6 @@ impl Volume {
             };
             let result = read.await;
             volume.pending_reads.0.lock().remove(&key);
-            volume.flush_due.notify_one();
             result
         });
         let read = task
@@ -298,6 +307,8 @@ impl Volume {
             return Err(error);
         }
         let volume = self.clone();
-        run_blocking(move || volume.checkpoint(true)).await
+        // The base moves even if the disk fails.
+        _ = run_blocking(move || volume.checkpoint(true)).await;
+        Ok(())
     }
 }

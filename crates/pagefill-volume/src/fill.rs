@@ -1,29 +1,22 @@
-//! Background copying: the owner's fill, and a standby's upkeep within its budget.
+//! Background copying: the owner's fill, and a standby's maintenance within its budget.
 //!
 //! Both follow the current manifest and pin nothing, so compaction and collection never wait for them.
 
 use std::{
     ops::Range,
-    path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use pagefill_format::{PageSource, btree::DatabaseHeader};
-use pagefill_storage::{Layer, LayerStack, StorageError, plan_reads, run_blocking};
+use pagefill_storage::{Layer, LayerStack, plan_reads, run_blocking};
 use pagefill_store::Priority;
 use roaring::{MultiOps, RoaringBitmap};
-use tokio::sync::Semaphore;
 
-use crate::{
-    Volume, VolumeError, descent::MAX_DESCENT_BYTES_IN_FLIGHT, fetch::check_unassigned_pages,
-};
+use crate::{BackgroundLimits, Volume, VolumeError, fetch::check_unassigned_pages};
 
 const READS_PER_VOLUME: usize = 128;
-const READS_PER_SERVER: usize = 192;
-const UPKEEP_READS_PER_SERVER: usize = 64;
-const WRITEBACKS_PER_SERVER: usize = 4;
-/// Smaller upkeep reads hold too little memory to need a permit.
+/// Smaller maintenance reads hold too little memory to need a permit.
 const MIN_LIMITED_READ_BYTES: u64 = 64 << 10;
 const SPARSE_GAP_BYTES: u64 = 16 << 10;
 const SPARSE_READ_BYTES: u64 = 1 << 20;
@@ -32,47 +25,6 @@ const STANDBY_BUDGET_PERCENT: u64 = 2;
 const MIN_STANDBY_BUDGET_BYTES: u64 = 8 << 20;
 /// The page index and the checksum of each page, present or not.
 const OVERHEAD_BYTES_PER_PAGE: u64 = 16;
-const MAX_RESERVED_DISK_BYTES: u64 = 1 << 30;
-
-/// Bounds the memory, threads and speculative bytes that all volumes of a server use.
-pub struct BackgroundLimits {
-    reads: Semaphore,
-    /// Separate, or a standby's upkeep would queue behind every fill.
-    upkeep_reads: Semaphore,
-    installs: Semaphore,
-    /// Starting a writeback blocks its thread while the disk's queue is full.
-    writebacks: Semaphore,
-    /// Bytes of cold descents in flight.
-    pub(crate) descent_bytes: Arc<Semaphore>,
-}
-
-impl Default for BackgroundLimits {
-    fn default() -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Self {
-            reads: Semaphore::new(READS_PER_SERVER),
-            upkeep_reads: Semaphore::new(UPKEEP_READS_PER_SERVER),
-            descent_bytes: Semaphore::new(MAX_DESCENT_BYTES_IN_FLIGHT).into(),
-            installs: Semaphore::new(core_count.div_ceil(2).min(8)),
-            writebacks: Semaphore::new(WRITEBACKS_PER_SERVER),
-        }
-    }
-}
-
-impl BackgroundLimits {
-    /// Fails if writing `byte_count` bytes in `directory` would leave too little for commits and misses.
-    pub fn check_disk_space(directory: &Path, byte_count: u64) -> Result<(), VolumeError> {
-        let usage = rustix::fs::statvfs(directory)
-            .map_err(|error| StorageError::for_path(directory)(error.into()))?;
-        let available_bytes = usage.f_bavail * usage.f_frsize;
-        let reserved_bytes = (usage.f_blocks * usage.f_frsize / 20).min(MAX_RESERVED_DISK_BYTES);
-        let has_space = available_bytes >= reserved_bytes + byte_count;
-        has_space.then_some(()).ok_or(VolumeError::DiskFull {
-            available_bytes,
-            reserved_bytes,
-        })
-    }
-}
 
 impl Volume {
     /// Returns how many pages a standby may keep.
@@ -185,7 +137,7 @@ impl Volume {
         reads
             .try_for_each_concurrent(READS_PER_VOLUME / 4, |(layer, pages, range)| async move {
                 let _read = match range.end - range.start {
-                    MIN_LIMITED_READ_BYTES.. => self.limits.upkeep_reads.acquire().await.ok(),
+                    MIN_LIMITED_READ_BYTES.. => self.limits.maintenance_reads.acquire().await.ok(),
                     _ => None,
                 };
                 self.copy_range(layer, pages, range, Priority::Upkeep).await
@@ -205,7 +157,7 @@ impl Volume {
             .try_for_each_concurrent(READS_PER_VOLUME, |(layer, pages, read)| {
                 writeback.start_read(read.min_page_number);
                 async move {
-                    let read_permit = self.limits.reads.acquire().await;
+                    let read_permit = self.limits.fill_reads.acquire().await;
                     self.copy_range(layer, pages, read.range, Priority::Fill)
                         .await?;
                     drop(read_permit);
@@ -219,7 +171,7 @@ impl Volume {
     }
 
     /// Returns the pages that every standby keeps: interior pages, schema, and what an insert allocates first.
-    fn list_essential_pages(&self, stack: &LayerStack) -> RoaringBitmap {
+    pub(crate) fn list_essential_pages(&self, stack: &LayerStack) -> RoaringBitmap {
         let header = self
             .read_page(1)
             .ok()
@@ -233,7 +185,7 @@ impl Volume {
     pub async fn download_indexes(&self) -> Result<(), VolumeError> {
         let (stack, directory) = (self.get_base_stack(), self.file.get_parent_directory());
         Ok(try_join_all(stack.layers.iter().map(|layer| {
-            layer.download_index(directory, &self.limits.upkeep_reads, Priority::Upkeep)
+            layer.download_index(directory, &self.limits.maintenance_reads, Priority::Upkeep)
         }))
         .await
         .map(drop)?)
@@ -241,12 +193,17 @@ impl Volume {
 
     /// Copies what makes a miss one round trip, and then what makes misses rare.
     async fn copy_working_set(self: &Arc<Self>, stack: &LayerStack) -> Result<(), VolumeError> {
+        if self.disk_error.lock().is_some() {
+            // Pages that cannot be written would only displace those that queries have staged.
+            self.run_write(Self::flush_staged_pages).await?;
+        }
         self.download_indexes().await?;
         self.copy_pages(stack, self.list_essential_pages(stack))
             .await?;
         // Most hot pages come from the owner, and may still be on their way to the disk.
         let mut hot_pages = self.hot_set.lock().list_pages();
-        hot_pages -= self.state.read().staged.keys().collect::<RoaringBitmap>();
+        hot_pages -=
+            RoaringBitmap::from_iter(self.state.read().staged.iter_from(0).map(|(page, _)| page));
         self.copy_pages(stack, hot_pages).await
     }
 
@@ -268,9 +225,8 @@ impl Volume {
         if self.state.read().present.len() <= self.get_standby_page_budget(&stack) * 15 / 16 {
             return Ok(());
         }
-        let (volume, hot_pages) = (self.clone(), self.hot_set.lock().list_pages());
-        run_blocking(move || volume.evict_pages(&(volume.list_essential_pages(&stack) | hot_pages)))
-            .await
+        let volume = self.clone();
+        run_blocking(move || volume.evict_cold_pages(u64::MAX).map(drop)).await
     }
 
     async fn scrub(self: &Arc<Self>) -> Result<(), VolumeError> {

@@ -52,14 +52,13 @@ impl Volume {
         };
         // The lock keeps checkpoints out, so every page is read at the same base.
         let _file = self.file_lock.lock();
-        let (base, generation) = {
+        let (base, base_revision) = {
             let state = self.state.read();
-            (state.base.clone(), state.generation)
+            (state.base.clone(), state.base_revision)
         };
         let read_page = |page_number: PageNumber| {
             let (mut page, state) = (vec![0; self.page_size.get()], self.state.read());
-            // A checkpoint that failed may have written a later version.
-            let is_exact = state.generation == generation
+            let is_exact = state.base_revision == base_revision
                 && state.find_version(page_number, Txid::MAX).is_none();
             let is_read = is_exact
                 && matches!(
@@ -111,11 +110,11 @@ impl Volume {
                 .filter(is_same_version);
             if contents.len() == self.page_size.get()
                 && layer_id.is_some_and(|id| state.accepts_page(id, page_number))
-                && self.has_staging_capacity(&state)
             {
-                state.staged.insert(page_number, contents);
+                state.staged.insert_pages([(page_number, contents)]);
             }
         }
-        self.flush_due.notify_one();
+        drop(state);
+        self.announce_staged_pages();
     }
 }

@@ -6,23 +6,28 @@
 
 mod checkpoint;
 mod descent;
+mod disk_task;
 mod error;
 mod fetch;
+mod file_cache;
 mod fill;
 mod follow;
 mod hot_pages;
 mod hot_set;
+mod limits;
 mod local_file;
+mod memory;
 mod scan;
 mod snapshot;
+mod staging;
 mod state;
 mod volume;
 
 pub use descent::Edge;
 pub use error::VolumeError;
 pub use fetch::FetchOptions;
-pub use fill::BackgroundLimits;
 pub use hot_pages::HotPageBatch;
+pub use limits::{BackgroundLimits, ResourceBudget};
 pub use scan::{Scan, ScanDirection};
 pub use snapshot::{Change, Snapshot};
 pub use volume::{Volume, VolumeStatus};

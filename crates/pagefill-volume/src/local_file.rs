@@ -13,7 +13,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
 };
@@ -24,16 +24,17 @@ use pagefill_format::{
     HistoryMark, PageNumber, PageSize, TenantName, compute_checksum, envelope::Envelope,
 };
 use pagefill_storage::Writeback;
-use parking_lot::RwLock;
 use roaring::RoaringBitmap;
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
 use serde::{Deserialize, Serialize};
+
+use crate::file_cache::{FileCache, HandleSlot};
 
 const INCOMPLETE_NAME: &str = "pages.incomplete";
 const COMPLETE_NAME: &str = "database.sqlite";
 const CHECKSUMS_NAME: &str = "checksums";
 const PRESENCE_NAME: &str = "presence";
-const CHECKSUM_ALLOCATION_BYTES: u64 = 64 << 10;
+const CHECKSUM_ALLOCATION_BYTES: u64 = 4 << 10;
 /// How many syncs the checksums may be ahead of the presence file.
 const MAX_SYNC_COUNT_LEAD: u32 = 1 << 10;
 
@@ -71,14 +72,41 @@ impl Presence {
 pub(crate) struct Handles {
     pages: Arc<File>,
     checksum_file: File,
-    checksums: RwLock<MmapRaw>,
+    checksums: MmapRaw,
+}
+
+impl Handles {
+    /// Entry 0 holds the sync count, and entry N the checksum of page N.
+    fn get_checksum_entry(&self, page_number: PageNumber) -> Option<&AtomicU32> {
+        // SAFETY: the mapping is page-aligned, is `len()` bytes long, and lives as long as `self`.
+        // This process accesses it through atomics only, and the server's lock on its data
+        // directory keeps other servers from resizing the file.
+        let entries = unsafe {
+            std::slice::from_raw_parts(
+                self.checksums.as_ptr().cast::<AtomicU32>(),
+                self.checksums.len() / 4,
+            )
+        };
+        entries.get(page_number as usize)
+    }
+
+    fn store_checksum(&self, page_number: PageNumber, checksum: u32) {
+        if let Some(entry) = self.get_checksum_entry(page_number) {
+            entry.store(checksum, Relaxed);
+        }
+    }
 }
 
 /// A new volume's files are created by its first write, so that no first query waits for the disk.
 pub(crate) struct LocalFile {
     pub directory: PathBuf,
     page_size: PageSize,
-    handles: OnceLock<Handles>,
+    cache: Arc<FileCache>,
+    /// Its write lock also excludes a rename while the files are being opened.
+    slot: Arc<HandleSlot>,
+    /// Whether the files in the directory are this volume's.
+    has_files: AtomicBool,
+    /// The length that this run last gave the file.
     page_count: AtomicU32,
     is_named_complete: AtomicBool,
     /// Starts at a random value, so that one run's presence file never matches another's checksums.
@@ -120,11 +148,18 @@ fn map_checksums(file: &File, page_count: u32) -> io::Result<MmapRaw> {
 }
 
 impl LocalFile {
-    pub fn new(directory: PathBuf, tenant: &TenantName, page_size: PageSize) -> Self {
+    pub fn new(
+        directory: PathBuf,
+        tenant: &TenantName,
+        page_size: PageSize,
+        cache: Arc<FileCache>,
+    ) -> Self {
         Self {
             directory,
             page_size,
-            handles: OnceLock::new(),
+            cache,
+            slot: Arc::default(),
+            has_files: false.into(),
             page_count: 0.into(),
             is_named_complete: false.into(),
             sync_count: fastrand::u32(..).into(),
@@ -132,28 +167,63 @@ impl LocalFile {
         }
     }
 
-    /// Opens the files that are in the directory, and creates the rest.
-    pub fn open(&self, page_count: u32) -> io::Result<&Handles> {
-        fs::create_dir_all(&self.directory)?;
-        self.is_named_complete
-            .store(self.directory.join(COMPLETE_NAME).exists(), Relaxed);
-        let (pages, checksum_file) = (
-            open_file(self.get_path())?,
-            open_file(self.directory.join(CHECKSUMS_NAME))?,
-        );
-        let checksums = map_checksums(&checksum_file, page_count)?.into();
-        Ok(self.handles.get_or_init(|| Handles {
-            pages: pages.into(),
+    /// Opens the files, with checksums for at least `page_count` pages, unless they are open already.
+    fn open_handles(&self, page_count: u32) -> io::Result<Arc<Handles>> {
+        let mut slot = self.slot.handles.write();
+        self.slot.record_use();
+        if let Some(handles) = &*slot
+            && handles.get_checksum_entry(page_count).is_some()
+        {
+            return Ok(handles.clone());
+        }
+        if !self.has_files.load(Relaxed) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let (pages, checksum_file) = match &*slot {
+            // A new descriptor might not report an earlier write's failure.
+            Some(handles) => (handles.pages.clone(), handles.checksum_file.try_clone()?),
+            None => {
+                fs::create_dir_all(&self.directory)?;
+                let checksum_file = open_file(self.directory.join(CHECKSUMS_NAME))?;
+                (open_file(self.get_path())?.into(), checksum_file)
+            }
+        };
+        let page_count = page_count.max(self.page_count.load(Relaxed));
+        let handles = Arc::new(Handles {
+            pages,
+            checksums: map_checksums(&checksum_file, page_count)?,
             checksum_file,
-            checksums,
-        }))
+        });
+        if slot.replace(handles.clone()).is_none() {
+            self.cache.insert(&self.slot);
+        }
+        Ok(handles)
     }
 
-    /// Returns the open files, or else replaces whatever the directory holds with empty ones.
-    fn get_or_create_handles(&self) -> io::Result<&Handles> {
-        self.handles
-            .get()
-            .map_or_else(|| self.delete().and_then(|()| self.open(0)), Ok)
+    /// Takes over the files of an earlier run, and creates those that are missing.
+    pub fn adopt_files(&self, page_count: u32) -> io::Result<()> {
+        (self.is_named_complete).store(self.directory.join(COMPLETE_NAME).exists(), Relaxed);
+        self.has_files.store(true, Relaxed);
+        self.open_handles(page_count).map(drop)
+    }
+
+    /// Closes the files for good, as another volume may take over the directory.
+    pub fn forbid_reopening(&self) {
+        let mut slot = self.slot.handles.write();
+        self.has_files.store(false, Relaxed);
+        *slot = None;
+    }
+
+    /// Opens the files for a write. The first one replaces whatever the directory holds.
+    fn get_or_create_handles(&self, page_count: u32) -> io::Result<Arc<Handles>> {
+        if !self.has_files.load(Relaxed) {
+            self.delete()?;
+            self.has_files.store(true, Relaxed);
+        }
+        let is_mapped = |handles: &Arc<Handles>| handles.get_checksum_entry(page_count).is_some();
+        let handles = self.slot.handles.read().clone().filter(is_mapped);
+        self.slot.record_use();
+        handles.map_or_else(|| self.open_handles(page_count), Ok)
     }
 
     pub fn delete(&self) -> io::Result<()> {
@@ -183,28 +253,12 @@ impl LocalFile {
 
     /// Returns the disk space that the pages and checksums occupy.
     pub fn measure_disk_usage(&self) -> u64 {
-        self.handles
-            .get()
-            .into_iter()
-            .flat_map(|handles| [&*handles.pages, &handles.checksum_file])
-            .flat_map(|file| file.metadata())
+        [self.get_path(), self.directory.join(CHECKSUMS_NAME)]
+            .iter()
+            .filter(|_| self.has_files.load(Relaxed))
+            .flat_map(fs::metadata)
             .map(|metadata| metadata.blocks() * 512)
             .sum()
-    }
-
-    fn with_checksum<T>(
-        &self,
-        page_number: PageNumber,
-        access: impl FnOnce(&AtomicU32) -> T,
-    ) -> Option<T> {
-        let checksums = self.handles.get()?.checksums.read();
-        // SAFETY: the mapping is page-aligned, is `len()` bytes long, and lives while the guard is
-        // held. This process accesses it through atomics only, and the server's lock on its data
-        // directory keeps other servers from resizing the file.
-        let entries = unsafe {
-            std::slice::from_raw_parts(checksums.as_ptr().cast::<AtomicU32>(), checksums.len() / 4)
-        };
-        entries.get(page_number as usize).map(access)
     }
 
     fn compute_page_checksum(&self, page_number: PageNumber, page: &[u8]) -> u32 {
@@ -213,13 +267,9 @@ impl LocalFile {
 
     /// Returns false if the page is unreadable or fails its checksum.
     pub fn read_page(&self, page_number: PageNumber, page: &mut [u8]) -> bool {
-        let (Some(handles), offset) = (
-            self.handles.get(),
-            self.page_size.to_byte_offset(page_number),
-        ) else {
-            return false;
-        };
-        let is_valid = |entry: &AtomicU32| {
+        let offset = self.page_size.to_byte_offset(page_number);
+        let mut read = |handles: &Handles| {
+            let entry = handles.get_checksum_entry(page_number)?;
             // SQLite recycles its least recently used buffer, which has left the CPU's cache too.
             prefetch_cache_line(entry);
             page.iter()
@@ -229,38 +279,39 @@ impl LocalFile {
             // libc's `pread` is a cancellation point, which costs two more atomic operations.
             let is_read = rustix::io::pread(&handles.pages, &mut *page, offset) == Ok(page.len())
                 || handles.pages.read_exact_at(page, offset).is_ok();
-            is_read && entry.load(Relaxed) == self.compute_page_checksum(page_number, page)
+            Some(is_read && entry.load(Relaxed) == self.compute_page_checksum(page_number, page))
         };
-        self.with_checksum(page_number, is_valid) == Some(true)
+        self.slot.record_use();
+        let is_valid = self.slot.handles.read().as_deref().and_then(&mut read);
+        is_valid.or_else(|| read(&*self.open_handles(page_number).ok()?)) == Some(true)
     }
 
     /// `pages` ascend, and lie within the size last given to `resize`.
     pub fn write_pages(&self, pages: &[(PageNumber, Bytes)]) -> io::Result<()> {
-        pagefill_storage::write_pages(&self.get_or_create_handles()?.pages, self.page_size, pages)?;
+        let handles = self.get_or_create_handles(self.page_count.load(Relaxed))?;
+        pagefill_storage::write_pages(&handles.pages, self.page_size, pages)?;
         for (page_number, page) in pages {
-            let checksum = self.compute_page_checksum(*page_number, page);
-            self.with_checksum(*page_number, |entry| entry.store(checksum, Relaxed));
+            handles.store_checksum(*page_number, self.compute_page_checksum(*page_number, page));
         }
         Ok(())
     }
 
     /// Drops the checksums from this process's resident memory, which would otherwise grow with the database.
     pub fn unmap_checksums(&self) -> io::Result<()> {
-        let Some(handles) = self.handles.get() else {
+        let Some(handles) = self.slot.handles.read().clone() else {
             return Ok(());
         };
-        let checksums = handles.checksums.read();
         // SAFETY: the mapping is shared and backed by a file, so dropping its pages changes no contents.
-        unsafe { checksums.unchecked_advise(UncheckedAdvice::DontNeed) }
+        unsafe {
+            handles
+                .checksums
+                .unchecked_advise(UncheckedAdvice::DontNeed)
+        }
     }
 
     pub fn resize(&self, page_count: u32) -> io::Result<()> {
-        let handles = self.get_or_create_handles()?;
+        let handles = self.get_or_create_handles(page_count)?;
         if self.page_count.load(Relaxed) != page_count {
-            if self.with_checksum(page_count, |_| ()).is_none() {
-                let checksums = map_checksums(&handles.checksum_file, page_count)?;
-                *handles.checksums.write() = checksums;
-            }
             handles
                 .pages
                 .set_len(self.page_size.to_byte_count(page_count))?;
@@ -270,7 +321,7 @@ impl LocalFile {
     }
 
     pub fn create_writeback(&self) -> io::Result<Writeback> {
-        let pages = self.get_or_create_handles()?.pages.clone();
+        let pages = self.get_or_create_handles(0)?.pages.clone();
         Ok(Writeback::new(pages, self.page_size))
     }
 
@@ -281,16 +332,17 @@ impl LocalFile {
                 .to_byte_count(pages.end() - pages.start() + 1),
         );
         Ok(fallocate(
-            &self.get_or_create_handles()?.pages,
+            &self.get_or_create_handles(0)?.pages,
             FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
             offset,
             length,
         )?)
     }
 
-    /// Durably sets or clears the incomplete marker.
+    /// Sets or clears the incomplete marker. Only setting it must be durable.
     pub fn rename(&self, is_complete: bool) -> io::Result<()> {
         if self.is_named_complete() != is_complete {
+            let slot = self.slot.handles.write();
             fs::rename(
                 self.get_path(),
                 self.directory.join(if is_complete {
@@ -300,31 +352,40 @@ impl LocalFile {
                 }),
             )?;
             self.is_named_complete.store(is_complete, Relaxed);
-            File::open(&self.directory)?.sync_all()?;
+            drop(slot);
+            if !is_complete {
+                File::open(&self.directory)?.sync_all()?;
+            }
         }
         Ok(())
     }
 
-    /// Makes every earlier page write durable, and only then records `pages` as present at `mark`.
-    pub fn sync(
+    /// Makes every earlier page write durable. `write_presence` also needs their checksums to be.
+    pub fn sync_pages(&self, includes_checksums: bool) -> io::Result<()> {
+        let handles = self.get_or_create_handles(0)?;
+        handles.pages.sync_data()?;
+        if includes_checksums {
+            let sync_count = self.sync_count.fetch_add(1, Relaxed).wrapping_add(1);
+            handles.store_checksum(0, sync_count);
+            handles.checksum_file.sync_data()?;
+        }
+        Ok(())
+    }
+
+    /// Records `pages`, which were written before the last `sync_pages`, as present at `mark`.
+    pub fn write_presence(
         &self,
         tenant: TenantName,
         mark: HistoryMark,
         pages: RoaringBitmap,
     ) -> io::Result<()> {
-        let handles = self.get_or_create_handles()?;
-
-        let sync_count = self.sync_count.fetch_add(1, Relaxed);
-        self.with_checksum(0, |entry| entry.store(sync_count, Relaxed));
+        self.unmap_checksums()?;
         let presence = Presence {
             tenant,
             mark,
             pages,
-            sync_count,
+            sync_count: self.sync_count.load(Relaxed),
         };
-        handles.pages.sync_data()?;
-        handles.checksum_file.sync_data()?;
-        self.unmap_checksums()?;
         let temporary_path = self.directory.join(PRESENCE_NAME).with_extension("new");
         let mut temporary = File::create(&temporary_path)?;
         temporary.write_all(&presence.encode())?;

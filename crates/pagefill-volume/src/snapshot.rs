@@ -26,6 +26,12 @@ pub struct Change {
     pub pages: Vec<(PageNumber, Bytes)>,
 }
 
+impl Change {
+    pub(crate) fn count_bytes(&self) -> u64 {
+        (self.pages.len() * self.pages.first().map_or(0, |(_, page)| page.len())) as u64
+    }
+}
+
 /// A fixed state of the database. It holds back checkpoints until it is dropped.
 pub struct Snapshot {
     volume: Arc<Volume>,
@@ -84,7 +90,7 @@ impl Volume {
             drop(state);
             return Ok(self.file.read_page(page_number, page).then_some(Txid::ZERO));
         }
-        let version = match state.staged.get(&page_number) {
+        let version = match state.staged.get_page(page_number) {
             Some(version) => Some(version.clone()),
             None => match state
                 .base
@@ -153,6 +159,9 @@ impl Snapshot {
                 }));
             }
             drop(state);
+            if self.volume.closing.is_cancelled() {
+                return Err(VolumeError::Closed);
+            }
             // The page may have arrived since it was looked up, so only a second failure shows damage.
             if !std::mem::replace(&mut has_failed, true) {
                 continue;

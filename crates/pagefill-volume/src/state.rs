@@ -12,7 +12,11 @@ use pagefill_storage::{LayerStack, LogHead};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
-use crate::Change;
+use crate::{
+    Change,
+    memory::{Charge, PageMemory},
+    staging::StagedPages,
+};
 
 /// A state of the database that is in the bucket.
 #[derive(Clone)]
@@ -38,17 +42,42 @@ pub(crate) struct Announcement {
     pub epoch: Epoch,
 }
 
+/// A move of the base that has begun. Valid snapshots find its pages in memory until it is finished.
+pub(crate) struct Checkpoint {
+    /// The index of its target in `State::checkpoints`.
+    index: usize,
+    base_revision: u64,
+    pub page_count: u32,
+    changes: Vec<Arc<Change>>,
+}
+
+impl Checkpoint {
+    /// Returns the newest version of each changed page, ascending.
+    pub fn list_pages(&self) -> Vec<(PageNumber, Bytes)> {
+        let mut pages = BTreeMap::new();
+        for change in &self.changes {
+            pages.extend(change.pages.iter().cloned());
+        }
+        pages.split_off(&(self.page_count + 1));
+        pages.into_iter().collect()
+    }
+}
+
 pub(crate) struct State {
     pub base: DurableState,
     /// Pages whose base version is in the file.
     pub present: RoaringBitmap,
-    /// Base versions that were fetched and are not in the file yet. Readers never wait for the disk.
-    pub staged: BTreeMap<PageNumber, Bytes>,
+    /// Pages that were written since the last sync began.
+    pub unsynced: RoaringBitmap,
+    /// Base versions that are not in the file yet. Readers never wait for the disk.
+    pub staged: StagedPages,
+    /// Increases whenever the base moves.
+    pub base_revision: u64,
     /// Durable states from the base on, oldest first, that a checkpoint can move the base to.
     pub checkpoints: VecDeque<DurableState>,
     /// Every change after the base, oldest first.
     pub changes: VecDeque<Arc<Change>>,
-    pub change_page_count: usize,
+    pub change_charge: Charge,
     /// Oldest first.
     pub announcements: VecDeque<Announcement>,
     /// For each page, the changes that wrote it, oldest first.
@@ -63,14 +92,16 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn new(base: DurableState, present: RoaringBitmap) -> Self {
+    pub fn new(base: DurableState, present: RoaringBitmap, memory: &PageMemory) -> Self {
         Self {
             base,
             present,
-            staged: BTreeMap::new(),
+            unsynced: RoaringBitmap::new(),
+            staged: StagedPages::new(Charge::new(&memory.staged)),
+            base_revision: 0,
             checkpoints: VecDeque::new(),
             changes: VecDeque::new(),
-            change_page_count: 0,
+            change_charge: Charge::new(&memory.changes),
             announcements: VecDeque::new(),
             versions: HashMap::new(),
             header_txid: Txid::ZERO,
@@ -128,7 +159,7 @@ impl State {
     }
 
     fn is_absent(&self, page_number: PageNumber) -> bool {
-        !self.present.contains(page_number) && !self.staged.contains_key(&page_number)
+        !self.present.contains(page_number) && self.staged.get_page(page_number).is_none()
     }
 
     /// Returns whether reading the base version of a page takes a request.
@@ -158,7 +189,8 @@ impl State {
                 .or_default()
                 .push_back((change.txid, page.clone()));
         }
-        self.change_page_count += change.pages.len();
+        let byte_count = self.change_charge.get_bytes() + change.count_bytes();
+        self.change_charge.set_bytes(byte_count);
         self.changes.push_back(change);
     }
 
@@ -169,7 +201,6 @@ impl State {
             .partition(|change| is_retained(change.txid));
         self.changes = retained;
         for (page_number, _) in dropped.iter().flat_map(|change| &change.pages) {
-            self.change_page_count -= 1;
             if self.versions.get_mut(page_number).is_some_and(|versions| {
                 versions.retain(|(txid, _)| is_retained(*txid));
                 versions.is_empty()
@@ -177,7 +208,9 @@ impl State {
                 self.versions.remove(page_number);
             }
         }
-        self.versions.shrink_to(1024);
+        let byte_count = self.changes.iter().map(|change| change.count_bytes()).sum();
+        self.change_charge.set_bytes(byte_count);
+        self.versions.shrink_to(2 * self.versions.len());
     }
 
     pub fn discard_undurable_changes(&mut self) {
@@ -188,21 +221,56 @@ impl State {
         self.generation += 1;
     }
 
-    /// Moves the base to `checkpoints[index]`, whose pages `written` are now in the file.
-    pub fn finish_checkpoint(&mut self, index: usize, written: impl Iterator<Item = PageNumber>) {
-        self.base = self
-            .checkpoints
-            .drain(..=index)
-            .next_back()
-            .expect("the range is not empty");
-        let (txid, page_count) = (self.base.mark.txid, self.base.stack.get_page_count());
-        self.retain_changes(|change_txid| change_txid > txid);
-        for page_number in written {
-            self.present.insert(page_number);
-            self.staged.remove(&page_number);
+    /// Chooses the newest durable state that readers allow, or with `expires_readers` the newest
+    /// of all. Older snapshots expire.
+    pub fn begin_checkpoint(&mut self, expires_readers: bool) -> Option<Checkpoint> {
+        let readers = self.readers.get_mut().range(self.min_readable_txid..);
+        let oldest_reader = readers.map(|(txid, _)| *txid).next();
+        let max_txid = (oldest_reader.filter(|_| !expires_readers)).unwrap_or(Txid::MAX);
+        let index = (self.checkpoints.iter()).rposition(|target| target.mark.txid <= max_txid)?;
+        let target = &self.checkpoints[index];
+        self.min_readable_txid = target.mark.txid;
+        let changes = self.changes.iter().cloned();
+        Some(Checkpoint {
+            index,
+            base_revision: self.base_revision,
+            page_count: target.stack.get_page_count(),
+            changes: (changes.take_while(|change| change.txid <= target.mark.txid)).collect(),
+        })
+    }
+
+    /// Moves the base to the target of `checkpoint`, unless it has moved since that began.
+    /// `pages`, those of the checkpoint, are in the file if `is_written`, and are otherwise staged.
+    pub fn finish_checkpoint(
+        &mut self,
+        checkpoint: &Checkpoint,
+        pages: Vec<(PageNumber, Bytes)>,
+        is_written: bool,
+    ) {
+        if checkpoint.base_revision != self.base_revision {
+            return;
         }
-        self.present.remove_range(page_count + 1..);
-        self.staged.split_off(&(page_count + 1));
+        let target = self.checkpoints.drain(..=checkpoint.index).next_back();
+        self.base = target.expect("the range is not empty");
+        self.base_revision += 1;
+        let txid = self.base.mark.txid;
+        self.retain_changes(|change_txid| change_txid > txid);
+        let page_numbers = pages.iter().map(|(page_number, _)| *page_number).collect();
+        if is_written {
+            self.record_written_pages(&page_numbers);
+        } else {
+            self.present -= page_numbers;
+            self.staged.insert_pages(pages);
+        }
+        self.present.remove_range(checkpoint.page_count + 1..);
+        self.staged.truncate(checkpoint.page_count);
+    }
+
+    /// Records that the base versions of `pages` are in the file.
+    pub fn record_written_pages(&mut self, pages: &RoaringBitmap) {
+        self.present |= pages;
+        self.unsynced |= pages;
+        self.staged.remove_pages(pages);
     }
 
     /// Moves the base to `target` without its pages: every page that may have changed becomes absent.
@@ -210,7 +278,8 @@ impl State {
         drop_changed_pages(&mut self.present, &target.stack, self.base.mark.txid);
         self.retain_changes(|_| false);
         self.announcements.clear();
-        self.staged.clear();
+        self.staged.truncate(0);
+        self.base_revision += 1;
         self.checkpoints.clear();
         self.base = target;
         self.header_txid = Txid::ZERO;

@@ -39,6 +39,8 @@ pub struct Volume {
     pub(crate) limits: Arc<BackgroundLimits>,
     /// Notified when pages become readable.
     pub(crate) pages_arrived: Notify,
+    /// Notified when a flush has written pages or failed.
+    pub(crate) pages_flushed: Notify,
     pub(crate) checkpoint_due: Notify,
     pub(crate) flush_due: Notify,
     pub(crate) sync_due: Notify,
@@ -94,11 +96,10 @@ impl Volume {
             drop_changed_pages(&mut presence.pages, &base.stack, presence.mark.txid);
             presence.pages
         });
-        let mut file = LocalFile::new(directory, &tenant, page_size);
+        let mut file = LocalFile::new(directory, &tenant, page_size, limits.files.clone());
         if keeps_pages {
             let open = move || {
-                file.open(page_count)
-                    .map(drop)
+                file.adopt_files(page_count)
                     .map_err(StorageError::for_path(&file.directory))
                     .map(|()| file)
             };
@@ -108,7 +109,7 @@ impl Volume {
             page_size,
             log,
             file,
-            state: State::new(base, present).into(),
+            state: State::new(base, present, &limits.memory).into(),
             file_lock: Mutex::default(),
             sync_lock: Mutex::default(),
             pending_reads: PendingReads::default(),
@@ -116,6 +117,7 @@ impl Volume {
             hot_set: Mutex::default(),
             limits,
             pages_arrived: Notify::new(),
+            pages_flushed: Notify::new(),
             checkpoint_due: Notify::new(),
             flush_due: Notify::new(),
             sync_due: Notify::new(),
@@ -125,12 +127,13 @@ impl Volume {
             disk_error: Mutex::default(),
             closing: CancellationToken::new(),
         });
+        volume.limits.register_volume(&volume);
         volume.resize_hot_set();
         tokio::spawn(
             volume
                 .closing
                 .clone()
-                .run_until_cancelled_owned(volume.clone().run_disk_maintenance()),
+                .run_until_cancelled_owned(volume.clone().run_disk_task()),
         );
         Ok(volume)
     }
@@ -154,6 +157,7 @@ impl Volume {
             let _locks = (volume.sync_lock.lock(), volume.file_lock.lock());
             let was_open = !volume.closing.is_cancelled();
             volume.closing.cancel();
+            volume.file.forbid_reopening();
             if was_open
                 && !keeps_files
                 && let Err(error) = volume.file.delete()
@@ -188,12 +192,6 @@ impl Volume {
 
     pub fn count_missing_pages(&self) -> u64 {
         self.state.read().count_missing_pages()
-    }
-
-    /// Returns the memory that commits occupy until they are checkpointed.
-    pub fn get_change_bytes(&self) -> u64 {
-        self.page_size
-            .to_byte_count(self.state.read().change_page_count as u64)
     }
 
     pub fn is_complete(&self) -> bool {

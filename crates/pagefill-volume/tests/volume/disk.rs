@@ -141,7 +141,7 @@ async fn disk_that_is_ahead_of_the_bucket_keeps_no_page() {
 /// With its checksum recomputed, a presence file may claim any page, but no page can pass its own checksum.
 #[tokio::test(start_paused = true)]
 async fn mutated_presence_file_is_safe() {
-    let owner = create_owner(300).await;
+    let owner = create_owner(600).await;
     let server = Server::start_follower(&owner, &Disk::new()).await;
     server.volume.maintain_working_set().await.unwrap();
     server.volume.checkpoint_and_sync().await.unwrap();

@@ -2,11 +2,13 @@
 
 mod announcement;
 mod disk;
+mod faulty_disk;
 mod fill;
 mod model;
 #[allow(dead_code)]
 #[path = "../../../pagefill-storage/tests/fuzz/mutation.rs"]
 mod mutation;
+mod resources;
 mod scan;
 mod server;
 #[allow(dead_code)]

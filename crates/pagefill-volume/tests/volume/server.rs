@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 use bytes::Bytes;
 use pagefill_format::PageNumber;
 use pagefill_storage::{Log, LogObserver};
-use pagefill_volume::{FetchOptions, Snapshot, Volume, VolumeError};
+use pagefill_volume::{BackgroundLimits, FetchOptions, Snapshot, Volume, VolumeError};
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -28,19 +28,19 @@ pub async fn create_owner(row_count: usize) -> Owner {
 pub struct Server {
     pub volume: Arc<Volume>,
     pub log: Arc<Log>,
-    directory: PathBuf,
+    pub directory: PathBuf,
     _root: TempDir,
 }
 
 impl Server {
-    async fn open(log: Arc<Log>, disk: &Disk) -> Self {
+    async fn open(log: Arc<Log>, disk: &Disk, limits: Arc<BackgroundLimits>) -> Self {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("app");
         std::fs::create_dir(&directory).unwrap();
         for (name, bytes) in disk {
             std::fs::write(directory.join(name), bytes).unwrap();
         }
-        let volume = Volume::open(directory.clone(), log.clone(), Arc::default())
+        let volume = Volume::open(directory.clone(), log.clone(), limits)
             .await
             .unwrap();
         log.set_observer(Arc::downgrade(&(volume.clone() as Arc<dyn LogObserver>)));
@@ -55,15 +55,18 @@ impl Server {
     /// Starts a server with `disk`, and makes it the successor of `owner`.
     pub async fn start_owner(owner: &mut Owner, disk: &Disk) -> Self {
         *owner = owner.start_successor().await;
-        Self::open(owner.log.clone(), disk).await
+        Self::open(owner.log.clone(), disk, Arc::default()).await
     }
 
     pub async fn start_follower(owner: &Owner, disk: &Disk) -> Self {
-        Self::open(
-            open_log(&owner.store, &owner.name).await.unwrap().into(),
-            disk,
-        )
-        .await
+        let log = open_log(&owner.store, &owner.name).await.unwrap();
+        Self::open(log.into(), disk, Arc::default()).await
+    }
+
+    /// Starts a follower with an empty disk, which shares `limits` with others.
+    pub async fn start_with_limits(owner: &Owner, limits: &Arc<BackgroundLimits>) -> Self {
+        let log = open_log(&owner.store, &owner.name).await.unwrap();
+        Self::open(log.into(), &Disk::new(), limits.clone()).await
     }
 
     pub fn copy_disk(&self) -> Disk {

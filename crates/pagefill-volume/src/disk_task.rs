@@ -1,0 +1,98 @@
+//! The one background task of a volume, which schedules its checkpoints, flushes and syncs.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefill_storage::run_blocking;
+use tokio::time::sleep;
+
+use crate::{Volume, VolumeError};
+
+pub(crate) const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const SYNC_INTERVAL: Duration = Duration::from_secs(5);
+/// A checkpoint that takes this long is skipped if the volume is over its memory budget.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Counts from a write, so that a server's mapped checksums follow its write rate and not its tenants' sizes.
+const UNMAP_DELAY: Duration = Duration::from_millis(200);
+
+impl Volume {
+    /// Runs `write` on one of the server's disk threads. A failure is in the volume's status.
+    pub(crate) async fn run_write(
+        self: &Arc<Self>,
+        write: impl FnOnce(&Self) -> Result<(), VolumeError> + Send + 'static,
+    ) -> Result<(), VolumeError> {
+        let (_thread, volume) = (self.limits.writes.acquire().await, self.clone());
+        run_blocking(move || write(&volume).inspect_err(|_| volume.restore_disk_reserve())).await
+    }
+
+    fn restore_disk_reserve(&self) {
+        (self.limits).restore_disk_reserve(self.file.get_parent_directory());
+    }
+
+    async fn run_checkpoints(self: &Arc<Self>) {
+        let skip_stalled_checkpoints = async || {
+            sleep(CHECKPOINT_TIMEOUT).await;
+            loop {
+                if self.is_over_memory_budget() {
+                    self.skip_checkpoints();
+                }
+                sleep(CHECKPOINT_INTERVAL).await;
+            }
+        };
+        loop {
+            self.checkpoint_due.notified().await;
+            while !self.state.read().checkpoints.is_empty() {
+                sleep(CHECKPOINT_INTERVAL).await;
+                let write =
+                    self.run_write(|volume| volume.checkpoint(volume.must_expire_readers()));
+                tokio::select! { biased; _ = write => {}, () = skip_stalled_checkpoints() => {} }
+            }
+        }
+    }
+
+    async fn run_flushes(self: &Arc<Self>) {
+        loop {
+            self.flush_due.notified().await;
+            sleep(CHECKPOINT_INTERVAL).await;
+            while self.run_write(Self::flush_staged_pages).await.is_err() {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn run_syncs(self: &Arc<Self>) {
+        loop {
+            self.sync_due.notified().await;
+            sleep(SYNC_INTERVAL).await;
+            self.resize_hot_set();
+            let (_thread, volume) = (self.limits.syncs.acquire().await, self.clone());
+            let sync = move || {
+                volume.restore_disk_reserve();
+                volume.sync()
+            };
+            if run_blocking(sync).await.is_err() {
+                self.sync_due.notify_one();
+            }
+        }
+    }
+
+    async fn run_unmaps(self: &Arc<Self>) {
+        loop {
+            self.unmap_due.notified().await;
+            sleep(UNMAP_DELAY).await;
+            let volume = self.clone();
+            // A failure costs only memory, and the next sync repeats the call and reports it.
+            _ = run_blocking(move || volume.file.unmap_checksums()).await;
+        }
+    }
+
+    pub(crate) async fn run_disk_task(self: Arc<Self>) {
+        tokio::join!(
+            biased;
+            self.run_checkpoints(),
+            self.run_flushes(),
+            self.run_syncs(),
+            self.run_unmaps(),
+        );
+    }
+}

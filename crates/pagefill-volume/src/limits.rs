@@ -1,0 +1,151 @@
+//! What all volumes of a server share: memory, descriptors, disk space, threads and reads.
+
+use std::{
+    path::Path,
+    sync::{Arc, Weak},
+};
+
+use pagefill_storage::StorageError;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::{
+    Volume, VolumeError, descent::MAX_DESCENT_BYTES_IN_FLIGHT, file_cache::FileCache,
+    memory::PageMemory,
+};
+
+const FILL_READ_COUNT: usize = 192;
+const MAINTENANCE_READ_COUNT: usize = 64;
+const WRITEBACK_COUNT: usize = 4;
+/// Threads for background writes, and as many for syncs. Queries need the rest of the blocking pool.
+const DISK_THREAD_COUNT: usize = 16;
+const MAX_RESERVED_DISK_BYTES: u64 = 1 << 30;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ResourceBudget {
+    /// Memory for commits and fetched pages that are not in a file.
+    pub page_memory_bytes: u64,
+    /// How many volumes keep their files open, with two descriptors and one mapping each.
+    pub open_volume_count: usize,
+}
+
+impl Default for ResourceBudget {
+    fn default() -> Self {
+        Self {
+            page_memory_bytes: 1 << 30,
+            open_volume_count: 1024,
+        }
+    }
+}
+
+pub struct BackgroundLimits {
+    pub(crate) memory: PageMemory,
+    pub(crate) files: Arc<FileCache>,
+    volumes: Mutex<Vec<Weak<Volume>>>,
+    pub(crate) fill_reads: Semaphore,
+    /// Separate, or a standby's maintenance would queue behind every fill.
+    pub(crate) maintenance_reads: Semaphore,
+    pub(crate) installs: Semaphore,
+    /// Starting a writeback blocks its thread while the disk's queue is full.
+    pub(crate) writebacks: Semaphore,
+    pub(crate) writes: Semaphore,
+    pub(crate) syncs: Semaphore,
+    /// Bytes of cold descents in flight.
+    pub(crate) descent_bytes: Arc<Semaphore>,
+    disk_eviction_lock: Mutex<()>,
+}
+
+impl Default for BackgroundLimits {
+    fn default() -> Self {
+        Self::new(ResourceBudget::default())
+    }
+}
+
+/// Returns the free bytes of the disk of `directory`, and those that are kept for commits and misses.
+fn measure_disk_space(directory: &Path) -> Result<(u64, u64), StorageError> {
+    let usage = rustix::fs::statvfs(directory)
+        .map_err(|error| StorageError::for_path(directory)(error.into()))?;
+    let reserved_bytes = (usage.f_blocks * usage.f_frsize / 20).min(MAX_RESERVED_DISK_BYTES);
+    Ok((usage.f_bavail * usage.f_frsize, reserved_bytes))
+}
+
+impl BackgroundLimits {
+    pub fn new(budget: ResourceBudget) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            memory: PageMemory::new(budget.page_memory_bytes),
+            files: FileCache::new(budget.open_volume_count).into(),
+            volumes: Mutex::default(),
+            fill_reads: Semaphore::new(FILL_READ_COUNT),
+            maintenance_reads: Semaphore::new(MAINTENANCE_READ_COUNT),
+            installs: Semaphore::new(core_count.div_ceil(2).min(8)),
+            writebacks: Semaphore::new(WRITEBACK_COUNT),
+            writes: Semaphore::new(DISK_THREAD_COUNT),
+            syncs: Semaphore::new(DISK_THREAD_COUNT),
+            descent_bytes: Semaphore::new(MAX_DESCENT_BYTES_IN_FLIGHT).into(),
+            disk_eviction_lock: Mutex::default(),
+        }
+    }
+
+    /// Returns the memory that commits and fetched pages occupy until they are in a file.
+    pub fn count_page_bytes(&self) -> u64 {
+        self.memory.count_bytes()
+    }
+
+    pub(crate) fn register_volume(&self, volume: &Arc<Volume>) {
+        let mut volumes = self.volumes.lock();
+        if volumes.len() == volumes.capacity() {
+            volumes.retain(|volume| volume.strong_count() > 0);
+            let live_count = volumes.len();
+            volumes.reserve(live_count);
+        }
+        volumes.push(Arc::downgrade(volume));
+    }
+
+    /// Returns the volumes in descending order of `measure`, without those for which it is zero.
+    pub(crate) fn rank_volumes(&self, measure: impl Fn(&Volume) -> u64) -> Vec<Arc<Volume>> {
+        let mut volumes = Vec::from_iter(self.volumes.lock().iter().filter_map(Weak::upgrade));
+        volumes.retain(|volume| measure(volume) > 0);
+        volumes.sort_by_cached_key(|volume| std::cmp::Reverse(measure(volume)));
+        volumes
+    }
+
+    /// Fails if writing `byte_count` bytes in `directory` would leave too little for commits and misses.
+    pub fn check_disk_space(directory: &Path, byte_count: u64) -> Result<(), VolumeError> {
+        let (available_bytes, reserved_bytes) = measure_disk_space(directory)?;
+        let has_space = available_bytes >= reserved_bytes + byte_count;
+        has_space.then_some(()).ok_or(VolumeError::DiskFull {
+            available_bytes,
+            reserved_bytes,
+        })
+    }
+
+    /// Evicts cold pages once half of the reserve is used. It frees less than a fill needs to resume.
+    pub(crate) fn restore_disk_reserve(&self, directory: &Path) {
+        if let Some(_evicting) = self.disk_eviction_lock.try_lock()
+            && let Ok((available_bytes, reserved_bytes)) = measure_disk_space(directory)
+            && available_bytes < reserved_bytes / 2
+        {
+            let page_count = self.evict_cold_pages(reserved_bytes * 3 / 4 - available_bytes);
+            metrics::counter!("pagefill_evicted_pages_total").increment(page_count);
+        }
+    }
+
+    /// Frees up to `byte_count` bytes of disk space outside the working sets, from the largest
+    /// volumes first, so that few become incomplete. Returns the number of evicted pages.
+    pub fn evict_cold_pages(&self, mut byte_count: u64) -> u64 {
+        let mut total_count = 0;
+        let measure =
+            |volume: &Volume| (volume.page_size).to_byte_count(volume.count_present_pages());
+        for volume in self.rank_volumes(measure) {
+            let max_count = byte_count / volume.page_size.get() as u64;
+            if max_count > 0
+                && let Ok(page_count) = volume.evict_cold_pages(max_count)
+            {
+                byte_count -= volume.page_size.to_byte_count(page_count);
+                total_count += page_count;
+            }
+        }
+        total_count
+    }
+}

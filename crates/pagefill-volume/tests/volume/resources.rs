@@ -1,0 +1,184 @@
+//! Memory, descriptors and disk space, on healthy and failing disks.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefill_volume::{BackgroundLimits, ResourceBudget};
+
+use crate::{faulty_disk::*, server::*, support::*};
+
+const MEMORY_BYTES: u64 = 256 << 10;
+
+fn create_limits(budget: ResourceBudget) -> Arc<BackgroundLimits> {
+    Arc::new(BackgroundLimits::new(budget))
+}
+
+fn limit_memory() -> Arc<BackgroundLimits> {
+    create_limits(ResourceBudget {
+        page_memory_bytes: MEMORY_BYTES,
+        ..ResourceBudget::default()
+    })
+}
+
+async fn commit_pages(owner: &mut Owner, page_count: usize) {
+    let pages = owner.get_pages();
+    let write = pages.generate_write(page_count, pages.count_pages());
+    owner.commit(&write, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_sync_drops_exactly_the_unsynced_pages() {
+    for error_number in [libc::ENOSPC, libc::EIO] {
+        let mut owner = create_owner(1000).await;
+        let server = Server::start_owner(&mut owner, &Disk::new()).await;
+        server.check_filled_file(&owner).await;
+        let old_disk = server.copy_disk();
+        let write = (owner.get_pages()).generate_write(20, owner.get_pages().count_pages());
+        server.commit(&mut owner, &write).await;
+        let fault = inject_fault(&server.directory, DiskFault::Sync(error_number));
+        assert!(server.volume.checkpoint_and_sync().await.is_err());
+        drop(fault);
+        // The kernel has dropped the writes to both files.
+        let path = server.volume.get_status().path;
+        std::fs::write(path, &old_disk["database.sqlite"]).unwrap();
+        std::fs::write(server.directory.join("checksums"), &old_disk["checksums"]).unwrap();
+        server.check_reads(&owner).await;
+        assert_eq!(
+            server.volume.count_missing_pages(),
+            write.pages.len() as u64
+        );
+        server.check_filled_file(&owner).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_on_a_failed_disk_stay_within_one_budget_and_serve_misses() {
+    let (mut owner, limits) = (create_owner(5000).await, limit_memory());
+    let (mut servers, mut faults) = (Vec::new(), Vec::new());
+    for _ in 0..4 {
+        let server = Server::start_with_limits(&owner, &limits).await;
+        server.volume.maintain_working_set().await.unwrap();
+        faults.push(inject_fault(&server.directory, DiskFault::Write(libc::EIO)));
+        servers.push(server);
+    }
+    for _ in 0..20 {
+        commit_pages(&mut owner, 50).await;
+        for server in &servers {
+            server.log.catch_up(4, PRIORITY).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        assert!(limits.count_page_bytes() <= MEMORY_BYTES);
+    }
+    assert!(u64::from(owner.get_pages().count_pages()) * 512 > 2 * MEMORY_BYTES);
+    for server in &servers {
+        server.check_reads(&owner).await;
+        assert!(limits.count_page_bytes() <= MEMORY_BYTES);
+        assert!(server.volume.fill().await.is_err());
+        assert!(server.volume.get_status().disk_error.is_some());
+    }
+    drop(faults);
+    for server in &servers {
+        server.check_filled_file(&owner).await;
+        assert_eq!(server.volume.get_status().disk_error, None);
+    }
+    assert_eq!(limits.count_page_bytes(), 0);
+}
+
+#[tokio::test]
+async fn follower_on_a_stalled_disk_returns_to_its_budget() {
+    let (mut owner, limits) = (create_owner(5000).await, limit_memory());
+    let server = Server::start_with_limits(&owner, &limits).await;
+    server.check_filled_file(&owner).await;
+    let fault = inject_fault(&server.directory, DiskFault::Stall);
+    for _ in 0..10 {
+        commit_pages(&mut owner, 100).await;
+    }
+    server.log.catch_up(16, PRIORITY).await.unwrap();
+    assert!(limits.count_page_bytes() > MEMORY_BYTES && server.volume.is_over_memory_budget());
+    let wait_for_budget = async {
+        while limits.count_page_bytes() > MEMORY_BYTES {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(60), wait_for_budget).await;
+    result.expect("the changes are still in memory");
+    commit_pages(&mut owner, 100).await;
+    server.log.catch_up(4, PRIORITY).await.unwrap();
+    drop(fault);
+    server.check_filled_file(&owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn memory_pressure_expires_only_the_readers_that_cause_it() {
+    let (mut owner, limits) = (create_owner(5000).await, limit_memory());
+    let quiet = Server::start_with_limits(&owner, &limits).await;
+    let busy = Server::start_with_limits(&owner, &limits).await;
+    let snapshots = [&quiet, &busy].map(|server| server.volume.begin_snapshot());
+    commit_pages(&mut owner, 3).await;
+    quiet.log.catch_up(4, PRIORITY).await.unwrap();
+    for _ in 0..5 {
+        commit_pages(&mut owner, 100).await;
+    }
+    busy.log.catch_up(8, PRIORITY).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let is_valid = snapshots.map(|snapshot| snapshot.read_page(1, &mut [0; 512]).is_ok());
+    assert_eq!(is_valid, [true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn volumes_share_a_bounded_set_of_descriptors_and_mappings() {
+    let mut owner = create_owner(100).await;
+    let limits = create_limits(ResourceBudget {
+        open_volume_count: 3,
+        ..ResourceBudget::default()
+    });
+    let mut servers = Vec::new();
+    for _ in 0..12 {
+        servers.push(Server::start_with_limits(&owner, &limits).await);
+    }
+    for _ in 0..2 {
+        commit_pages(&mut owner, 3).await;
+        for server in &servers {
+            server.log.catch_up(4, PRIORITY).await.unwrap();
+            server.check_filled_file(&owner).await;
+        }
+        for server in &servers {
+            server.check_reads(&owner).await;
+            assert!(server.volume.is_complete() && server.volume.measure_disk_usage() > 0);
+        }
+    }
+    let count_uses = |text: &str| -> usize {
+        let directories = servers
+            .iter()
+            .map(|server| server.directory.to_str().unwrap());
+        directories.map(|path| text.matches(path).count()).sum()
+    };
+    let descriptors = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let paths = descriptors.flat_map(|entry| std::fs::read_link(entry.path()));
+    assert_eq!(count_uses(&format!("{:?}", Vec::from_iter(paths))), 2 * 3);
+    let mappings = std::fs::read_to_string("/proc/self/maps").unwrap();
+    assert_eq!(count_uses(&mappings), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disk_evicts_cold_pages_of_the_largest_volume() {
+    let (small_owner, large_owner) = (create_owner(1000).await, create_owner(10_000).await);
+    let limits = Arc::<BackgroundLimits>::default();
+    let small = Server::start_with_limits(&small_owner, &limits).await;
+    let large = Server::start_with_limits(&large_owner, &limits).await;
+    small.check_filled_file(&small_owner).await;
+    large.check_filled_file(&large_owner).await;
+    let hot_page = large_owner.get_pages().count_pages() - 1;
+    large.volume.record_hot_pages([hot_page]);
+    let used_bytes = large.volume.measure_disk_usage();
+
+    assert_eq!(
+        limits.evict_cold_pages(used_bytes / 2),
+        used_bytes / 2 / 512
+    );
+    assert!(large.volume.measure_disk_usage() < used_bytes * 2 / 3);
+    assert!(large.volume.get_status().path.ends_with("pages.incomplete"));
+    let hot_read = (large.volume.begin_snapshot()).read_page(hot_page, &mut [0; 512]);
+    assert!(hot_read.unwrap().is_some() && small.volume.is_complete());
+    large.check_reads(&large_owner).await;
+    large.check_filled_file(&large_owner).await;
+}
