@@ -15,8 +15,7 @@ use crate::dataset::{Template, TemplateSpec};
 use crate::operations::run_concurrently;
 use crate::tenant::Tenant;
 
-const TEMPLATE_BUCKET: &str = "bench-templates";
-const DESCRIPTION_BUCKET: &str = "bench-descriptions";
+const DESCRIPTION_BUCKET: &str = "template-descriptions";
 const MEDIAN_TENANT_BYTES: u64 = 1_000_000_000;
 /// The standard deviation of the natural logarithm of tenant sizes.
 const TENANT_SIZE_SIGMA: f64 = 1.2;
@@ -50,9 +49,8 @@ pub struct CatalogOptions {
 
 /// The buckets of one store: the templates, their descriptions, and the tenants under test.
 pub struct Catalog {
-    pub descriptions: Bucket,
+    descriptions: Bucket,
     pub tenants: Bucket,
-    templates: Bucket,
     location: StoreLocation,
     options: CatalogOptions,
 }
@@ -62,10 +60,22 @@ impl Catalog {
         Self {
             descriptions: Bucket::new(&location.endpoint, DESCRIPTION_BUCKET),
             tenants: Bucket::new(&location.endpoint, &location.bucket),
-            templates: Bucket::new(&location.endpoint, TEMPLATE_BUCKET),
             location: location.clone(),
             options: options.clone(),
         }
+    }
+
+    fn open_template_bucket(&self, name: &str) -> Bucket {
+        Bucket::new(&self.location.endpoint, &format_template_bucket(name))
+    }
+
+    /// Returns the template of `spec` if it has been prepared.
+    pub async fn find_template(&self, spec: TemplateSpec) -> Result<Option<Template>> {
+        let description = self.descriptions.get_text(&format!("{spec}.json")).await?;
+        Ok(description
+            .as_deref()
+            .map(serde_json::from_str)
+            .transpose()?)
     }
 
     /// Generates, imports and ages those of `specs` that the store does not hold yet.
@@ -78,9 +88,9 @@ impl Catalog {
         let mut templates = Vec::new();
         for spec in specs {
             let key = format!("{spec}.json");
-            let description = self.descriptions.get_text(&key).await?;
-            templates.push(match description.filter(|_| !self.options.reimport) {
-                Some(description) => serde_json::from_str(&description)?,
+            let prepared = self.find_template(*spec).await?;
+            templates.push(match prepared.filter(|_| !self.options.reimport) {
+                Some(template) => template,
                 None => {
                     self.descriptions.delete_prefix(&key).await?;
                     let template = self.import_template(*spec, serve_arguments, work_directory);
@@ -109,13 +119,11 @@ impl Catalog {
         let mut template = generation.await??;
         let name = spec.to_string();
         let location = StoreLocation {
-            bucket: TEMPLATE_BUCKET.to_owned(),
+            bucket: format_template_bucket(&name),
             ..self.location.clone()
         };
         let start = Instant::now();
-        self.templates
-            .delete_prefix(&format_tenant_prefix(&name))
-            .await?;
+        self.open_template_bucket(&name).delete_prefix("").await?;
         location.import_tenant(&name, &path).await?;
         tracing::info!("imported {name} in {:.1?}", start.elapsed());
 
@@ -123,7 +131,7 @@ impl Catalog {
             return Ok(template);
         }
         template.dataset.aged_order_count = self.options.aging_writes;
-        let mut server = Server::new(&location, work_directory, "aging", "aging");
+        let mut server = Server::new(&location, work_directory, &format!("aging-{name}"), "aging");
         server.arguments = serve_arguments.to_vec();
         server.start().await?;
         let result = age_backup(&server, &name, &template).await;
@@ -135,8 +143,12 @@ impl Catalog {
 
     /// Returns the size of the objects of `template`, which each clone also has.
     pub async fn measure_stored_bytes(&self, template: &Template) -> Result<u64> {
-        let prefix = format_tenant_prefix(&template.spec.to_string());
-        let objects = self.templates.list_objects(&prefix).await?;
+        let name = template.spec.to_string();
+        let prefix = format_tenant_prefix(&name);
+        let objects = self
+            .open_template_bucket(&name)
+            .list_objects(&prefix)
+            .await?;
         Ok(objects.iter().map(|object| object.size).sum())
     }
 
@@ -166,7 +178,8 @@ impl Catalog {
 
     async fn copy_template(&self, source: &str, names: &[&str]) -> Result<()> {
         let source_prefix = format_tenant_prefix(source);
-        let objects = self.templates.list_objects(&source_prefix).await?;
+        let source_bucket = self.open_template_bucket(source);
+        let objects = source_bucket.list_objects(&source_prefix).await?;
         ensure!(!objects.is_empty(), "no objects under {source_prefix}");
         let copies = objects
             .iter()
@@ -174,11 +187,16 @@ impl Catalog {
         let copies = run_concurrently(copies, async |(object, name)| {
             let key = format_tenant_prefix(name) + &object.key[source_prefix.len()..];
             self.tenants
-                .copy_object(&self.templates, &object.key, &key)
+                .copy_object(&source_bucket, &object.key, &key)
                 .await
         });
         copies.await.map(drop)
     }
+}
+
+/// Each template has its own bucket, so that servers which age them concurrently form no cluster.
+fn format_template_bucket(name: &str) -> String {
+    format!("template-{name}")
 }
 
 /// Applies the template's aging writes, and stops `server` so that the tenant has no owner.

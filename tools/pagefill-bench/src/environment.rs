@@ -12,7 +12,7 @@ use pagefill_testkit::{Cluster, Server, Store};
 
 use crate::catalog::{Catalog, CatalogOptions, describe_tenant};
 use crate::dataset::{Template, TemplateSpec};
-use crate::operations::Servers;
+use crate::operations::{Durability, Servers};
 use crate::report::StoreUsage;
 use crate::tenant::Tenant;
 use crate::tokens::Tokens;
@@ -50,6 +50,9 @@ pub struct Options {
     /// Templates as [SCHEMA:]SIZE, such as 30GB,fts5:500MB [default: depends on the scenario]
     #[arg(long, global = true, value_delimiter = ',')]
     pub templates: Vec<TemplateSpec>,
+    /// The durability level of every tenant
+    #[arg(long, global = true, default_value = "bucket")]
+    pub durability: Durability,
     /// Each server's link to the store [default: 125; 1250 for `scan`]
     #[arg(long, global = true)]
     pub client_mb_per_s: Option<u64>,
@@ -124,7 +127,7 @@ impl Options {
 }
 
 /// Returns `path`, or else the `pagefill` beside this program.
-fn locate_binary(path: Option<PathBuf>) -> Result<PathBuf> {
+pub fn locate_binary(path: Option<PathBuf>) -> Result<PathBuf> {
     let path = path.unwrap_or(std::env::current_exe()?.with_file_name("pagefill"));
     ensure!(
         path.is_file(),
@@ -222,7 +225,7 @@ impl Environment {
         Ok(Deployment {
             cluster: Cluster::new(&self.store.location, &self.run_directory, arguments),
             tenants,
-            request_timeout: self.options.request_timeout,
+            options: self.options.clone(),
         })
     }
 
@@ -257,7 +260,7 @@ impl Environment {
 pub struct Deployment {
     pub cluster: Cluster,
     pub tenants: Vec<Arc<Tenant>>,
-    request_timeout: Duration,
+    options: Options,
 }
 
 impl Deployment {
@@ -273,7 +276,7 @@ impl Deployment {
         let first_index = self.cluster.servers.len();
         self.cluster.add_servers(&rack_names).await?;
         let urls = self.cluster.servers[first_index..].iter().map(Server::url);
-        Servers::new(urls, self.request_timeout, &Tokens::default())
+        Servers::new(urls, &self.options, &Tokens::default())
     }
 }
 

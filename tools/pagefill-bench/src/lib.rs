@@ -3,6 +3,7 @@
 //! No product code is linked, so one build of this crate can time any commit.
 
 pub mod bucket;
+pub mod campaign;
 pub mod catalog;
 pub mod dataset;
 pub mod environment;
@@ -13,3 +14,4 @@ pub mod scenario;
 pub mod tenant;
 pub mod tokens;
 pub mod traffic;
+pub mod workload;

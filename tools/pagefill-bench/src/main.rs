@@ -5,10 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Parser, Subcommand};
+use pagefill_bench::campaign;
 use pagefill_bench::environment::{Environment, Options};
 use pagefill_bench::report::Report;
 use pagefill_bench::scenario::{
-    cold_open, commit, failover, fill, fleet, footprint, miss_under_fill, scan,
+    cold_open, commit, failover, fill, footprint, miss_under_fill, scan,
 };
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -41,14 +42,14 @@ enum Command {
     MissUnderFill(miss_under_fill::Arguments),
     /// Times the fill and the eager restore of one tenant
     Fill(fill::Arguments),
-    /// Times durable commits on one tenant
+    /// Times commits, interactive transactions and reads beside writes, and counts store requests
     Commit(commit::Arguments),
     /// Measures the memory of servers that own many tenants and are standbys for as many
     Memory(footprint::MemoryArguments),
     /// Measures the CPU and store requests of idle servers, and the effect of a stall
     Idle(footprint::IdleArguments),
-    /// Drives a store and servers that run on other machines
-    Fleet(fleet::Arguments),
+    /// Loses racks of a cluster on several hosts; start it on each of them with the same arguments
+    Campaign(Box<campaign::Arguments>),
     /// Generates the SQLite files of --templates
     Generate,
     /// Generates, imports and ages --templates, for later runs
@@ -73,7 +74,7 @@ async fn run_command(command: Command, options: &Options) -> Result<Report> {
         Command::Commit(arguments) => return commit::run(options, &arguments).await,
         Command::Memory(arguments) => return footprint::measure_memory(options, &arguments).await,
         Command::Idle(arguments) => return footprint::measure_idle(options, &arguments).await,
-        Command::Fleet(arguments) => return fleet::run(options, &arguments).await,
+        Command::Campaign(arguments) => return campaign::run(options, &arguments).await,
         Command::Generate => {
             ensure!(!options.templates.is_empty(), "--templates is required");
             for &spec in &options.templates {

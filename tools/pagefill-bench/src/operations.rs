@@ -4,13 +4,14 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_testkit::{
     AdminClient, HranaClient, TenantStatus, build_authorized_client, build_http_client, wait_until,
 };
 use tokio::time::{Instant, sleep};
 
+use crate::environment::Options;
 use crate::tenant::{RequestKind, Tenant};
 use crate::tokens::Tokens;
 use crate::traffic::{Outcome, PlannedRequest, Sample};
@@ -56,6 +57,13 @@ async fn retry_step<T, F: Future<Output = Result<T>>>(mut step: impl FnMut() -> 
     step().await
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    Bucket,
+    Replicated,
+}
+
 #[derive(serde::Deserialize)]
 struct ListedTenant {
     name: String,
@@ -69,36 +77,57 @@ pub struct Servers {
     /// Clients for timed requests.
     pub clients: Arc<[HranaClient]>,
     setup_clients: Vec<(HranaClient, AdminClient)>,
+    admin_http: reqwest::Client,
+    urls: Vec<String>,
     max_concurrency: usize,
+    durability: Durability,
 }
 
 impl Servers {
     pub fn new(
         urls: impl IntoIterator<Item = String>,
-        timeout: Duration,
+        options: &Options,
         tokens: &Tokens,
     ) -> Result<Self> {
-        let (http, setup_http) = (build_http_client(timeout), build_http_client(SETUP_TIMEOUT));
+        let (http, setup_http) = (
+            build_http_client(options.request_timeout),
+            build_http_client(SETUP_TIMEOUT),
+        );
         let admin_http = build_authorized_client(SETUP_TIMEOUT, tokens.admin.as_deref())?;
-        let create_clients = |url: String| {
+        let create_clients = |url: &String| {
             let [timed, setup] = [&http, &setup_http].map(|http| {
-                HranaClient::with_http_client(http.clone(), &url)
-                    .with_tokens(tokens.tenants.clone())
+                HranaClient::with_http_client(http.clone(), url).with_tokens(tokens.tenants.clone())
             });
             (
                 timed,
                 (
                     setup,
-                    AdminClient::with_http_client(admin_http.clone(), &url),
+                    AdminClient::with_http_client(admin_http.clone(), url),
                 ),
             )
         };
-        let (clients, setup_clients): (Vec<_>, _) = urls.into_iter().map(create_clients).unzip();
+        let urls: Vec<_> = urls.into_iter().collect();
+        let (clients, setup_clients): (Vec<_>, _) = urls.iter().map(create_clients).unzip();
         Ok(Self {
             clients: clients.into(),
             setup_clients,
+            admin_http,
+            urls,
             max_concurrency: STORE_CONCURRENCY,
+            durability: options.durability,
         })
+    }
+
+    /// Returns the servers whose index satisfies `predicate`, with the same connection pools.
+    pub fn filter_by_index(&self, predicate: impl Fn(usize) -> bool) -> Self {
+        let indexes = || (0..self.urls.len()).filter(|&index| predicate(index));
+        Self {
+            clients: indexes().map(|i| self.clients[i].clone()).collect(),
+            setup_clients: indexes().map(|i| self.setup_clients[i].clone()).collect(),
+            admin_http: self.admin_http.clone(),
+            urls: indexes().map(|i| self.urls[i].clone()).collect(),
+            ..*self
+        }
     }
 
     /// Limits the untimed requests in flight to `max_concurrency`.
@@ -117,7 +146,7 @@ impl Servers {
         &self.select_setup_clients().1
     }
 
-    async fn run_for_each<I: IntoIterator<Item: Copy>, T, F: Future<Output = Result<T>>>(
+    pub async fn run_for_each<I: IntoIterator<Item: Copy>, T, F: Future<Output = Result<T>>>(
         &self,
         items: I,
         operation: impl Fn(I::Item) -> F,
@@ -127,7 +156,23 @@ impl Servers {
         run_with_limit(limit, items, |item| retry_step(move || operation(item))).await
     }
 
-    /// Opens each tenant with a schema read, and pauses its fill if `pause_fill` is set.
+    async fn set_durability(&self, tenant: &str) -> Result<()> {
+        let server_url = &self.urls[fastrand::usize(..self.urls.len())];
+        let request = self
+            .admin_http
+            .patch(format!("{server_url}/admin/v1/tenants/{tenant}"));
+        let body = serde_json::json!({"durability": self.durability});
+        let response = request.json(&body).send().await?;
+        let status = response.status();
+        let text = response.text().await?;
+        ensure!(
+            status.is_success(),
+            "PATCH of {tenant} with {body} returned {status}: {text}"
+        );
+        Ok(())
+    }
+
+    /// Opens each tenant with a schema read, sets its durability level, and pauses its fill if `pause_fill` is set.
     pub async fn open_tenants(&self, tenants: &[Arc<Tenant>], pause_fill: bool) -> Result<()> {
         let opens = self.run_for_each(tenants, async |tenant| {
             let (client, admin) = self.select_setup_clients();
@@ -137,6 +182,9 @@ impl Servers {
             result.with_context(|| format!("cannot open {}", tenant.name))?;
             if pause_fill {
                 admin.run_action(&tenant.name, "fill/pause").await?;
+            }
+            if self.durability != Durability::Bucket {
+                self.set_durability(&tenant.name).await?;
             }
             Ok(())
         });
@@ -149,16 +197,20 @@ impl Servers {
         actions.await.map(drop)
     }
 
+    /// Returns the status of every tenant that has an owner, by name.
+    pub async fn list_statuses(&self) -> Result<HashMap<String, TenantStatus>> {
+        let statuses = retry_step(|| self.select_admin().list_tenants()).await?;
+        let parse = || serde_json::from_value::<Vec<ListedTenant>>(statuses);
+        let entries = tokio::task::spawn_blocking(parse).await??.into_iter();
+        let owned = entries.filter(|entry| entry.status.owner.is_some());
+        Ok(owned.map(|entry| (entry.name, entry.status)).collect())
+    }
+
     pub async fn get_statuses(&self, tenants: &[Arc<Tenant>]) -> Result<Vec<TenantStatus>> {
-        let mut listed = HashMap::new();
-        if self.clients.len() >= MIN_LISTING_SERVER_COUNT {
-            let statuses = retry_step(|| self.select_admin().list_tenants()).await?;
-            let entries: Vec<ListedTenant> = serde_json::from_value(statuses)?;
-            let owned = entries
-                .into_iter()
-                .filter(|entry| entry.status.owner.is_some());
-            listed.extend(owned.map(|entry| (entry.name, entry.status)));
-        }
+        let listed = match self.clients.len() >= MIN_LISTING_SERVER_COUNT {
+            true => self.list_statuses().await?,
+            false => HashMap::new(),
+        };
         self.run_for_each(tenants, async |tenant| match listed.get(&tenant.name) {
             Some(status) => Ok(status.clone()),
             None => self.select_admin().get_tenant(&tenant.name).await,
@@ -201,6 +253,21 @@ impl Servers {
         Ok(())
     }
 
+    /// Sends each of `requests` once, untimed. Fails unless every answer is correct.
+    pub async fn send_untimed(&self, requests: &[PlannedRequest]) -> Result<()> {
+        let outcomes = self.run_for_each(requests, async |request| {
+            match request.send(&self.clients).await.outcome {
+                Outcome::Error(message) => bail!(message),
+                outcome => Ok(outcome),
+            }
+        });
+        let mut outcomes = outcomes.await?.into_iter();
+        match outcomes.find(|outcome| *outcome != Outcome::Correct) {
+            Some(outcome) => bail!("{outcome:?}"),
+            None => Ok(()),
+        }
+    }
+
     /// Reads each distinct key of `requests` once.
     pub async fn preload_keys(
         &self,
@@ -209,24 +276,11 @@ impl Servers {
         let mut keys = HashSet::new();
         let distinct = requests
             .filter(|request| keys.insert((request.tenant.rank, request.ordinal, request.kind)));
-        let reads = self.run_for_each(distinct, async |request| {
-            let mut read = request.clone();
-            if read.kind.is_write() {
-                read.kind = RequestKind::IndexedRead;
-            }
-            match read.send(&self.clients).await.outcome {
-                Outcome::Error(message) => bail!(message),
-                outcome => Ok(outcome),
-            }
-        });
-        match reads
-            .await?
-            .into_iter()
-            .find(|outcome| *outcome != Outcome::Correct)
-        {
-            Some(outcome) => bail!("{outcome:?}"),
-            None => Ok(()),
+        let mut reads: Vec<_> = distinct.cloned().collect();
+        for read in reads.iter_mut().filter(|read| read.kind.is_write()) {
+            read.kind = RequestKind::IndexedRead;
         }
+        self.send_untimed(&reads).await
     }
 
     /// Reads back every row that was written, so that a lost write shows as a wrong answer.

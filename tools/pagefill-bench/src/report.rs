@@ -85,6 +85,8 @@ pub struct Report {
     /// Other quantities, with one value for each round, tenant or server.
     pub values: BTreeMap<String, Vec<f64>>,
     pub counts: BTreeMap<String, u64>,
+    /// Numerators and denominators, which may come from different hosts and are summed separately.
+    pub ratios: BTreeMap<String, (f64, f64)>,
 }
 
 impl Report {
@@ -106,6 +108,11 @@ impl Report {
         *self.counts.entry(name.to_owned()).or_default() += count as u64;
     }
 
+    pub fn add_ratio(&mut self, name: &str, numerator: f64, denominator: f64) {
+        let ratio = self.ratios.entry(name.to_owned()).or_default();
+        *ratio = (ratio.0 + numerator, ratio.1 + denominator);
+    }
+
     /// Records the store's requests and bytes for each of `request_count` client requests.
     pub fn add_store_usage(&mut self, name: &str, usage: StoreUsage, request_count: usize) {
         for (unit, total) in [("requests", usage.request_count), ("MB", usage.megabytes)] {
@@ -124,6 +131,9 @@ impl Report {
         }
         for (name, count) in other.counts {
             self.add_count(&name, count as usize);
+        }
+        for (name, (numerator, denominator)) in other.ratios {
+            self.add_ratio(&name, numerator, denominator);
         }
     }
 
@@ -154,7 +164,8 @@ impl fmt::Display for Report {
             .samples
             .keys()
             .chain(self.values.keys())
-            .chain(self.counts.keys());
+            .chain(self.counts.keys())
+            .chain(self.ratios.keys());
         let width = names.map(String::len).max().unwrap_or(0).max(12);
         let mut write_row = |name: &str, cells: &[String]| {
             let cells: Vec<_> = cells.iter().map(|cell| format!("{cell:>10}")).collect();
@@ -183,6 +194,9 @@ impl fmt::Display for Report {
         }
         for (name, count) in &self.counts {
             write_row(name, &[count.to_string()])?;
+        }
+        for (name, (numerator, denominator)) in &self.ratios {
+            write_row(name, &[format!("{:.2}", numerator / denominator)])?;
         }
         let samples = self.samples.values().flatten();
         let mut failures: Vec<_> = samples

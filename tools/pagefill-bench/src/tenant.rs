@@ -10,8 +10,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::dataset::{ITEMS_PER_ORDER, ORDER_COLUMNS, Template};
 
-/// Benchmark writes use the Unix time in microseconds as version, which is far above this.
-const MAX_INITIAL_VERSION: u64 = 1_000;
 const READ_BATCH_LENGTH: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,13 +32,17 @@ pub enum RequestKind {
     ReadThenWrite,
     /// The same transaction, with a request for each statement and one for the commit.
     InteractiveWrite,
+    /// A transaction in one request: an indexed read, and writes of that order and an unrelated one.
+    MultiWrite,
+    /// One row of `customers`, which no request writes.
+    CustomerRead,
 }
 
 impl RequestKind {
     pub fn is_write(self) -> bool {
         matches!(
             self,
-            Self::Write | Self::ReadThenWrite | Self::InteractiveWrite
+            Self::Write | Self::ReadThenWrite | Self::InteractiveWrite | Self::MultiWrite
         )
     }
 }
@@ -50,13 +52,15 @@ pub struct Request {
     pub statements: Vec<Statement>,
     kind: RequestKind,
     ordinal: u64,
-    written_version: u64,
+    /// The ordinal and new version of each update, which are the last statements.
+    updates: Vec<(u64, u64)>,
     /// For each order that may be read, the newest version acknowledged before this request.
     minimum_versions: Vec<(u64, u64)>,
 }
 
 #[derive(Default)]
 struct WriteHistory {
+    /// In ascending order.
     attempted_versions: Vec<u64>,
     acknowledged_version: u64,
 }
@@ -66,8 +70,6 @@ pub struct Tenant {
     /// Position in the order of decreasing traffic.
     pub rank: usize,
     pub template: Template,
-    /// Versions below this may come from an earlier run, whose history is unknown.
-    first_tracked_version: u64,
     histories: Mutex<HashMap<u64, WriteHistory>>,
 }
 
@@ -82,15 +84,8 @@ impl Tenant {
             name,
             rank,
             template,
-            first_tracked_version: 0,
             histories: Mutex::default(),
         }
-    }
-
-    /// Accepts row versions that earlier runs wrote. Their contents are still checked.
-    pub fn accept_earlier_writes(mut self) -> Self {
-        self.first_tracked_version = get_unix_microseconds();
-        self
     }
 
     pub fn list_written_ordinals(&self) -> Vec<u64> {
@@ -123,18 +118,36 @@ impl Tenant {
         };
         let minimum_versions = ordinals.iter().copied().map(get_minimum_version).collect();
 
-        let select = |source: &str, column: &str, argument: Value| {
+        let select = |columns: &str, source: &str, column: &str, argument: Value| {
             let condition = dataset.schema.format_lookup_condition(column);
             Statement::new(
-                format!("SELECT {ORDER_COLUMNS}{source} WHERE {condition}"),
+                format!("SELECT {columns} FROM {source} WHERE {condition}"),
                 [argument],
             )
         };
         let customer_id = || dataset.get_customer_id(ordinal);
-        let indexed_read =
-            |ordinal| select(" FROM orders", "reference", dataset.get_reference(ordinal));
-        let list = || select(" FROM orders", "customer_id", customer_id());
-        let mut written_version = 0;
+        let indexed_read = |ordinal| {
+            select(
+                ORDER_COLUMNS,
+                "orders",
+                "reference",
+                dataset.get_reference(ordinal),
+            )
+        };
+        let list = || select(ORDER_COLUMNS, "orders", "customer_id", customer_id());
+        let customer_read = || {
+            let sql = "SELECT id, profile FROM customers WHERE id = ?";
+            Statement::new(sql, [customer_id()])
+        };
+        let mut updates = Vec::new();
+        let mut update = |ordinal| {
+            let versions = &mut histories.entry(ordinal).or_default().attempted_versions;
+            let next_version = versions.last().map_or(0, |version| version + 1);
+            let version = get_unix_microseconds().max(next_version);
+            versions.push(version);
+            updates.push((ordinal, version));
+            dataset.build_update(ordinal, version)
+        };
         let statements = match kind {
             RequestKind::RowidRead => {
                 let sql = format!("SELECT {ORDER_COLUMNS} FROM orders WHERE id = ?");
@@ -144,32 +157,29 @@ impl Tenant {
             RequestKind::ReadBatch => ordinals.into_iter().map(indexed_read).collect(),
             RequestKind::List => vec![list()],
             RequestKind::Join => {
-                let source = ", position, note FROM orders JOIN items ON order_id = id";
-                vec![select(source, "customer_id", customer_id())]
+                // A large body is returned once, not with each item.
+                let columns =
+                    ORDER_COLUMNS.replace("body", "iif(position = 0, body, ''), position, note");
+                let source = "orders JOIN items ON order_id = id";
+                vec![select(&columns, source, "customer_id", customer_id())]
             }
-            RequestKind::MultiStatement => {
-                let sql = "SELECT id, profile FROM customers WHERE id = ?";
-                vec![
-                    indexed_read(ordinal),
-                    Statement::new(sql, [customer_id()]),
-                    list(),
-                ]
+            RequestKind::CustomerRead => vec![customer_read()],
+            RequestKind::MultiStatement => vec![indexed_read(ordinal), customer_read(), list()],
+            RequestKind::Write => vec![update(ordinal)],
+            RequestKind::ReadThenWrite | RequestKind::InteractiveWrite => {
+                vec![indexed_read(ordinal), update(ordinal)]
             }
-            RequestKind::Write | RequestKind::ReadThenWrite | RequestKind::InteractiveWrite => {
-                let versions = &mut histories.entry(ordinal).or_default().attempted_versions;
-                let next_version = versions.last().map_or(0, |version| version + 1);
-                written_version = get_unix_microseconds().max(next_version);
-                versions.push(written_version);
-                let read = (kind != RequestKind::Write).then(|| indexed_read(ordinal));
-                let update = dataset.build_update(ordinal, written_version);
-                read.into_iter().chain([update]).collect()
+            RequestKind::MultiWrite => {
+                let mut statements = vec![indexed_read(ordinal), update(ordinal)];
+                statements.extend(self.list_batch_ordinals(ordinal).take(1).map(update));
+                statements
             }
         };
         Request {
             statements,
             kind,
             ordinal,
-            written_version,
+            updates,
             minimum_versions,
         }
     }
@@ -185,7 +195,13 @@ impl Tenant {
                 .map(|ordinal| (ordinal, None))
                 .collect::<Vec<_>>()
         };
+        let check_customer = |result: &StatementResult| {
+            let is_correct = result.rows == [dataset.build_customer(ordinal)];
+            ensure!(is_correct, "wrong customer for order {ordinal}");
+            Ok(())
+        };
         match request.kind {
+            RequestKind::CustomerRead => check_customer(&results[0]),
             RequestKind::RowidRead | RequestKind::IndexedRead => {
                 self.check_rows(request, &results[0], &single_row)
             }
@@ -196,8 +212,7 @@ impl Tenant {
                 self.check_rows(request, &results[0], &expected)
             }
             RequestKind::MultiStatement => {
-                let is_correct = results[1].rows == [dataset.build_customer(ordinal)];
-                ensure!(is_correct, "wrong customer for order {ordinal}");
+                check_customer(&results[1])?;
                 self.check_rows(request, &results[0], &single_row)?;
                 self.check_rows(request, &results[2], &list_rows())
             }
@@ -205,16 +220,18 @@ impl Tenant {
                 .try_for_each(|(ordinal, result)| {
                     self.check_rows(request, result, &[(ordinal, None)])
                 }),
-            RequestKind::Write => self.check_write(request, &results[0]),
-            RequestKind::ReadThenWrite | RequestKind::InteractiveWrite => {
+            RequestKind::Write => self.check_write(request.updates[0], &results[0]),
+            RequestKind::ReadThenWrite
+            | RequestKind::InteractiveWrite
+            | RequestKind::MultiWrite => {
                 self.check_rows(request, &results[0], &single_row)?;
-                self.check_write(request, &results[1])
+                (request.updates.iter().zip(&results[1..]))
+                    .try_for_each(|(&update, result)| self.check_write(update, result))
             }
         }
     }
 
-    fn check_write(&self, request: &Request, result: &StatementResult) -> Result<()> {
-        let (ordinal, version) = (request.ordinal, request.written_version);
+    fn check_write(&self, (ordinal, version): (u64, u64), result: &StatementResult) -> Result<()> {
         let mut histories = self.histories.lock();
         let history = histories.entry(ordinal).or_default();
         let is_superseded = history.attempted_versions.last() != Some(&version);
@@ -236,6 +253,7 @@ impl Tenant {
     ) -> Result<()> {
         const ORDINAL_COLUMN: usize = 1;
         const VERSION_COLUMN: usize = 2;
+        const BODY_COLUMN: usize = 7;
         const POSITION_COLUMN: usize = 8;
         let dataset = &self.template.dataset;
         let get_integer = |row: &[Value], column: usize| row.get(column)?.as_integer();
@@ -252,6 +270,9 @@ impl Tenant {
             let version = version as u64;
             self.check_version(request, ordinal, version)?;
             let mut expected_row = dataset.build_order(ordinal, version);
+            if position.is_some_and(|position| position > 0) {
+                expected_row[BODY_COLUMN] = "".into();
+            }
             expected_row.extend(
                 position
                     .into_iter()
@@ -275,10 +296,10 @@ impl Tenant {
             version >= minimum,
             "order {ordinal} has version {version}, but {minimum} was acknowledged"
         );
-        let was_attempted = |history: &WriteHistory| history.attempted_versions.contains(&version);
+        let was_attempted =
+            |history: &WriteHistory| history.attempted_versions.binary_search(&version).is_ok();
         ensure!(
             version == minimum
-                || (MAX_INITIAL_VERSION..self.first_tracked_version).contains(&version)
                 || self
                     .histories
                     .lock()

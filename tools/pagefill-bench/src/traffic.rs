@@ -8,11 +8,8 @@ use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 
-use crate::dataset::Dataset;
 use crate::tenant::{RequestKind, Tenant};
 
-/// The rate, per second, below which no active tenant's reads or writes fall.
-const MIN_TENANT_RATE: f64 = 0.1;
 const MAX_TIMER_ERROR: Duration = Duration::from_millis(3);
 
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
@@ -32,7 +29,7 @@ pub struct Sample {
 impl Sample {
     pub fn finish(start: Instant, outcome: Outcome) -> Self {
         Self {
-            latency_ms: start.elapsed().as_secs_f64() * 1e3,
+            latency_ms: start.elapsed().as_micros() as f64 / 1e3,
             outcome,
         }
     }
@@ -86,7 +83,7 @@ impl PlannedRequest {
 }
 
 /// Tokio's timer fires over 1 ms late on average, which would count as the server's latency.
-async fn sleep_until_precisely(time: Instant) {
+pub async fn sleep_until_precisely(time: Instant) {
     if time > Instant::now() + MAX_TIMER_ERROR {
         sleep_until(time - MAX_TIMER_ERROR).await;
     }
@@ -136,64 +133,4 @@ pub fn generate_arrivals(mut time: Instant, rate: f64) -> impl Iterator<Item = I
         time = time.checked_add(interval)?;
         Some(time)
     })
-}
-
-#[derive(Clone, Debug, clap::Args)]
-pub struct TrafficOptions {
-    /// Writes per second of the hottest tenant; the others write 0.1 to 1 times a second
-    #[arg(long, default_value_t = 100.0)]
-    pub hottest_write_rate: f64,
-    /// Reads per second of the hottest tenant; the others follow Zipf's law
-    #[arg(long, default_value_t = 100.0)]
-    pub hottest_read_rate: f64,
-    /// Multiplies every background rate; 0 turns background traffic off
-    #[arg(long, default_value_t = 1.0)]
-    pub rate_scale: f64,
-    /// Zipf exponent of the popularity of keys within a tenant
-    #[arg(long, default_value_t = 1.2)]
-    pub key_exponent: f64,
-}
-
-impl TrafficOptions {
-    /// Plans Zipf-distributed indexed reads and writes from `start` to `end`.
-    pub fn plan_background(
-        &self,
-        tenants: &[Arc<Tenant>],
-        start: Instant,
-        end: Instant,
-    ) -> Vec<PlannedRequest> {
-        let mut schedule = Vec::new();
-        for tenant in tenants {
-            let read_rate = self.hottest_read_rate / (tenant.rank + 1) as f64;
-            let write_rate = match tenant.rank {
-                0 => self.hottest_write_rate,
-                rank => (rank as f64).powf(-0.5),
-            };
-            for (kind, rate) in [
-                (RequestKind::IndexedRead, read_rate),
-                (RequestKind::Write, write_rate),
-            ] {
-                let times = generate_arrivals(start, rate.max(MIN_TENANT_RATE) * self.rate_scale);
-                let plan_request = |send_time| PlannedRequest {
-                    send_time,
-                    tenant: tenant.clone(),
-                    kind,
-                    ordinal: self.draw_popular_ordinal(&tenant.template.dataset),
-                };
-                schedule.extend(times.take_while(|&time| time < end).map(plan_request));
-            }
-        }
-        schedule
-    }
-
-    /// Draws a rank from the bounded power law by inversion, and hashes it to an order.
-    fn draw_popular_ordinal(&self, dataset: &Dataset) -> u64 {
-        let (count, uniform) = (dataset.ordinal_count() as f64, fastrand::f64());
-        let power = 1.0 - self.key_exponent;
-        let rank = match power.abs() < 1e-6 {
-            true => count.powf(uniform),
-            false => (1.0 + uniform * (count.powf(power) - 1.0)).powf(power.recip()),
-        };
-        dataset.select_live_ordinal(xxhash_rust::xxh3::xxh3_64(&(rank as u64).to_le_bytes()))
-    }
 }

@@ -11,7 +11,8 @@ use pagefill_testkit::{Statement, StatementResult, Value};
 use rusqlite::Connection;
 use rusqlite::types::Value as SqliteValue;
 
-const READ_KINDS: [RequestKind; 6] = [
+const READ_KINDS: [RequestKind; 7] = [
+    RequestKind::CustomerRead,
     RequestKind::RowidRead,
     RequestKind::IndexedRead,
     RequestKind::List,
@@ -97,7 +98,11 @@ fn stock_sqlite_passes_all_checks_on_every_schema() {
         }
         for kind in READ_KINDS
             .into_iter()
-            .chain([RequestKind::Write, RequestKind::ReadThenWrite])
+            .chain([
+                RequestKind::Write,
+                RequestKind::ReadThenWrite,
+                RequestKind::MultiWrite,
+            ])
             .chain(READ_KINDS)
         {
             let result = fixture.check_request(kind);
@@ -155,10 +160,10 @@ fn lost_acknowledged_write_is_wrong() {
     fixture.connection.execute_batch("BEGIN").unwrap();
     fixture.check_request(RequestKind::Write).unwrap();
     fixture.connection.execute_batch("ROLLBACK").unwrap();
-    // A batch reads other orders.
+    // These two kinds read other rows.
     for kind in READ_KINDS
         .into_iter()
-        .filter(|&kind| kind != RequestKind::ReadBatch)
+        .filter(|&kind| !matches!(kind, RequestKind::ReadBatch | RequestKind::CustomerRead))
     {
         let error = fixture.check_request(kind).unwrap_err().to_string();
         assert!(error.contains("was acknowledged"), "{error}");

@@ -2,6 +2,7 @@
 
 mod generate;
 mod held_out;
+mod orm;
 mod rows;
 mod schema;
 

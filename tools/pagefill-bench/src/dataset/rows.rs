@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::schema::KeyType;
-use super::{Schema, held_out};
+use super::{Schema, held_out, orm};
 
 pub const ORDERS_PER_CUSTOMER: u64 = 20;
 pub const ITEMS_PER_ORDER: u64 = 3;
@@ -101,7 +101,7 @@ impl Dataset {
     /// Returns a number that sorts like the order's primary key.
     pub fn get_key_rank(&self, ordinal: u64) -> u64 {
         match self.schema.key_type() {
-            KeyType::DenseInteger | KeyType::HeldOut => ordinal + 1,
+            KeyType::DenseInteger | KeyType::TimeOrderedText => ordinal + 1,
             _ => self.hash(Property::Key, ordinal, 0) >> 1,
         }
     }
@@ -113,7 +113,8 @@ impl Dataset {
             KeyType::DenseInteger | KeyType::SparseInteger => to_integer(rank),
             KeyType::Text => format!("{:032x}", wide_key()).into(),
             KeyType::Blob => wide_key().to_be_bytes().to_vec().into(),
-            KeyType::HeldOut => held_out::format_key(ordinal, wide_key() as u64).into(),
+            KeyType::TimeOrderedText => orm::format_key(ordinal, wide_key() as u64).into(),
+            KeyType::HeldOut => held_out::format_key(wide_key()).into(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use super::held_out;
+use super::{held_out, orm};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -28,6 +28,8 @@ pub enum Schema {
     LargePages,
     /// WITHOUT ROWID rows of up to 2.5 kB: 8 KiB pages, pointer maps, blob keys, descending indexes.
     WideRows,
+    /// UTF-16, 16 KiB pages, expression and partial indexes, and triggers that write two tables.
+    Orm,
     /// Never tune against this one.
     HeldOut,
 }
@@ -38,6 +40,7 @@ pub(super) enum KeyType {
     SparseInteger,
     Text,
     Blob,
+    TimeOrderedText,
     HeldOut,
 }
 
@@ -67,6 +70,7 @@ impl Schema {
             Self::SmallPages => 1024,
             Self::LargePages => 32768,
             Self::WideRows => 8192,
+            Self::Orm => orm::PAGE_SIZE,
             Self::HeldOut => held_out::PAGE_SIZE,
             _ => 4096,
         }
@@ -77,6 +81,7 @@ impl Schema {
             Self::TextKeys | Self::WithoutRowid => KeyType::Text,
             Self::SparseRowids => KeyType::SparseInteger,
             Self::WideRows => KeyType::Blob,
+            Self::Orm => KeyType::TimeOrderedText,
             Self::HeldOut => KeyType::HeldOut,
             _ => KeyType::DenseInteger,
         }
@@ -87,6 +92,7 @@ impl Schema {
             Self::Overflow => 2_000..40_000,
             Self::WithoutRowid => 50..500,
             Self::WideRows => 20..2_500,
+            Self::Orm => orm::BODY_LENGTH_RANGE,
             Self::HeldOut => held_out::BODY_LENGTH_RANGE,
             _ => 200..1_000,
         }
@@ -98,6 +104,7 @@ impl Schema {
             Self::Fts5 => {
                 format!("id IN (SELECT rowid FROM search WHERE search MATCH '{column}:' || ?1)")
             }
+            Self::Orm => orm::format_lookup_condition(column),
             Self::HeldOut => held_out::format_lookup_condition(column),
             _ => format!("{column} = ?1"),
         }
@@ -109,6 +116,7 @@ impl Schema {
             KeyType::DenseInteger | KeyType::SparseInteger => "INTEGER",
             KeyType::Text => "TEXT",
             KeyType::Blob => "BLOB",
+            KeyType::TimeOrderedText => return orm::format_creation_sql(),
             KeyType::HeldOut => return held_out::format_creation_sql(),
         };
         let (auto_vacuum, direction) = match self {

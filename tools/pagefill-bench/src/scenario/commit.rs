@@ -1,87 +1,169 @@
-//! Times durable commits on one complete tenant: alone, at a fixed rate, and with many clients.
+//! The steady state of complete tenants: commits, transactions, reads beside writes, and the bill.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use pagefill_testkit::{HranaClient, StoreClient};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::environment::{Environment, Options};
+use crate::operations::Servers;
 use crate::report::{Report, StoreUsage};
-use crate::tenant::RequestKind;
-use crate::traffic::{Outcome, PlannedRequest, run_cold_requests};
+use crate::tenant::{RequestKind, Tenant};
+use crate::traffic::{Outcome, PlannedRequest, Sample, run_cold_requests};
+
+/// Requests per second of the reader and of the writer in the phase that runs both.
+const CONCURRENT_RATE: f64 = 100.0;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Arguments {
+    /// Tenants that each write once a second in the last phase, which counts store requests
+    #[arg(long, default_value_t = 30)]
+    tenants: usize,
+    #[command(flatten)]
+    phases: PhaseOptions,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct PhaseOptions {
     /// Commits per second of each open-loop phase
     #[arg(long, value_delimiter = ',', default_value = "10,100,2000")]
     rates: Vec<f64>,
     /// Clients of the closed-loop phase, each with one commit in flight
     #[arg(long, default_value_t = 256)]
     clients: usize,
-    /// Duration of each phase
+    /// Clients that run interactive read-then-write transactions
+    #[arg(long, default_value_t = 16)]
+    interactive_clients: usize,
+    /// Duration of each phase on one tenant
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
-}
-
-fn add_commit_cost(report: &mut Report, name: &str, usage: StoreUsage, commit_count: usize) {
-    report.add_store_usage(name, usage, commit_count);
-    let put_count = usage.put_count / commit_count as f64;
-    report.add_value(&format!("{name}: PUTs per commit"), put_count);
+    /// Duration of the last phase; it must span several batches and compactions
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    bill_duration: Duration,
 }
 
 pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
-    let environment = Environment::start(options, &["200MB"]).await?;
+    let environment = Environment::start(options, &["20MB"]).await?;
     let mut deployment = environment
-        .create_deployment(&environment.templates, 1)
+        .create_deployment(&environment.templates, arguments.tenants.max(1))
         .await?;
     let servers = deployment.add_servers(3, 0..3).await?;
-    let tenants = &deployment.tenants;
+    let store = &environment.store.client;
+    run_phases(&arguments.phases, &servers, &deployment.tenants, store).await
+}
+
+/// Runs `client_count` clients that each send their next request when the last one is answered.
+async fn run_closed_loop(
+    tenant: &Arc<Tenant>,
+    kind: RequestKind,
+    client_count: usize,
+    duration: Duration,
+    servers: &Arc<[HranaClient]>,
+) -> Vec<Sample> {
+    let deadline = Instant::now() + duration;
+    let mut tasks = JoinSet::new();
+    for _ in 0..client_count {
+        let (tenant, servers) = (tenant.clone(), servers.clone());
+        tasks.spawn(async move {
+            let mut samples = Vec::new();
+            while Instant::now() < deadline {
+                let request = PlannedRequest::with_cold_key(Instant::now(), &tenant, kind);
+                samples.push(request.send(&servers).await);
+            }
+            samples
+        });
+    }
+    tasks.join_all().await.concat()
+}
+
+/// Runs `commits`, and reports their latency, rate and store requests under `name`.
+async fn measure_commits(
+    name: &str,
+    store: &StoreClient,
+    commits: impl Future<Output = Vec<Sample>>,
+) -> Result<Report> {
+    let before = store.get_stats().await?;
+    let start = Instant::now();
+    let samples = commits.await;
+    let seconds = start.elapsed().as_secs_f64();
+    let after = store.get_stats().await?;
+    let is_correct = |sample: &&Sample| sample.outcome == Outcome::Correct;
+    let commit_count = samples.iter().filter(is_correct).count();
+    let mut report = Report::default();
+    report.add_value(&format!("{name}: commits/s"), commit_count as f64 / seconds);
+    report.add_store_usage(name, StoreUsage::between(&before, &after), commit_count);
+    for (method, count) in [
+        ("PUTs", after.put_count - before.put_count),
+        ("GETs", after.get_count - before.get_count),
+        ("LISTs", after.list_count - before.list_count),
+    ] {
+        let name = format!("{name}: {method} per commit");
+        report.add_value(&name, count as f64 / commit_count as f64);
+    }
+    report.add_samples(name, samples);
+    Ok(report)
+}
+
+/// Opens and fills `tenants`, runs all phases but the last on the first one, and the last on all.
+pub async fn run_phases(
+    options: &PhaseOptions,
+    servers: &Servers,
+    tenants: &[Arc<Tenant>],
+    store: &StoreClient,
+) -> Result<Report> {
     servers.open_tenants(tenants, false).await?;
-    servers.wait_until_complete(&tenants[0]).await?;
+    for tenant in tenants {
+        servers.wait_until_complete(tenant).await?;
+    }
     servers
         .wait_for_standbys(tenants, Duration::from_secs(10))
         .await?;
-    let mut report = Report::default();
-    for &rate in &arguments.rates {
-        let name = format!("commit, {rate:>5}/s");
-        let count = (rate * arguments.duration.as_secs_f64()) as usize;
-        let writes = run_cold_requests(tenants, RequestKind::Write, rate, count, &servers.clients);
-        let (samples, usage) = environment.measure_store_usage(writes).await?;
-        report.add_samples(&name, samples);
-        add_commit_cost(&mut report, &name, usage, count);
-    }
-
-    let start = Instant::now();
-    let deadline = start + arguments.duration;
-    let writes = async {
-        let mut tasks = JoinSet::new();
-        for _ in 0..arguments.clients {
-            let (tenant, clients) = (tenants[0].clone(), servers.clients.clone());
-            tasks.spawn(async move {
-                let mut samples = Vec::new();
-                while Instant::now() < deadline {
-                    let request =
-                        PlannedRequest::with_cold_key(Instant::now(), &tenant, RequestKind::Write);
-                    samples.push(request.send(&clients).await);
-                }
-                samples
-            });
-        }
-        tasks.join_all().await.concat()
+    let (clients, duration) = (&servers.clients, options.duration);
+    let run_open_loop = |tenants, kind, rate: f64, duration: Duration| {
+        let count = (rate * duration.as_secs_f64()) as usize;
+        run_cold_requests(tenants, kind, rate, count, clients)
     };
-    let (samples, usage) = environment.measure_store_usage(writes).await?;
-    let name = format!("commit, {} clients", arguments.clients);
-    let commit_count = samples
-        .iter()
-        .filter(|sample| sample.outcome == Outcome::Correct)
-        .count();
-    report.add_value(
-        &format!("{name}: commits/s"),
-        commit_count as f64 / start.elapsed().as_secs_f64(),
-    );
-    add_commit_cost(&mut report, &name, usage, samples.len());
-    report.add_samples(&name, samples);
+    let first_tenant = &tenants[..1];
+    let mut report = Report::default();
+
+    let run_reads = || {
+        run_open_loop(
+            first_tenant,
+            RequestKind::CustomerRead,
+            CONCURRENT_RATE,
+            duration,
+        )
+    };
+    report.add_samples("read, idle", run_reads().await);
+    let writes = run_open_loop(first_tenant, RequestKind::Write, CONCURRENT_RATE, duration);
+    let (reads, writes) = tokio::join!(run_reads(), writes);
+    report.add_samples("read, while another table is written", reads);
+    report.add_samples("commit, while another table is read", writes);
+
+    for &rate in &options.rates {
+        let commits = run_open_loop(first_tenant, RequestKind::Write, rate, duration);
+        report.merge(measure_commits(&format!("commit, {rate:>5}/s"), store, commits).await?);
+    }
+    for (name, kind, client_count) in [
+        (
+            "interactive transaction",
+            RequestKind::InteractiveWrite,
+            options.interactive_clients,
+        ),
+        ("commit", RequestKind::Write, options.clients),
+    ] {
+        let commits = run_closed_loop(&tenants[0], kind, client_count, duration, clients);
+        let name = format!("{name}, {client_count} clients");
+        report.merge(measure_commits(&name, store, commits).await?);
+    }
+    // The first tenant may still be compacting, which the count must not include for long.
+    tokio::time::sleep(duration).await;
+    let rate = tenants.len() as f64;
+    let commits = run_open_loop(tenants, RequestKind::Write, rate, options.bill_duration);
+    report.merge(measure_commits("commit, each tenant once a second", store, commits).await?);
     report.add_samples(
         "read-back of written rows",
         servers.verify_writes(tenants).await?,

@@ -141,10 +141,7 @@ async fn run_round(environment: &Environment, arguments: &Arguments) -> Result<R
             .map(|server| server.node_id.clone())
             .collect(),
         store: &environment.store.client,
-        is_store_reporter: true,
-        client_count: 1,
-        preloads_warm_up_keys: true,
-        link_capacity: Some(environment.options.get_link_capacity(arguments.survivors)),
+        link_capacity: environment.options.get_link_capacity(arguments.survivors),
         fault_time: Instant::now() + arguments.load.warm_up,
     };
     let mut reset_timer = None;

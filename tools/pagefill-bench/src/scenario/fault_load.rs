@@ -1,55 +1,20 @@
-//! The load before and after a fault, shared by the local failover scenario and the fleet mode.
+//! The load before and after the fault of the `failover` scenario.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use clap::ValueEnum;
 use pagefill_testkit::{StoreClient, TenantStatus};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::operations::Servers;
 use crate::report::{Report, StoreUsage};
-use crate::tenant::{RequestKind, Tenant};
-use crate::traffic::{PlannedRequest, TrafficOptions, generate_arrivals, run_schedule};
+use crate::tenant::Tenant;
+use crate::traffic::{PlannedRequest, run_schedule};
+use crate::workload::{FirstRequest, TrafficOptions, plan_misses};
 
 const SECOND: Duration = Duration::from_secs(1);
-
-/// A cold key is drawn uniformly. A hot request is also sent once at the start of the warm-up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum FirstRequest {
-    ColdRead,
-    HotRead,
-    ColdList,
-    ColdJoin,
-    HotJoin,
-    ColdWrite,
-    MultiStatement,
-    ReadBatch,
-    ReadThenWrite,
-    InteractiveWrite,
-}
-
-impl FirstRequest {
-    fn get_kind(self) -> RequestKind {
-        match self {
-            Self::ColdRead | Self::HotRead => RequestKind::IndexedRead,
-            Self::ColdList => RequestKind::List,
-            Self::ColdJoin | Self::HotJoin => RequestKind::Join,
-            Self::ColdWrite => RequestKind::Write,
-            Self::MultiStatement => RequestKind::MultiStatement,
-            Self::ReadBatch => RequestKind::ReadBatch,
-            Self::ReadThenWrite => RequestKind::ReadThenWrite,
-            Self::InteractiveWrite => RequestKind::InteractiveWrite,
-        }
-    }
-
-    pub fn format_label(self) -> String {
-        let value = self.to_possible_value().expect("no variant is skipped");
-        format!("first {}", value.get_name())
-    }
-}
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LoadOptions {
@@ -80,16 +45,9 @@ pub struct FaultLoad<'a> {
     pub survivors: &'a Servers,
     pub lost_node_ids: HashSet<String>,
     pub store: &'a StoreClient,
-    /// Set on one client only, so that merged reports count the store's load once.
-    pub is_store_reporter: bool,
-    /// The number of clients that run this load, among which the store's usage is divided.
-    pub client_count: usize,
-    /// What the survivors can read from the store, in MB/s, if known.
-    pub link_capacity: Option<f64>,
+    /// What the survivors can read from the store, in MB/s.
+    pub link_capacity: f64,
     pub fault_time: Instant,
-    /// Reads the warm-up's keys beforehand and postpones the fault by the time that takes. An owner
-    /// whose fill is paused then serves the warm-up from its disk, as a complete owner would.
-    pub preloads_warm_up_keys: bool,
 }
 
 impl FaultLoad<'_> {
@@ -115,8 +73,8 @@ impl FaultLoad<'_> {
         for (tenant, status) in self.tenants.iter().zip(&self.statuses) {
             if self.is_lost(status) {
                 let kind = *kinds.next().expect("the iterator cycles");
-                let request = PlannedRequest::with_cold_key(fault_time, tenant, kind.get_kind());
-                if matches!(kind, FirstRequest::HotRead | FirstRequest::HotJoin) {
+                let (request, is_hot) = kind.plan_request(fault_time, tenant, &options.traffic);
+                if is_hot {
                     let send_time = start + options.warm_up.mul_f64(fastrand::f64() / 10.0);
                     schedule.push(PlannedRequest {
                         send_time,
@@ -133,17 +91,17 @@ impl FaultLoad<'_> {
             self.lost_node_ids
         );
 
-        if self.preloads_warm_up_keys {
-            let warm_up = schedule
-                .iter()
-                .filter(|request| request.send_time < fault_time);
-            self.survivors.preload_keys(warm_up).await?;
-            let delay = start.elapsed();
-            self.fault_time += delay;
-            let first_requests = first_requests.iter_mut().map(|(_, request)| request);
-            for request in schedule.iter_mut().chain(first_requests) {
-                request.send_time += delay;
-            }
+        // With the warm-up's keys on its disk, an owner whose fill is paused serves the warm-up as
+        // a complete owner would. The fault is postponed by the time that this takes.
+        let warm_up = schedule
+            .iter()
+            .filter(|request| request.send_time < fault_time);
+        self.survivors.preload_keys(warm_up).await?;
+        let delay = start.elapsed();
+        self.fault_time += delay;
+        let shifted_requests = first_requests.iter_mut().map(|(_, request)| request);
+        for request in schedule.iter_mut().chain(shifted_requests) {
+            request.send_time += delay;
         }
         let background = run_schedule(schedule, self.survivors.clients.clone());
         let (background, mut report, store_report, miss_report) = tokio::try_join!(
@@ -260,11 +218,8 @@ impl FaultLoad<'_> {
                 })
             })
             .collect();
-        let request_count = tasks.len() * self.client_count;
-        let before = match self.is_store_reporter {
-            true => Some(self.store.get_stats().await?),
-            false => None,
-        };
+        let request_count = tasks.len();
+        let before = self.store.get_stats().await?;
         for task in tasks {
             let (kind, spec, sample) = task.await?;
             report.add_samples(
@@ -273,42 +228,25 @@ impl FaultLoad<'_> {
             );
             report.add_samples(&kind.format_label(), [sample]);
         }
-        if let Some(before) = before {
-            let usage = StoreUsage::between(&before, &self.store.get_stats().await?);
-            report.add_store_usage(
-                "first requests (with background and fill)",
-                usage,
-                request_count,
-            );
-        }
+        let usage = StoreUsage::between(&before, &self.store.get_stats().await?);
+        report.add_store_usage(
+            "first requests (with background and fill)",
+            usage,
+            request_count,
+        );
         Ok(report)
     }
 
-    /// Sends cold rowid reads to the surviving tenants in which at least 4 rows in 5 are a miss.
     async fn measure_misses(&self) -> Result<Report> {
-        let is_sparse = |status: &TenantStatus| {
-            (status.missing_page_count).is_some_and(|count| count * 5 > status.page_count * 4)
-        };
-        let tenants: Vec<_> = (self.tenants.iter().zip(&self.statuses))
-            .filter(|(_, status)| !self.is_lost(status) && is_sparse(status))
-            .collect();
-        let rate = self.options.miss_rate / self.client_count as f64;
-        let schedule = generate_arrivals(self.fault_time - self.options.warm_up, rate)
-            .take_while(|time| *time < self.fault_time + self.options.duration)
-            .map_while(|time| {
-                let (tenant, _) = fastrand::choice(&tenants)?;
-                Some(PlannedRequest::with_cold_key(
-                    time,
-                    tenant,
-                    RequestKind::RowidRead,
-                ))
-            });
+        let tenants = self.tenants.iter().zip(&self.statuses);
+        let schedule = plan_misses(
+            tenants.filter(|(_, status)| !self.is_lost(status)),
+            self.fault_time - self.options.warm_up..self.fault_time + self.options.duration,
+            self.options.miss_rate,
+        );
         let mut report = Report::default();
         // A separate task, so that parsing a large status listing cannot delay the arrivals.
-        let task = tokio::spawn(run_schedule(
-            schedule.collect(),
-            self.survivors.clients.clone(),
-        ));
+        let task = tokio::spawn(run_schedule(schedule, self.survivors.clients.clone()));
         for (request, sample) in task.await? {
             let Some(elapsed) = request.send_time.checked_duration_since(self.fault_time) else {
                 report.add_samples("misses, before the fault", [sample]);
@@ -326,9 +264,6 @@ impl FaultLoad<'_> {
     /// Records the store's load in each second after the fault.
     async fn sample_store(&self) -> Result<Report> {
         let mut report = Report::default();
-        if !self.is_store_reporter {
-            return Ok(report);
-        }
         sleep_until(self.fault_time - SECOND).await;
         let before = self.store.get_stats().await?;
         sleep_until(self.fault_time).await;
@@ -360,12 +295,8 @@ impl FaultLoad<'_> {
             }
             report.add_value("store requests/s after the fault", usage.request_count);
             report.add_count("throttled store requests", usage.throttled_count as usize);
-            if let Some(capacity) = self.link_capacity {
-                report.add_value(
-                    "link use % after the fault",
-                    100.0 * usage.megabytes / capacity,
-                );
-            }
+            let percentage = 100.0 * usage.megabytes / self.link_capacity;
+            report.add_value("link use % after the fault", percentage);
             previous = current;
         }
         Ok(report)
@@ -385,9 +316,9 @@ impl FaultLoad<'_> {
                 }
             } else if before.owner.is_some() {
                 report.add_count("other tenants", 1);
-                let has_moved = before.epoch != after.epoch;
+                let has_moved = before.owner != after.owner;
                 report.add_count(
-                    "other tenants with a new epoch (false failovers)",
+                    "other tenants with a new owner (false failovers)",
                     usize::from(has_moved),
                 );
             }

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use pagefill_testkit::Server;
+use pagefill_testkit::Process;
 use tokio::time::sleep;
 
 use crate::environment::{Environment, Options};
@@ -43,7 +43,7 @@ pub async fn measure_memory(options: &Options, arguments: &MemoryArguments) -> R
     for server in &deployment.cluster.servers {
         report.add_value(
             "resident MiB, fill paused",
-            read_memory_mib(server, "VmRSS")?,
+            read_memory_mib(server.process()?, "VmRSS")?,
         );
     }
     servers.run_action(tenants, "fill/resume").await?;
@@ -58,8 +58,14 @@ pub async fn measure_memory(options: &Options, arguments: &MemoryArguments) -> R
     report.add_samples("cold read under fill", reads.await);
     let statuses = servers.get_statuses(tenants).await?;
     for server in &deployment.cluster.servers {
-        report.add_value("resident MiB, filling", read_memory_mib(server, "VmRSS")?);
-        report.add_value("resident MiB, peak", read_memory_mib(server, "VmHWM")?);
+        report.add_value(
+            "resident MiB, filling",
+            read_memory_mib(server.process()?, "VmRSS")?,
+        );
+        report.add_value(
+            "resident MiB, peak",
+            read_memory_mib(server.process()?, "VmHWM")?,
+        );
         let node_id = Some(server.node_id.clone());
         let owned_count = statuses
             .iter()
@@ -115,7 +121,7 @@ pub async fn measure_idle(options: &Options, arguments: &IdleArguments) -> Resul
     let seconds = arguments.duration.as_secs_f64();
     let cpu_seconds: Vec<_> = processes
         .iter()
-        .map(read_cpu_seconds)
+        .map(|server| read_cpu_seconds(server.process()?))
         .collect::<Result<_>>()?;
     let ((), usage) = environment
         .measure_store_usage(sleep(arguments.duration))
@@ -123,9 +129,9 @@ pub async fn measure_idle(options: &Options, arguments: &IdleArguments) -> Resul
     for (server, before) in processes.iter().zip(cpu_seconds) {
         report.add_value(
             "CPU % of a core",
-            100.0 * (read_cpu_seconds(server)? - before) / seconds,
+            100.0 * (read_cpu_seconds(server.process()?)? - before) / seconds,
         );
-        report.add_value("resident MiB", read_memory_mib(server, "VmRSS")?);
+        report.add_value("resident MiB", read_memory_mib(server.process()?, "VmRSS")?);
     }
     let server_seconds = seconds * server_count as f64;
     report.add_value(
@@ -163,24 +169,24 @@ pub async fn measure_idle(options: &Options, arguments: &IdleArguments) -> Resul
     Ok(report)
 }
 
-fn read_process_file(server: &Server, name: &str) -> Result<String> {
-    let path = format!("/proc/{}/{name}", server.process()?.id());
+fn read_process_file(process: &Process, name: &str) -> Result<String> {
+    let path = format!("/proc/{}/{name}", process.id());
     std::fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))
 }
 
-fn read_memory_mib(server: &Server, field: &str) -> Result<f64> {
-    let status = read_process_file(server, "status")?;
+pub fn read_memory_mib(process: &Process, field: &str) -> Result<f64> {
+    let status = read_process_file(process, "status")?;
     let line = status.lines().find(|line| line.starts_with(field));
     let kibibytes = line.and_then(|line| line.split_whitespace().nth(1));
     Ok(kibibytes
-        .with_context(|| format!("{} has no {field}", server.node_id))?
+        .with_context(|| format!("process {} has no {field}", process.id()))?
         .parse::<f64>()?
         / 1024.0)
 }
 
 /// Returns `utime + stime`, which are fields 14 and 15 of `/proc/PID/stat`, in units of 10 ms.
-fn read_cpu_seconds(server: &Server) -> Result<f64> {
-    let stat = read_process_file(server, "stat")?;
+pub fn read_cpu_seconds(process: &Process) -> Result<f64> {
+    let stat = read_process_file(process, "stat")?;
     let (_, fields) = stat.rsplit_once(')').context("malformed stat file")?;
     let ticks = fields
         .split_whitespace()

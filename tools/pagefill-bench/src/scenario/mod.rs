@@ -5,7 +5,6 @@ pub mod commit;
 pub mod failover;
 pub mod fault_load;
 pub mod fill;
-pub mod fleet;
 pub mod footprint;
 pub mod miss_under_fill;
 pub mod scan;
