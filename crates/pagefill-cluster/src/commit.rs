@@ -208,6 +208,7 @@ impl Owner {
                 LayerId::generate(LayerKind::Commit, self.epoch, last.txid),
                 source.clone(),
             );
+            let divisions = replica.log.lock_head().stack.list_divisions();
             let create_encoder = move || {
                 LayerEncoder::new(
                     id,
@@ -217,6 +218,7 @@ impl Owner {
                     source.0.keys().collect(),
                     source,
                 )
+                .with_older_divisions(divisions)
             };
             upload_layer(
                 &replica.log.bucket,

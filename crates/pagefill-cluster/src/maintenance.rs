@@ -169,7 +169,7 @@ impl Owner {
 
     fn check_scratch_space(node: &Node, job: &CompactionJob) -> Result<(), RequestError> {
         match job.get_scratch_bytes() {
-            0..=MAX_SMALL_JOB_BYTES => Ok(()),
+            0 => Ok(()),
             byte_count => Ok(BackgroundLimits::check_disk_space(
                 &node.get_scratch_directory(),
                 byte_count,
@@ -248,6 +248,7 @@ impl Owner {
             let plan = |goal| {
                 self.compactor
                     .plan(goal)
+                    .filter(|job| job.get_scratch_bytes() == 0 || !replica.volume.has_disk_error())
                     .filter(|job| Self::check_scratch_space(node, job).is_ok())
             };
             let snapshot = (Instant::now() >= snapshot_due_at)

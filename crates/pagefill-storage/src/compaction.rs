@@ -12,7 +12,11 @@ use pagefill_store::Priority;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Layer, LayerStack, Log, StorageError, image::Image, retention::add_restore_point};
+use crate::{
+    Layer, LayerStack, Log, StorageError,
+    image::{Image, MAX_MEMORY_IMAGE_BYTES},
+    retention::add_restore_point,
+};
 
 const MAX_TAIL_RECORD_COUNT: u64 = 12;
 const MAX_TAIL_PAGE_COUNT: u64 = 2048;
@@ -57,8 +61,8 @@ pub struct Compactor {
 
 pub struct CompactionJob {
     compactor: Arc<Compactor>,
-    output_id: LayerId,
-    input: LayerStack,
+    /// The id of each output and its input, oldest first. Only a tail may have several.
+    merges: Vec<(LayerId, LayerStack)>,
     older_divisions: Vec<Arc<Divisions>>,
     /// The new floor, when the input includes the tail.
     floor: Option<LogState>,
@@ -107,6 +111,37 @@ fn absorb_small_layers(layers: &[Arc<Layer>], mut first: usize, first_free: usiz
         first -= 1;
     }
     first
+}
+
+fn count_scratch_bytes(input: &LayerStack) -> u64 {
+    let page_count = count_pages(&input.layers).min(input.get_page_count().into());
+    input.page_size.to_byte_count(page_count)
+}
+
+/// Divides `tail` into inputs that merge in memory, so that a failed disk cannot stop its compaction.
+/// A larger layer is an input of its own. There is always at least one input.
+fn split_tail(tail: LayerStack) -> Vec<LayerStack> {
+    let (mut inputs, page_size) = (vec![Vec::new()], tail.page_size);
+    for layer in tail.layers {
+        let last = inputs.last_mut().expect("the list starts with one input");
+        let byte_count = page_size.to_byte_count(count_pages(last) + layer.pages.len());
+        match last.is_empty() || byte_count <= MAX_MEMORY_IMAGE_BYTES {
+            true => last.push(layer),
+            false => inputs.push(vec![layer]),
+        }
+    }
+    let create_stack = |layers| LayerStack { page_size, layers };
+    inputs.into_iter().map(create_stack).collect()
+}
+
+/// Returns the only layer of `input` if it has segments and does not fit in memory.
+/// It enters the manifest unchanged.
+fn find_reusable_layer(input: &LayerStack) -> Option<&Arc<Layer>> {
+    let is_large = count_scratch_bytes(input) > MAX_MEMORY_IMAGE_BYTES;
+    match &input.layers[..] {
+        [layer] if is_large && layer.get_resident_frames().is_none() => Some(layer),
+        _ => None,
+    }
 }
 
 impl Compactor {
@@ -182,15 +217,21 @@ impl Compactor {
         if !includes_tail && layers.len() < 2 {
             return None;
         }
-        let output_id = LayerId::generate(LayerKind::Merge, self.epoch, last_txid);
-        running_jobs.insert(output_id, includes_tail);
+        let page_size = stack.page_size;
+        let inputs = match includes_tail {
+            true => split_tail(LayerStack { page_size, layers }),
+            false => vec![LayerStack { page_size, layers }],
+        };
+        let claim_input = |input: LayerStack| {
+            let last_txid =
+                (input.layers.last()).map_or(last_txid, |layer| layer.get_id().last_txid);
+            let output_id = LayerId::generate(LayerKind::Merge, self.epoch, last_txid);
+            running_jobs.insert(output_id, includes_tail);
+            (output_id, input)
+        };
         Some(CompactionJob {
             compactor: self.clone(),
-            output_id,
-            input: LayerStack {
-                page_size: stack.page_size,
-                layers,
-            },
+            merges: inputs.into_iter().map(claim_input).collect(),
             older_divisions: (stack.layers[..first].iter())
                 .map(|layer| layer.divisions.clone())
                 .collect(),
@@ -248,18 +289,26 @@ fn replace_layers(layers: &mut Vec<LayerDescriptor>, merged: &LayerDescriptor) -
 }
 
 impl CompactionJob {
-    /// Returns the most scratch disk space that the job needs.
+    /// Returns the most scratch disk space that the job needs. It is 0 for a job that runs in memory.
     pub fn get_scratch_bytes(&self) -> u64 {
-        self.input
-            .page_size
-            .to_byte_count(count_pages(&self.input.layers).min(self.input.get_page_count().into()))
+        let inputs = self.merges.iter().map(|(_, input)| input);
+        let inputs = inputs.filter(|input| find_reusable_layer(input).is_none());
+        let byte_counts = inputs.map(count_scratch_bytes);
+        (byte_counts
+            .filter(|count| *count > MAX_MEMORY_IMAGE_BYTES)
+            .max())
+        .unwrap_or(0)
     }
 
-    async fn merge_layers(&self, first_txid: Txid) -> Result<Arc<Layer>, StorageError> {
+    async fn merge_layers(
+        &self,
+        output_id: LayerId,
+        input: &LayerStack,
+    ) -> Result<Arc<Layer>, StorageError> {
+        let first_txid = input.layers[0].descriptor.first_txid;
         let (compactor, bucket) = (&self.compactor, &self.compactor.log.bucket);
         // A long tail slows every open, so a small tail merge does not queue behind bulk traffic.
-        let is_urgent =
-            self.floor.is_some() && count_pages(&self.input.layers) <= MAX_TAIL_PAGE_COUNT;
+        let is_urgent = self.floor.is_some() && count_pages(&input.layers) <= MAX_TAIL_PAGE_COUNT;
         let priority = if is_urgent {
             Priority::Commit
         } else {
@@ -267,15 +316,15 @@ impl CompactionJob {
         };
         let mut image = Image::create_scratch(
             &compactor.scratch_directory,
-            self.input.page_size,
-            self.get_scratch_bytes(),
+            input.page_size,
+            count_scratch_bytes(input),
         )
         .await?;
         image.layout_hint = Some(compactor.layout_hint.clone());
         image.older_divisions = self.older_divisions.clone();
-        image.apply(&self.input, priority, &|_, _| {}).await?;
+        image.apply(input, priority, &|_, _| {}).await?;
         let merged = image
-            .upload(bucket, self.output_id, first_txid, priority, &|_, _| {})
+            .upload(bucket, output_id, first_txid, priority, &|_, _| {})
             .await?;
         let kind = if first_txid == Txid::FIRST {
             "snapshot"
@@ -284,17 +333,22 @@ impl CompactionJob {
         };
         metrics::counter!("pagefill_compaction_bytes_total", "kind" => kind)
             .increment(merged.descriptor.length);
-        Layer::new(bucket, self.input.page_size, merged)
+        Layer::new(bucket, input.page_size, merged)
     }
 
     pub async fn run(self) -> Result<(), StorageError> {
         let (compactor, bucket) = (&self.compactor, &self.compactor.log.bucket);
-        let merged = match self.input.layers.first() {
-            Some(first) => Some(self.merge_layers(first.descriptor.first_txid).await?),
-            None => None,
-        };
+        let mut outputs = Vec::new();
+        for (output_id, input) in &self.merges {
+            match find_reusable_layer(input) {
+                Some(layer) => outputs.push((layer.clone(), true)),
+                None if input.layers.is_empty() => {}
+                None => outputs.push((self.merge_layers(*output_id, input).await?, false)),
+            }
+        }
         let _publishing = compactor.publish_lock.lock().await;
-        let manifest = compactor.publish(merged.clone(), |manifest| {
+        let last_output = outputs.last().map(|(layer, _)| layer.clone());
+        let manifest = compactor.publish(last_output, |manifest| {
             if let Some(floor) = self
                 .floor
                 .as_ref()
@@ -305,10 +359,14 @@ impl CompactionJob {
                 manifest.tail_length_hint =
                     (self.tail_record_count as u32 * 3 / 2).max(MIN_TAIL_LENGTH_HINT);
             }
-            if let Some(merged) = merged
-                .as_ref()
-                .filter(|merged| !manifest.layers.contains(&merged.descriptor))
-            {
+            for (merged, is_reused) in &outputs {
+                // If another layer covers a reused one, its segments may have been collected.
+                let covers =
+                    |layer: &LayerDescriptor| layer.id.last_txid >= merged.get_id().last_txid;
+                let is_covered = *is_reused && manifest.layers.iter().any(covers);
+                if is_covered || manifest.layers.contains(&merged.descriptor) {
+                    continue;
+                }
                 replace_layers(&mut manifest.layers, &merged.descriptor)
                     .then_some(())
                     .ok_or_else(|| bucket.report_superseded())?;
@@ -332,10 +390,9 @@ impl CompactionJob {
     async fn move_trailers_to_boot_pack(&self) -> Result<(), StorageError> {
         let log = &self.compactor.log;
         let stack = log.lock_head().stack.clone();
-        let layers = stack
-            .layers
-            .iter()
-            .filter(|layer| layer.get_id().kind == LayerKind::Merge);
+        let layers = stack.layers.iter().filter(|layer| {
+            layer.get_id().kind == LayerKind::Merge || layer.get_resident_frames().is_none()
+        });
         let boot_pack = BootPack {
             trailers: layers
                 .map(|layer| (layer.get_id(), layer.trailer.clone()))
@@ -367,6 +424,9 @@ impl CompactionJob {
 
 impl Drop for CompactionJob {
     fn drop(&mut self) {
-        self.compactor.running_jobs.lock().remove(&self.output_id);
+        let mut running_jobs = self.compactor.running_jobs.lock();
+        for (output_id, _) in &self.merges {
+            running_jobs.remove(output_id);
+        }
     }
 }

@@ -33,7 +33,7 @@ use crate::{
     writeback::Writeback,
 };
 
-const MAX_MEMORY_IMAGE_BYTES: u64 = 16 << 20;
+pub(crate) const MAX_MEMORY_IMAGE_BYTES: u64 = 16 << 20;
 /// Writes to one file take its lock, so more threads only add memory and contention.
 const CONSUMER_THREAD_COUNT: usize = 4;
 

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pagefill_format::{LayerDescriptor, LayerId, PageNumber, PageSize, Txid};
+use pagefill_format::{Divisions, LayerDescriptor, LayerId, PageNumber, PageSize, Txid};
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
 
@@ -80,6 +80,11 @@ impl LayerStack {
         &self.layers[self
             .layers
             .partition_point(|layer| layer.get_id().last_txid <= txid)..]
+    }
+
+    /// Returns the divisions that a layer on top of these should keep, oldest first.
+    pub fn list_divisions(&self) -> Vec<Arc<Divisions>> {
+        Vec::from_iter(self.layers.iter().map(|layer| layer.divisions.clone()))
     }
 
     /// Returns every page number of the database.

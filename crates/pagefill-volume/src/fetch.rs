@@ -86,7 +86,7 @@ impl Volume {
     async fn wait_for_flush(&self) {
         loop {
             let flush = timeout(FLUSH_TIMEOUT, self.pages_flushed.notified());
-            let is_waiting = self.is_flush_overdue() && self.disk_error.lock().is_none();
+            let is_waiting = self.is_flush_overdue() && !self.has_disk_error();
             if !is_waiting || flush.await.is_err() {
                 return;
             }

@@ -193,7 +193,7 @@ impl Volume {
 
     /// Copies what makes a miss one round trip, and then what makes misses rare.
     async fn copy_working_set(self: &Arc<Self>, stack: &LayerStack) -> Result<(), VolumeError> {
-        if self.disk_error.lock().is_some() {
+        if self.has_disk_error() {
             // Pages that cannot be written would only displace those that queries have staged.
             self.run_write(Self::flush_staged_pages).await?;
         }

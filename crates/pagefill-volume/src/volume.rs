@@ -194,6 +194,11 @@ impl Volume {
         self.state.read().count_missing_pages()
     }
 
+    /// Returns whether the last write to the disk failed.
+    pub fn has_disk_error(&self) -> bool {
+        self.disk_error.lock().is_some()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.count_missing_pages() == 0
             && self.file.is_named_complete()

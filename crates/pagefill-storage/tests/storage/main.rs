@@ -8,4 +8,5 @@ mod model;
 mod restore_points;
 mod settings;
 mod support;
+mod tail;
 mod verification;

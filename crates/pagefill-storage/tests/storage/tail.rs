@@ -1,0 +1,64 @@
+//! Compaction of a log tail that is too large for one merge in memory.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefill_storage::{CompactionGoal, Compactor};
+use pagefill_store::Store;
+
+use crate::support::*;
+
+/// Returns an owner without a usable scratch directory, after a commit of 20 MB among small ones.
+async fn create_owner_with_large_tail() -> Owner {
+    let pages = Pages::generate(4096, 300);
+    let mut owner = Owner::import(&Store::new_in_memory(), "app", pages, Duration::ZERO).await;
+    owner.compactor = Compactor::new(
+        owner.log.clone(),
+        owner.position.epoch,
+        "/nonexistent".into(),
+        Arc::new(owner.get_pages().clone()),
+    );
+    owner.commit_small_writes(3).await;
+    let pages = owner.get_pages();
+    let write = pages.generate_write(1, pages.count_pages() + 5000);
+    owner.commit(&write, 1).await;
+    owner
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_is_compacted_without_a_disk() {
+    let mut owner = create_owner_with_large_tail().await;
+    for _ in 0..30 {
+        let pages = owner.get_pages();
+        let write = pages.generate_write(190, pages.count_pages());
+        owner.commit(&write, 1).await;
+    }
+    owner.compact(CompactionGoal::Tail).await;
+    assert_eq!(owner.log.lock_head().count_tail_records(), 0);
+    // The snapshot, the first small commits, the large one, and two merges of the rest.
+    assert_eq!(owner.log.lock_head().stack.layers.len(), 5);
+    owner.collect_garbage().await;
+    owner.check_backup().await;
+    assert_eq!(owner.verify().await.unwrap(), owner.get_txid());
+}
+
+#[tokio::test(start_paused = true)]
+async fn collected_commit_layer_never_returns_to_the_manifest() {
+    let mut owner = create_owner_with_large_tail().await;
+    owner.compact(CompactionGoal::Tail).await;
+    let pages = owner.get_pages();
+    let write = pages.generate_write(1, pages.count_pages() + 5000);
+    owner.commit(&write, 1).await;
+    let late_job = owner.compactor.plan(CompactionGoal::Tail).unwrap();
+    // Another compactor of the same epoch stands for a predecessor whose manifest arrives late.
+    let hint = Arc::new(owner.get_pages().clone());
+    owner.compactor = Compactor::new(
+        owner.log.clone(),
+        owner.position.epoch,
+        std::env::temp_dir(),
+        hint,
+    );
+    owner.rewrite_backup().await;
+    late_job.run().await.unwrap();
+    assert_eq!(owner.log.lock_head().stack.layers.len(), 1);
+    owner.check_backup().await;
+}
