@@ -14,7 +14,7 @@ use futures::{FutureExt, future::join_all};
 use pagefill_format::{ClusterSettings, NodeIdentity, TenantName};
 use pagefill_storage::{StorageError, run_blocking};
 use pagefill_store::{Priority, Store, StoreError};
-use pagefill_volume::{BackgroundLimits, Volume};
+use pagefill_volume::{BackgroundLimits, ResourceBudget, Volume};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
@@ -154,6 +154,10 @@ impl Node {
             rack: options.rack.clone(),
             address,
         };
+        let background_limits = Arc::new(BackgroundLimits::new(ResourceBudget {
+            page_memory_bytes: options.page_memory.as_u64(),
+            ..ResourceBudget::default()
+        }));
         Ok(Arc::new_cyclic(|node| Self {
             peers: Peers::new(identity.clone(), node.clone(), transport),
             members: watch::Sender::new([identity.clone()].into()),
@@ -170,7 +174,7 @@ impl Node {
             admission: Semaphore::new(MAX_REQUEST_COUNT).into(),
             threads: Semaphore::new(MAX_SQL_THREAD_COUNT),
             large_compactions: Semaphore::new(MAX_LARGE_COMPACTION_COUNT),
-            background_limits: Arc::default(),
+            background_limits,
             draining: CancellationToken::new(),
             stopping: CancellationToken::new(),
             started_at: Instant::now(),

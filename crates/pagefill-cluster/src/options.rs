@@ -108,6 +108,15 @@ pub struct NodeOptions {
     )]
     pub max_transaction_size: ByteSize,
 
+    /// Memory for all tenants' pages that are not in a local file yet
+    #[arg(
+        long,
+        env = "PAGEFILL_PAGE_MEMORY",
+        default_value = "1GiB",
+        value_name = "SIZE"
+    )]
+    pub page_memory: ByteSize,
+
     /// Speed mechanisms to turn off, for measurements
     #[arg(
         long,
