@@ -1,0 +1,199 @@
+//! Ends the ability of earlier groups to answer reads.
+//!
+//! A member is fenced by its promise, or by a revocation in the bucket and the end of its bucket
+//! lease. A group of three is fenced once two members are, since any two can confirm a read. A
+//! smaller one is fenced once one member is, since a read needs them all.
+
+use std::time::Duration;
+
+use pagefill_format::Epoch;
+
+use crate::{
+    Action, BUCKET_LEASE, Group, MemberId, READ_LEASE, RETRY_DELAY, Reply, Request,
+    add_clock_margin, machine::Step, member::Member,
+};
+
+/// Live members promise within this time, which saves the revocations of the others.
+const PROMISE_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Contact {
+    DueAt(Duration),
+    Calling {
+        token: u64,
+    },
+    Promised {
+        lease_end: Duration,
+    },
+    /// The process has restarted, and has donated its write-ahead log.
+    Donated,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Revocation {
+    None,
+    Sent,
+    EffectiveAt(Duration),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Target {
+    id: MemberId,
+    contact: Contact,
+    revocation: Revocation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct GroupFence {
+    epoch: Epoch,
+    /// The owner comes first.
+    targets: Vec<Target>,
+    revoke_at: Duration,
+    is_complete: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Fence {
+    groups: Vec<GroupFence>,
+    /// Every earlier epoch is known to be fenced.
+    min_epoch: Epoch,
+}
+
+impl GroupFence {
+    fn get_quorum_count(&self) -> usize {
+        self.targets.len().div_ceil(2)
+    }
+
+    fn count_fenced_members<P>(&self, step: &mut Step<P>) -> usize {
+        let mut is_fenced = |target: &Target, is_lease_unused: bool| {
+            matches!(target.revocation, Revocation::EffectiveAt(time) if step.is_due(time))
+                || matches!(target.contact, Contact::Promised { lease_end }
+                    if is_lease_unused || step.is_due(lease_end))
+        };
+        // Only the owner uses read leases, so they end with it.
+        let is_owner_fenced = is_fenced(&self.targets[0], true);
+        let peers = self.targets[1..].iter();
+        usize::from(is_owner_fenced)
+            + peers
+                .filter(|peer| is_fenced(peer, is_owner_fenced))
+                .count()
+    }
+
+    fn revoke_silent_members<P>(&mut self, step: &mut Step<P>) {
+        let has_promised = |target: &Target| matches!(target.contact, Contact::Promised { .. });
+        let promise_count = self
+            .targets
+            .iter()
+            .filter(|target| has_promised(target))
+            .count();
+        if promise_count >= self.get_quorum_count() || !step.is_due(self.revoke_at) {
+            return;
+        }
+        for target in &mut self.targets {
+            if !has_promised(target) && target.revocation == Revocation::None {
+                target.revocation = Revocation::Sent;
+                let (epoch, member) = (self.epoch, target.id);
+                step.emit(Action::Revoke { epoch, member });
+            }
+        }
+    }
+}
+
+impl Fence {
+    /// Records that the owner of `epoch` has announced an entry, for which it fenced all earlier epochs.
+    pub fn skip_epochs_before(&mut self, epoch: Epoch) {
+        self.min_epoch = self.min_epoch.max(epoch);
+        self.groups.retain(|group| group.epoch >= epoch);
+    }
+
+    /// Starts to fence `group`, unless that has begun. This server's own promise takes no call.
+    pub fn add_group<P: Clone>(
+        &mut self,
+        epoch: Epoch,
+        group: &Group,
+        member: &mut Member<P>,
+        step: &mut Step<P>,
+    ) {
+        if epoch < self.min_epoch || self.groups.iter().any(|group| group.epoch == epoch) {
+            return;
+        }
+        let now = step.now.time;
+        let create_target = |id| Target {
+            id,
+            contact: match id == step.id {
+                true => Contact::Promised {
+                    lease_end: now + member.make_promise(epoch, id, step),
+                },
+                false => Contact::DueAt(now),
+            },
+            revocation: Revocation::None,
+        };
+        self.groups.push(GroupFence {
+            epoch,
+            targets: group.iter_members().map(create_target).collect(),
+            revoke_at: now + PROMISE_TIMEOUT,
+            is_complete: false,
+        });
+    }
+
+    /// Returns the epoch and member of the call with `token`, if this fence made it.
+    pub fn record_reply<P>(
+        &mut self,
+        token: u64,
+        reply: Option<&Reply<P>>,
+        now: Duration,
+    ) -> Option<(Epoch, MemberId)> {
+        self.groups.iter_mut().find_map(|group| {
+            let target = (group.targets.iter_mut())
+                .find(|target| target.contact == Contact::Calling { token })?;
+            target.contact = match reply {
+                Some(Reply::Promised { lease_duration, .. }) => Contact::Promised {
+                    lease_end: now + add_clock_margin((*lease_duration).min(BUCKET_LEASE)),
+                },
+                Some(Reply::Donated(_)) => Contact::Donated,
+                _ => Contact::DueAt(now + RETRY_DELAY),
+            };
+            Some((group.epoch, target.id))
+        })
+    }
+
+    pub fn record_revocation(&mut self, epoch: Epoch, member: MemberId, now: Duration) {
+        let groups = self.groups.iter_mut().filter(|group| group.epoch == epoch);
+        for target in groups.flat_map(|group| &mut group.targets) {
+            if target.id == member && target.revocation == Revocation::Sent {
+                // The member may grant a read lease in the last moment of its bucket lease.
+                target.revocation =
+                    Revocation::EffectiveAt(now + add_clock_margin(BUCKET_LEASE + READ_LEASE));
+            }
+        }
+    }
+
+    /// Returns whether no added group can answer a read any more.
+    pub fn is_complete(&self) -> bool {
+        self.groups.iter().all(|group| group.is_complete)
+    }
+
+    /// Calls and revokes members. Those of `current_epoch` are asked for the entries from
+    /// `first_index` on, and are revoked only if `may_revoke_current` is set.
+    pub fn advance<P>(
+        &mut self,
+        current_epoch: Epoch,
+        first_index: u64,
+        may_revoke_current: bool,
+        step: &mut Step<P>,
+    ) {
+        for group in self.groups.iter_mut().filter(|group| !group.is_complete) {
+            let epoch = group.epoch;
+            for target in &mut group.targets {
+                if matches!(target.contact, Contact::DueAt(time) if step.is_due(time)) {
+                    let token = step.call(target.id, Request::Fence { epoch, first_index });
+                    target.contact = Contact::Calling { token };
+                }
+            }
+            group.is_complete = group.count_fenced_members(step) >= group.get_quorum_count();
+            if !group.is_complete && (may_revoke_current || epoch != current_epoch) {
+                group.revoke_silent_members(step);
+            }
+        }
+    }
+}

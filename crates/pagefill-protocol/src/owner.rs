@@ -1,0 +1,316 @@
+//! The owner of an epoch: announces entries to its peers, and ships them to the bucket.
+//!
+//! Invariants:
+//! - In a group of three, an entry goes to the bucket only after a peer has it.
+//! - An entry is durable once it is in the bucket or, in a replicated epoch, on all three disks.
+//! - Once the owner has begun to seal its epoch, no entry outside the seal becomes durable in it.
+
+use std::time::Duration;
+
+use pagefill_format::{Position, Slot, Txid};
+
+use crate::{
+    Action, Entry, Group, Head, MAX_IN_FLIGHT_COUNT, MemberId, READ_LEASE, RETRY_DELAY, Reply,
+    Request, machine::Step, member::Member, succession::Sealing,
+};
+
+/// With a round trip to the store, this keeps the bucket at most 10 s behind.
+const SHIPPING_DELAY: Duration = Duration::from_millis(9500);
+/// The most that one record or one `Append` holds, unless a single entry is larger.
+const MAX_BATCH_BYTES: u64 = 4 << 20;
+/// Entries go to the bucket once some member has persisted none for this long.
+const PERSISTENCE_TIMEOUT: Duration = Duration::from_millis(20);
+/// A peer that no `Append` has told is told after this that an entry is durable, or stored.
+const DURABLE_NOTICE_DELAY: Duration = Duration::from_millis(5);
+const STORED_NOTICE_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Call {
+    token: u64,
+    sent_at: Duration,
+    round: u64,
+    progress: (u64, Txid),
+}
+
+/// The calls to one peer, one at a time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Link {
+    peer: MemberId,
+    call: Option<Call>,
+    /// Set while the last call has failed or was refused.
+    retry_at: Option<Duration>,
+    is_refusing: bool,
+    entry_count: u64,
+    persisted_count: u64,
+    /// The `stored_count` and `durable_txid` that the peer has been told.
+    progress: (u64, Txid),
+    notify_at: Option<Duration>,
+    /// The newest round of reads that began before a call was sent, answered, and granted.
+    sent_round: u64,
+    answered_round: u64,
+    granted_round: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Owner {
+    pub group: Group,
+    links: Vec<Link>,
+    lease_end: Duration,
+    /// The peers are asked for a grant until they have been asked in this round of reads.
+    renewal_round: u64,
+    durable_count: u64,
+    /// The entries before `sent_count` are in the records before `next_slot`.
+    pub sent_count: u64,
+    pub next_slot: Slot,
+    unsent_byte_count: u64,
+    /// The entries before this index are shipped without delay.
+    pub flush_count: u64,
+    ship_at: Option<Duration>,
+    /// How many entries all members have persisted, and when a later one is overdue.
+    persistence: (u64, Option<Duration>),
+    /// Set while the owner replaces its group.
+    pub sealing: Option<Sealing>,
+}
+
+impl Owner {
+    pub fn new(group: Group, txid: Txid) -> Self {
+        let create_link = |peer| Link {
+            peer,
+            call: None,
+            retry_at: None,
+            is_refusing: false,
+            entry_count: 0,
+            persisted_count: 0,
+            progress: (0, txid),
+            notify_at: None,
+            sent_round: 0,
+            answered_round: 0,
+            granted_round: 0,
+        };
+        Self {
+            group,
+            links: group.iter_peers().map(create_link).collect(),
+            lease_end: Duration::ZERO,
+            renewal_round: 0,
+            durable_count: 0,
+            sent_count: 0,
+            next_slot: Slot::ZERO,
+            unsent_byte_count: 0,
+            // The first record tells successors that earlier groups are fenced.
+            flush_count: 1,
+            ship_at: None,
+            persistence: (0, None),
+            sealing: None,
+        }
+    }
+
+    /// Returns whether a peer has promised a successor to take no more part in the epoch.
+    pub fn is_refused(&self) -> bool {
+        self.links.iter().any(|link| link.is_refusing)
+    }
+
+    /// Returns whether a peer may yet confirm a read.
+    pub fn has_working_link(&self) -> bool {
+        self.links.iter().any(|link| link.retry_at.is_none())
+    }
+
+    pub fn add_entry<P: Clone>(&mut self, entry: Entry<P>, member: &mut Member<P>) {
+        self.unsent_byte_count += entry.byte_count;
+        if !entry.is_resident {
+            self.flush_count = member.entry_count + 1;
+        }
+        member.push_entry(entry);
+    }
+
+    /// Returns how many entries may be written to the bucket.
+    pub fn count_announced_entries<P>(&self, member: &Member<P>) -> u64 {
+        let entry_counts = self.links.iter().map(|link| link.entry_count);
+        match self.group.has_witness() {
+            true => entry_counts
+                .fold(member.stored_count, u64::max)
+                .min(member.entry_count),
+            false => member.entry_count,
+        }
+    }
+
+    /// Asks for grants in `round`, unless the lease has more than half of its time left.
+    pub fn renew_lease<P>(&mut self, round: u64, step: &Step<P>) {
+        if !step.now.has_bucket_lease || self.lease_end < step.now.time + READ_LEASE / 2 {
+            self.renewal_round = round;
+        }
+    }
+
+    /// Returns the newest round, up to `last_round`, after whose start no successor had committed.
+    pub fn find_confirmed_round<P>(&self, last_round: u64, step: &Step<P>) -> u64 {
+        let granted_rounds = || self.links.iter().map(|link| link.granted_round);
+        let round_with_own_vote = match step.now.has_bucket_lease {
+            true if self.links.is_empty() || step.now.time < self.lease_end => Some(last_round),
+            true => granted_rounds().max(),
+            false => granted_rounds().min().filter(|_| self.group.has_witness()),
+        };
+        // No seal of a replicated epoch is written before some member has promised or restarted.
+        let unanimous_round = (self.links.iter().map(|link| link.answered_round))
+            .min()
+            .filter(|_| self.group.is_replicated);
+        round_with_own_vote.max(unanimous_round).unwrap_or(0)
+    }
+
+    pub fn record_reply<P>(&mut self, token: u64, reply: Option<&Reply<P>>, now: Duration) {
+        for link in &mut self.links {
+            let Some(call) = link.call.take_if(|call| call.token == token) else {
+                continue;
+            };
+            let Some(&Reply::Appended {
+                entry_count,
+                persisted_count,
+                is_granted,
+            }) = reply
+            else {
+                link.retry_at = Some(now + RETRY_DELAY);
+                link.is_refusing |= reply.is_some();
+                continue;
+            };
+            (link.entry_count, link.persisted_count) = (entry_count, persisted_count);
+            (link.progress, link.answered_round) = (call.progress, call.round);
+            link.retry_at = None;
+            if is_granted {
+                link.granted_round = call.round;
+                self.lease_end = self.lease_end.max(call.sent_at + READ_LEASE);
+            }
+        }
+    }
+
+    /// Makes the entries on all three disks durable. Returns whether a member is overdue.
+    fn count_persisted_entries<P: Clone>(
+        &mut self,
+        member: &mut Member<P>,
+        step: &mut Step<P>,
+    ) -> bool {
+        member.persist_entries(step);
+        let persisted_counts = self.links.iter().map(|link| link.persisted_count);
+        let persisted_count = persisted_counts.fold(member.get_persisted_count(), u64::min);
+        let sealed_count = self
+            .sealing
+            .as_ref()
+            .and_then(|sealing| sealing.entry_count);
+        let end_index = persisted_count.min(sealed_count.unwrap_or(u64::MAX));
+        self.durable_count = self.durable_count.max(member.stored_count);
+        // A reader without the owner could not apply an entry that is not resident.
+        let entries = member.iter_entries(self.durable_count..end_index.max(self.durable_count));
+        let last = entries
+            .take_while(|entry| entry.is_resident)
+            .enumerate()
+            .last();
+        if let Some((offset, txid)) = last.map(|(offset, entry)| (offset, entry.txid)) {
+            self.durable_count += offset as u64 + 1;
+            member.record_progress(0, txid, step);
+        }
+        if persisted_count > self.persistence.0 {
+            self.persistence = (persisted_count, None);
+        }
+        self.durable_count < member.entry_count && {
+            let deadline = (self.persistence.1).get_or_insert(step.now.time + PERSISTENCE_TIMEOUT);
+            step.is_due(*deadline)
+        }
+    }
+
+    fn ship_entries<P: Clone>(&mut self, head: &Head, member: &Member<P>, step: &mut Step<P>) {
+        let announced_count = self.count_announced_entries(member);
+        while self.sent_count < announced_count
+            && self.next_slot.distance_from(head.position.slot) < MAX_IN_FLIGHT_COUNT
+        {
+            if self.group.is_replicated
+                && self.sent_count >= self.flush_count
+                && self.unsent_byte_count < MAX_BATCH_BYTES
+                && !step.is_due(*self.ship_at.get_or_insert(step.now.time + SHIPPING_DELAY))
+            {
+                return;
+            }
+            let mut unsent = member.iter_entries(self.sent_count..announced_count);
+            let mut entries: Vec<_> = unsent.next().cloned().into_iter().collect();
+            let mut byte_count = entries[0].byte_count;
+            if self.group.is_replicated && entries[0].is_resident {
+                entries.extend(unsent.map_while(|entry| {
+                    (entry.is_resident && byte_count < MAX_BATCH_BYTES).then(|| {
+                        byte_count += entry.byte_count;
+                        entry.clone()
+                    })
+                }));
+            }
+            let position = Position {
+                slot: self.next_slot,
+                ..head.position
+            };
+            self.sent_count += entries.len() as u64;
+            self.unsent_byte_count = self.unsent_byte_count.saturating_sub(byte_count);
+            self.next_slot += 1;
+            self.ship_at.take_if(|_| self.sent_count == announced_count);
+            step.emit(Action::PutCommit { position, entries });
+        }
+    }
+
+    fn call_peers<P: Clone>(&mut self, last_round: u64, member: &Member<P>, step: &mut Step<P>) {
+        let (progress, is_announcing) = (
+            (member.stored_count, member.durable_txid),
+            self.group.has_witness(),
+        );
+        for link in self
+            .links
+            .iter_mut()
+            .filter(|link| link.call.is_none() && !link.is_refusing)
+        {
+            let first_index = match is_announcing {
+                true => link.entry_count.max(member.stored_count),
+                false => member.entry_count,
+            };
+            let mut is_notice_due = || {
+                let delay = match self.group.is_replicated && link.progress.1 < progress.1 {
+                    true => DURABLE_NOTICE_DELAY,
+                    false => STORED_NOTICE_DELAY,
+                };
+                let deadline = step.now.time + delay;
+                let deadline = link.notify_at.map_or(deadline, |time| time.min(deadline));
+                step.is_due(*link.notify_at.insert(deadline))
+            };
+            let is_due = first_index < member.entry_count
+                || link.sent_round < self.renewal_round
+                || (is_announcing && link.progress != progress && is_notice_due());
+            if !is_due || link.retry_at.is_some_and(|time| !step.is_due(time)) {
+                continue;
+            }
+            let request = Request::Append {
+                epoch: member.epoch,
+                is_replicated: self.group.is_replicated,
+                tail: member.get_tail(first_index, MAX_BATCH_BYTES),
+            };
+            (link.sent_round, link.notify_at) = (last_round, None);
+            link.call = Some(Call {
+                token: step.call(link.peer, request),
+                sent_at: step.now.time,
+                round: last_round,
+                progress,
+            });
+        }
+    }
+
+    /// `last_round` is the newest round of reads.
+    pub fn advance<P: Clone>(
+        &mut self,
+        head: &Head,
+        last_round: u64,
+        member: &mut Member<P>,
+        step: &mut Step<P>,
+    ) {
+        // A candidate may have completed entries for this owner, one in each slot.
+        if head.entry_count > self.sent_count {
+            (self.sent_count, self.next_slot) = (head.entry_count, head.position.slot);
+        }
+        if self.group.is_replicated && self.count_persisted_entries(member, step) {
+            self.flush_count = member.entry_count;
+        }
+        self.call_peers(last_round, member, step);
+        if self.sealing.is_none() {
+            self.ship_entries(head, member, step);
+        }
+    }
+}

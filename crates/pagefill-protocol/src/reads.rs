@@ -1,0 +1,162 @@
+//! Establishes that the volume holds every commit that was revealed before a read arrived.
+//!
+//! | Server | Proof |
+//! |---|---|
+//! | The owner | A read lease, or the votes of its group |
+//! | A peer | The end of the log from the other peer |
+//! | Any | A free slot in the bucket; in a replicated epoch, together with a member's own entries |
+
+use std::time::Duration;
+
+use crate::{
+    Action, Head, Reply, Request,
+    machine::{Role, Step},
+    member::Member,
+};
+
+/// A read waits this long for the group before it also asks the bucket.
+const VOTE_TIMEOUT: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Reads {
+    pub last_round: u64,
+    /// The newest round that has been decided, sent to the other peer, and sent to the bucket.
+    decided_round: u64,
+    queried_round: u64,
+    probed_round: u64,
+    /// The token of the query of `queried_round`, while it is in flight.
+    query_token: Option<u64>,
+    probe_at: Option<Duration>,
+}
+
+impl Reads {
+    fn confirm_round<P>(&mut self, round: u64, step: &mut Step<P>) {
+        if round > self.decided_round {
+            (self.decided_round, self.probe_at) = (round, None);
+            step.emit(Action::Confirmed { round });
+        }
+    }
+
+    pub fn refuse_round<P>(&mut self, round: u64, step: &mut Step<P>) {
+        if round > self.decided_round {
+            (self.decided_round, self.probe_at) = (round, None);
+            step.emit(Action::Unconfirmed { round });
+        }
+    }
+
+    /// Forgets the query in flight, whose answer would be about an earlier epoch.
+    pub fn cancel_query(&mut self) {
+        (self.query_token, self.queried_round) = (None, self.decided_round);
+    }
+
+    pub fn has_waiting_round(&self) -> bool {
+        self.decided_round < self.last_round
+    }
+
+    pub fn is_query(&self, token: u64) -> bool {
+        self.query_token == Some(token)
+    }
+
+    pub fn record_query_reply<P: Clone>(
+        &mut self,
+        reply: Option<Reply<P>>,
+        head: &Head,
+        role: &Role,
+        member: &mut Member<P>,
+        step: &mut Step<P>,
+    ) {
+        self.query_token = None;
+        if let Some(Reply::Tail(tail)) = reply
+            && member.can_vote_for(step.id, step)
+        {
+            if !role.is_active() {
+                member.merge_tail(tail, step);
+                match member.copy_entries(head.entry_count..member.entry_count) {
+                    Some(entries) if entries.iter().all(|entry| entry.is_resident) => {
+                        step.apply_entries(entries)
+                    }
+                    _ => return self.probe_at = Some(step.now.time),
+                }
+            }
+            return self.confirm_round(self.queried_round, step);
+        }
+        self.probe_at = Some(step.now.time);
+    }
+
+    pub fn record_probe<P: Clone>(
+        &mut self,
+        round: u64,
+        head: &Head,
+        role: &Role,
+        member: &Member<P>,
+        step: &mut Step<P>,
+    ) {
+        let replicated_group = head.group.filter(|group| group.is_replicated);
+        let Some(group) = replicated_group.filter(|_| !role.is_active() && !head.is_deleted) else {
+            return self.confirm_round(round, step);
+        };
+        if !group.iter_members().any(|id| id == step.id) {
+            return self.refuse_round(round, step);
+        }
+        match member.copy_entries(head.entry_count..member.entry_count) {
+            _ if round <= self.decided_round => {}
+            Some(mut entries) if member.epoch == head.position.epoch => {
+                // No entry is durable before the bucket has every earlier one that is not resident.
+                entries.truncate(entries.iter().take_while(|entry| entry.is_resident).count());
+                step.apply_entries(entries);
+                self.confirm_round(round, step);
+            }
+            // The log has grown since the probe.
+            _ => (self.probed_round, self.probe_at) = (0, Some(step.now.time)),
+        }
+    }
+
+    /// Asks the other peer if it can help. Returns whether an answer is on its way.
+    fn query_other_peer<P: Clone>(
+        &mut self,
+        head: &Head,
+        member: &Member<P>,
+        step: &mut Step<P>,
+    ) -> bool {
+        let epoch = head.position.epoch;
+        if let Some(peer) = head.group.and_then(|group| group.find_other_peer(step.id))
+            && self.query_token.is_none()
+            && self.queried_round < self.last_round
+            && member.epoch == epoch
+            && member.can_vote_for(step.id, step)
+        {
+            let first_index = member.entry_count;
+            self.query_token = Some(step.call(peer, Request::Query { epoch, first_index }));
+            self.queried_round = self.last_round;
+        }
+        self.query_token.is_some()
+    }
+
+    pub fn advance<P: Clone>(
+        &mut self,
+        head: &Head,
+        role: &Role,
+        member: &Member<P>,
+        step: &mut Step<P>,
+    ) {
+        if let Role::Owner(owner) = role {
+            self.confirm_round(owner.find_confirmed_round(self.last_round, step), step);
+        }
+        if !self.has_waiting_round() {
+            return;
+        }
+        let expects_votes = match role {
+            Role::Owner(owner) => owner.has_working_link(),
+            _ => self.query_other_peer(head, member, step),
+        };
+        if self.probed_round < self.last_round
+            && (!expects_votes
+                || step.is_due(*self.probe_at.get_or_insert(step.now.time + VOTE_TIMEOUT)))
+        {
+            (self.probed_round, self.probe_at) = (self.last_round, None);
+            step.emit(Action::Probe {
+                round: self.last_round,
+            });
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! Ends an epoch with a seal, as its owner or as a candidate to succeed it.
+//!
+//! Invariants:
+//! - The seal of a replicated epoch holds every acknowledged entry that is not before it in the log.
+//! - A seal holds an entry that no peer has only after the group is fenced.
+//! - A candidate's own entries reach the bucket only inside its seal, until that has won.
+
+use std::{collections::VecDeque, time::Duration};
+
+use pagefill_format::{Position, Slot};
+
+use crate::{
+    Action, Entry, Group, Head, MemberId, RETRY_DELAY, Reply, SealMode, machine::Step,
+    member::Member,
+};
+
+/// A candidate with a waiting write seals without it if the other peer has not promised by then.
+const PROMISE_TIMEOUT: Duration = Duration::from_millis(25);
+/// A write that fetches pages for several round trips still commits in the seal.
+const COMMIT_TIMEOUT: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Attempt {
+    None,
+    At(Slot),
+    Claiming,
+}
+
+/// A seal on its way to the bucket.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Sealing {
+    pub nonce: u64,
+    /// The log holds at least this many entries of the epoch once the seal has won.
+    pub entry_count: Option<u64>,
+    attempt: Attempt,
+}
+
+impl Sealing {
+    pub fn new(nonce: u64, entry_count: Option<u64>) -> Self {
+        Self {
+            nonce,
+            entry_count,
+            attempt: Attempt::None,
+        }
+    }
+
+    /// Returns whether no attempt is undecided. One that lost its slot to a commit is repeated.
+    fn is_due(&self, head: &Head) -> bool {
+        match self.attempt {
+            Attempt::None => true,
+            Attempt::At(slot) => slot < head.position.slot,
+            Attempt::Claiming => false,
+        }
+    }
+
+    /// Sends the seal to `slot`, with the entries from `first_index` on and then `own_entries`.
+    /// The records before `slot` hold the entries before `first_index`.
+    pub fn put_seal<P: Clone>(
+        &mut self,
+        head: &Head,
+        (slot, first_index): (Slot, u64),
+        own_entries: &VecDeque<Entry<P>>,
+        member: &Member<P>,
+        step: &mut Step<P>,
+    ) {
+        let indexes = first_index..self.entry_count.unwrap_or(0);
+        if self.is_due(head)
+            && let Some(mut entries) = member.copy_entries(indexes)
+        {
+            entries.extend(own_entries.iter().cloned());
+            self.attempt = Attempt::At(slot);
+            step.emit(Action::PutSeal {
+                position: Position {
+                    slot,
+                    ..head.position
+                },
+                nonce: self.nonce,
+                entries,
+            });
+        }
+    }
+
+    fn claim_slots<P>(&mut self, head: &Head, step: &mut Step<P>) {
+        if self.is_due(head) {
+            self.attempt = Attempt::Claiming;
+            let (epoch, nonce) = (head.position.epoch, self.nonce);
+            step.emit(Action::ClaimSlots { epoch, nonce });
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Candidate {
+    pub sealing: Sealing,
+    pub mode: SealMode,
+    /// Whether it executes writes already, on the end of the log that a majority reported.
+    pub is_active: bool,
+    /// The end of the wait for a promise or, once active, for a commit.
+    pub deadline: Duration,
+    /// How many entries the other running peers had when they promised.
+    peer_entry_count: Option<u64>,
+    /// Whether the member's log holds that of the owner or of a restarted member.
+    has_donor: bool,
+    pub accepts_loss: bool,
+    probe_at: Duration,
+}
+
+impl Candidate {
+    pub fn new<P>(nonce: u64, mode: SealMode, head: &Head, step: &Step<P>) -> Self {
+        Self {
+            sealing: Sealing::new(nonce, None),
+            mode,
+            is_active: false,
+            deadline: step.now.time + PROMISE_TIMEOUT,
+            peer_entry_count: None,
+            has_donor: head.group.is_some_and(|group| group.owner == step.id),
+            accepts_loss: false,
+            probe_at: step.now.time,
+        }
+    }
+
+    /// Adopts the entries in the reply of `sender` to a `Fence` of the head's epoch.
+    pub fn record_reply<P: Clone>(
+        &mut self,
+        group: &Group,
+        sender: MemberId,
+        reply: Reply<P>,
+        member: &mut Member<P>,
+        step: &mut Step<P>,
+    ) {
+        let (tail, is_running) = match reply {
+            _ if self.sealing.entry_count.is_some() => return,
+            Reply::Promised {
+                tail: Some(tail), ..
+            } => (tail, true),
+            Reply::Donated(tail) => (tail, false),
+            _ => return,
+        };
+        if is_running && sender != group.owner {
+            self.peer_entry_count = self.peer_entry_count.max(Some(tail.get_end_index()));
+        }
+        self.has_donor = true;
+        member.merge_tail(tail, step);
+    }
+
+    /// Returns whether the epoch is replicated, and no member has supplied its entries.
+    pub fn is_tail_missing(&self, head: &Head, id: MemberId) -> bool {
+        let lacks_tail = |group: Group| group.is_replicated && group.find_other_peer(id).is_none();
+        head.group.is_some_and(lacks_tail) && !self.has_donor && !self.accepts_loss
+    }
+
+    /// Becomes active if it and the other peer have promised, and so hold every announced entry.
+    fn try_activate<P: Clone>(&mut self, head: &Head, member: &Member<P>, step: &mut Step<P>) {
+        let entries = member.copy_entries(head.entry_count..member.entry_count);
+        let Some(entries) = entries.filter(|entries| entries.iter().all(|entry| entry.is_resident))
+        else {
+            self.mode = SealMode::Immediate;
+            return;
+        };
+        (self.is_active, self.deadline) = (true, step.now.time + COMMIT_TIMEOUT);
+        self.sealing.entry_count = Some(member.entry_count);
+        for (offset, entry) in entries.iter().enumerate() {
+            step.emit(Action::PutCommit {
+                position: head.position.add_slots(offset as u64),
+                entries: vec![entry.clone()],
+            });
+        }
+        step.apply_entries(entries);
+        step.emit(Action::Activate {
+            epoch: head.position.epoch.next(),
+        });
+    }
+
+    fn seal_replicated_epoch<P: Clone>(
+        &mut self,
+        head: &Head,
+        is_peer: bool,
+        is_fenced: bool,
+        member: &Member<P>,
+        step: &mut Step<P>,
+    ) {
+        // A restarted member's disk may be old. The wait for the fence lets the others answer too.
+        let knows_tail = is_peer || (is_fenced && (self.has_donor || self.accepts_loss));
+        let entry_count = knows_tail
+            .then_some(member.entry_count)
+            .or(self.peer_entry_count);
+        self.sealing.entry_count = self.sealing.entry_count.or(entry_count);
+        match self.sealing.entry_count {
+            Some(entry_count) if entry_count <= member.stored_count => {
+                self.sealing.claim_slots(head, step)
+            }
+            Some(_) if head.entry_count >= member.stored_count => {
+                let start = (head.position.slot, head.entry_count);
+                self.sealing
+                    .put_seal(head, start, &VecDeque::new(), member, step);
+            }
+            // The head is behind, or another server may end the epoch meanwhile.
+            _ if step.is_due(self.probe_at) => {
+                self.probe_at = step.wake_after(5 * RETRY_DELAY);
+                step.emit(Action::Probe { round: 0 });
+            }
+            _ => {}
+        }
+    }
+
+    /// `is_fenced` covers the head's epoch and all earlier ones. `own_entries` were submitted since activation.
+    pub fn advance<P: Clone>(
+        &mut self,
+        head: &Head,
+        is_fenced: bool,
+        own_entries: &VecDeque<Entry<P>>,
+        member: &Member<P>,
+        step: &mut Step<P>,
+    ) {
+        if self.mode == SealMode::Final && !is_fenced {
+            return;
+        }
+        let is_peer = (head.group).is_some_and(|group| group.find_other_peer(step.id).is_some());
+        if head.group.is_some_and(|group| group.is_replicated) {
+            return self.seal_replicated_epoch(head, is_peer, is_fenced, member, step);
+        }
+        if self.mode == SealMode::WithCommit && is_peer && !self.is_active {
+            match self.peer_entry_count {
+                Some(_) => self.try_activate(head, member, step),
+                None if step.is_due(self.deadline) => self.mode = SealMode::Immediate,
+                None => return,
+            }
+        }
+        let Some(entry_count) = self.sealing.entry_count else {
+            return self.sealing.claim_slots(head, step);
+        };
+        let (has_commit, start) = (
+            is_fenced && !own_entries.is_empty(),
+            (Slot::new(entry_count), entry_count),
+        );
+        if has_commit {
+            self.sealing
+                .put_seal(head, start, own_entries, member, step);
+        } else if step.is_due(self.deadline) {
+            self.sealing
+                .put_seal(head, start, &VecDeque::new(), member, step);
+        }
+    }
+}
