@@ -17,7 +17,7 @@ use crate::{
     Object, Version,
     error::Failure,
     request::{Operation, Request},
-    scheduler::{Lane, Permit, SMALL_REQUEST_BYTES},
+    scheduler::{Permit, SMALL_REQUEST_BYTES},
 };
 
 /// Once a larger reply begins, the other copies of the request are cancelled: their bytes would
@@ -47,9 +47,10 @@ impl Attempt {
         let priority = self.request.priority.as_str();
         counter!("pagefill_store_requests_total", "priority" => priority, "method" => method)
             .increment(1);
-        match self.request.lane {
-            Lane::Urgent => &*self.request.client.urgent_backend,
-            _ => &*self.request.client.background_backend,
+        let backends = &self.request.client.backends;
+        match self.request.operation {
+            Operation::Delete => &*backends.single_delete,
+            _ => &*backends.main,
         }
     }
 

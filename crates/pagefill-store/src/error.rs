@@ -17,21 +17,29 @@ pub enum StoreError {
     Rejected { key: String, cause: String },
     #[error("invalid object store configuration: {0}")]
     Configuration(String),
-    #[error("object store ignores the {header} header; pagefill requires conditional writes")]
-    ConditionalWritesUnsupported { header: &'static str },
+    #[error("object store is incompatible: {0}")]
+    Incompatible(String),
 }
 
 /// Why one attempt failed.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
+    #[error("HTTP 404 NoSuchKey")]
     NotFound,
     /// The object still has the version that a conditional read named.
+    #[error("HTTP 304")]
     NotModified,
-    /// The store asked for a lower request rate.
+    /// The store, or a service that it depends on, asked for a lower request rate.
+    #[error("{0}")]
     Throttled(String),
+    #[error("{0}")]
     Transient(String),
+    #[error("{0}")]
     Permanent(String),
 }
+
+/// Parts of the error codes with which S3, KMS and STS throttle, some of them with status 400.
+const THROTTLING_CODES: [&str; 4] = ["SlowDown", "Throttl", "LimitExceeded", "TooManyRequests"];
 
 impl From<object_store::Error> for Failure {
     fn from(error: object_store::Error) -> Self {
@@ -39,7 +47,10 @@ impl From<object_store::Error> for Failure {
         // `object_store` exposes the HTTP status and the S3 error code only in its message.
         let message = error.to_string();
         let status = extract_between(&message, "status code: ", " ").and_then(|s| s.parse().ok());
-        let code = extract_between(&message, "<Code>", "</Code>").unwrap_or_default();
+        let code = extract_between(&message, "<Code>", "</Code>")
+            // DeleteObjects reports the error of one key inside a 200 response.
+            .or_else(|| extract_between(&message, "(code: ", ")"))
+            .unwrap_or_default();
         // An error body can echo the signed request, session token included, so it is dropped.
         let cause = match status {
             Some::<u16>(status) => format!("HTTP {status} {code}").trim_end().to_owned(),
@@ -54,13 +65,12 @@ impl From<object_store::Error> for Failure {
             (Error::NotFound { .. }, None) => Self::NotFound,
             (Error::NotModified { .. }, _) => Self::NotModified,
             (_, Some(429 | 503)) => Self::Throttled(cause),
-            _ if message.contains("SlowDown") => Self::Throttled(cause),
+            _ if THROTTLING_CODES.iter().any(|part| code.contains(part)) => Self::Throttled(cause),
             (_, Some(408 | 409)) => Self::Transient(cause),
             _ if code == "RequestTimeout" => Self::Transient(cause),
             (_, Some(300..=499 | 501)) => Self::Permanent(cause),
             _ if message.contains("Invalid range") => Self::Permanent(cause),
-            // DeleteObjects reports this for one key, inside a 200 response.
-            _ if message.contains("(code: AccessDenied)") => Self::Permanent(cause),
+            _ if code == "AccessDenied" => Self::Permanent(cause),
             (Error::Generic { .. } | Error::JoinError { .. }, _) => Self::Transient(cause),
             _ => Self::Permanent(cause),
         }

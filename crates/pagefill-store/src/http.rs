@@ -1,8 +1,13 @@
 //! The HTTP layer below `object_store`, for the parts of a reply that its API does not expose.
 
-use std::{sync::Arc, time::UNIX_EPOCH};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, OnceLock},
+    time::UNIX_EPOCH,
+};
 
 use async_trait::async_trait;
+use hyper_util::client::legacy::connect::HttpInfo;
 use object_store::{
     ClientOptions,
     client::{
@@ -14,18 +19,36 @@ use tokio::time::Instant;
 
 use crate::StoreClock;
 
-/// Creates connection pools whose replies are inspected.
+/// Supplies one connection pool, whose replies are inspected, to every client that is built with it.
 #[derive(Debug)]
-pub(crate) struct InspectingConnector(pub Arc<StoreClock>);
+pub(crate) struct InspectingConnector {
+    clock: Arc<StoreClock>,
+    client: OnceLock<HttpClient>,
+}
+
+impl InspectingConnector {
+    pub fn new(clock: Arc<StoreClock>) -> Self {
+        let client = OnceLock::new();
+        Self { clock, client }
+    }
+}
 
 impl HttpConnector for InspectingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(InspectingService {
+        if let Some(client) = self.client.get() {
+            return Ok(client.clone());
+        }
+        let service = InspectingService {
             client: ReqwestConnector::default().connect(options)?,
-            clock: self.0.clone(),
-        }))
+            clock: self.clock.clone(),
+        };
+        Ok(self.client.get_or_init(|| HttpClient::new(service)).clone())
     }
 }
+
+/// A request extension that receives the local address of the request's connection.
+#[derive(Clone, Default)]
+pub(crate) struct LocalAddress(pub Arc<OnceLock<SocketAddr>>);
 
 #[derive(Debug)]
 struct InspectingService {
@@ -37,19 +60,24 @@ struct InspectingService {
 impl HttpService for InspectingService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let root_element = get_expected_root_element(&request);
+        let is_single_delete = request.method() == "DELETE";
+        let local_address = request.extensions().get::<LocalAddress>().cloned();
         let sent_at = Instant::now();
         let mut response = self.client.execute(request).await?;
+        if let Some((address, info)) = local_address.zip(response.extensions().get::<HttpInfo>()) {
+            _ = address.0.set(info.local_addr());
+        }
         if !response.status().is_success() {
             return Ok(response);
         }
-        if let Some(root_element) = root_element {
+        if root_element.is_some() || is_single_delete {
             let (parts, body) = response.into_parts();
             let body = body.bytes().await?;
             check_document(&String::from_utf8_lossy(&body), root_element)
                 .map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
             response = HttpResponse::from_parts(parts, body.into());
         }
-        // Any other reply may come from a proxy or a credential service, with another clock.
+        // Any other reply may come from a proxy, with another clock.
         if (root_element.is_some() || response.headers().contains_key("etag"))
             && let Some(date_unix_ms) = parse_date(&response)
         {
@@ -77,13 +105,18 @@ fn get_expected_root_element(request: &HttpRequest) -> Option<&'static str> {
 enum DocumentError {
     #[error("the body of the HTTP 200 reply is not a {0} document")]
     WrongRootElement(&'static str),
+    #[error("the successful reply to DeleteObject has a body")]
+    UnexpectedBody,
     #[error("the listing is truncated and has no NextContinuationToken; ListObjectsV2 is required")]
     MissingContinuationToken,
 }
 
 /// `object_store` parses any XML document, such as a proxy's HTML page, as an empty listing or as
 /// a successful deletion, and ends a listing at the first page without a continuation token.
-fn check_document(document: &str, root_element: &'static str) -> Result<(), DocumentError> {
+fn check_document(document: &str, root_element: Option<&'static str>) -> Result<(), DocumentError> {
+    let Some(root_element) = root_element else {
+        return (document.trim().is_empty().then_some(())).ok_or(DocumentError::UnexpectedBody);
+    };
     if !document.contains(&format!("<{root_element}")) {
         return Err(DocumentError::WrongRootElement(root_element));
     }

@@ -6,10 +6,14 @@
 //! `fastrand`, so over an in-process store it is deterministic under a paused runtime.
 
 mod attempt;
+mod backend;
 mod baseline;
 mod budget;
 mod clock;
 mod congestion;
+mod connections;
+mod credentials;
+mod deletion;
 mod error;
 mod fair_queue;
 mod flow_window;

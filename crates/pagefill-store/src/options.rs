@@ -1,13 +1,13 @@
 //! Command-line options, and the S3 clients built from them.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use object_store::{
-    ClientConfigKey, ObjectStore, RetryConfig,
+    ClientConfigKey, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
 };
 
-use crate::{StoreClock, StoreError, http::InspectingConnector};
+use crate::StoreError;
 
 /// Where the bucket is. Credentials and region come from the standard `AWS_*` variables.
 #[derive(clap::Args, Clone, Debug, Default)]
@@ -91,15 +91,11 @@ impl StoreOptions {
         Ok((bucket, prefix))
     }
 
-    /// Builds a client with its own connection pool and with retries and timeouts disabled.
-    pub(crate) fn build_client(
-        &self,
-        clock: &Arc<StoreClock>,
-    ) -> Result<Arc<dyn ObjectStore>, StoreError> {
+    /// Returns the settings of an S3 client, with its retries and timeouts disabled.
+    pub(crate) fn create_builder(&self) -> Result<AmazonS3Builder, StoreError> {
         use AmazonS3ConfigKey::{AccessKeyId, Client, Endpoint, S3Endpoint};
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(self.parse_location()?.0)
-            .with_http_connector(InspectingConnector(clock.clone()))
             .with_retry(RetryConfig {
                 max_retries: 0,
                 retry_timeout: Duration::ZERO,
@@ -107,7 +103,7 @@ impl StoreOptions {
             })
             .with_config(Client(ClientConfigKey::Timeout), "1h")
             .with_config(Client(ClientConfigKey::PoolIdleTimeout), "1h")
-            .with_config(Client(ClientConfigKey::PoolMaxIdlePerHost), "256");
+            .with_config(Client(ClientConfigKey::PoolMaxIdlePerHost), "512");
         if let Some(credentials) = &self.credentials {
             builder = builder
                 .with_access_key_id(&credentials.access_key_id)
@@ -135,9 +131,6 @@ impl StoreOptions {
                 .with_allow_http(url.scheme() == "http")
                 .with_config(S3Endpoint, url.as_str().trim_end_matches('/'));
         }
-        match builder.build() {
-            Ok(client) => Ok(Arc::new(client)),
-            Err(error) => Err(StoreError::Configuration(error.to_string())),
-        }
+        Ok(builder)
     }
 }

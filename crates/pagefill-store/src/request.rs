@@ -11,7 +11,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use metrics::counter;
-use object_store::{ObjectStore, path::Path};
+use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -20,8 +20,9 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Priority, StoreClock, StoreError, Tuning,
+    Priority, StoreError, Tuning,
     attempt::Attempt,
+    backend::Backends,
     budget::Budgets,
     congestion::MINIMUM_STREAM_BYTES_PER_S,
     error::Failure,
@@ -40,16 +41,14 @@ const DUPLICATE_BYTES_LIMIT: u64 = 2 << 20;
 
 /// The state that all clones of a `Store` share.
 pub(crate) struct Client {
-    /// Has its own connection pool, so that no miss waits for a connection.
-    pub urgent_backend: Arc<dyn ObjectStore>,
-    pub background_backend: Arc<dyn ObjectStore>,
+    pub backends: Backends,
     /// Empty, or ends with a slash.
     pub key_prefix: String,
-    pub clock: Arc<StoreClock>,
     pub scheduler: Scheduler,
     pub budgets: Mutex<Budgets>,
     pub tuning: Tuning,
-    pub is_keepalive_running: AtomicBool,
+    pub is_warm: AtomicBool,
+    pub has_bulk_delete: AtomicBool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +58,22 @@ pub(crate) enum Operation {
     ConditionalPut,
     Put,
     Delete,
+    BulkDelete,
+}
+
+impl Operation {
+    /// Prefixes `cause` with the name of the operation in the S3 API.
+    fn describe_failure(self, cause: &str) -> String {
+        let name = match self {
+            Self::Get => "GetObject",
+            Self::List => "ListObjectsV2",
+            Self::ConditionalPut => "conditional PutObject",
+            Self::Put => "PutObject",
+            Self::Delete => "DeleteObject",
+            Self::BulkDelete => "DeleteObjects",
+        };
+        format!("{name}: {cause}")
+    }
 }
 
 /// One call of the API.
@@ -360,8 +375,10 @@ impl Request {
 
     fn acquire_duplicate(&self, take_token: impl FnOnce(&mut Budgets) -> bool) -> Option<Permit> {
         // The slower copy of an unconditional write could undo the caller's next write.
-        if matches!(self.operation, Operation::Put | Operation::Delete)
-            || self.client.tuning.duplicates_disabled
+        if matches!(
+            self.operation,
+            Operation::Put | Operation::Delete | Operation::BulkDelete
+        ) || self.client.tuning.duplicates_disabled
             || !self.priority.is_foreground()
             || self.size > DUPLICATE_BYTES_LIMIT
         {
@@ -405,7 +422,7 @@ impl Request {
         StoreError::Unavailable {
             key: self.key.clone(),
             elapsed: started_at.elapsed(),
-            cause: cause.unwrap_or_else(|| "timeout".to_owned()),
+            cause: (self.operation).describe_failure(cause.as_deref().unwrap_or("timeout")),
         }
     }
 
@@ -415,6 +432,7 @@ impl Request {
 
     fn reject(&self, cause: String) -> StoreError {
         let key = self.key.clone();
+        let cause = self.operation.describe_failure(&cause);
         StoreError::Rejected { key, cause }
     }
 

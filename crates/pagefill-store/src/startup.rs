@@ -1,108 +1,116 @@
-//! What a server does once at startup: check the store's semantics and open connections.
-
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+//! The check that a store behaves as pagefill requires.
 
 use bytes::Bytes;
-use futures::future::join_all;
-use object_store::ObjectStoreExt;
+use futures::{future::try_join_all, try_join};
 
 use crate::{
     Priority, Store, StoreError, Version,
-    request::{Client, Operation, Request},
+    request::{Operation, Request},
     store::select_put_mode,
 };
 
-const WARM_CONNECTION_COUNT: usize = 32;
-/// Amazon S3 closes a connection after about 20 idle seconds.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(16);
-const KEEPALIVE_CONNECTION_COUNT: usize = 3;
-const WARM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A store that checks a condition and writes in two steps lets several of these writers win.
+const RACING_WRITER_COUNT: usize = 16;
+
+fn require(is_met: bool, describe: impl FnOnce() -> String) -> Result<(), StoreError> {
+    (is_met.then_some(())).ok_or_else(|| StoreError::Incompatible(describe()))
+}
 
 impl Store {
-    /// Fails unless the store honors `If-None-Match` and `If-Match`.
+    /// Fails, naming the operation, unless the store has atomic conditional writes, reads and
+    /// listings that see the latest write, ranged reads, `NoSuchKey` replies and deletion.
     ///
-    /// It takes three round trips, on random keys under `probes/` that it deletes afterwards.
+    /// It takes five round trips, on random keys under `probes/` that it deletes afterwards.
     pub async fn check_conditional_writes(&self) -> Result<(), StoreError> {
-        let keys = [(); 2].map(|()| format!("probes/{:032x}", fastrand::u128(..)));
-        let (rejections, acceptance) = futures::join!(
-            self.check_false_conditions(&keys[0]),
-            self.check_true_condition(&keys[1])
-        );
-        let result = rejections.and(acceptance);
+        let prefix = format!("probes/{:032x}", fastrand::u128(..));
+        let keys = [0, 1].map(|index| format!("{prefix}/{index}"));
+        let result = self.check_operations(&prefix, &keys).await;
         if let Err(StoreError::Unavailable { .. }) = result {
             return result;
+        }
+        if self.client.backends.is_remote() && !self.client.backends.clock.is_synchronized() {
+            tracing::warn!(
+                "the store sends no Date header, so restore points rely on this server's clock"
+            );
         }
         result.and(self.delete(&keys, Priority::Commit).await)
     }
 
-    async fn check_false_conditions(&self, key: &str) -> Result<(), StoreError> {
-        self.create(key, "first".into(), Priority::Commit).await?;
-        let stale = Version(format!("\"{:032x}\"", 0));
-        futures::try_join!(
-            self.expect_rejection(key, None, "If-None-Match"),
-            self.expect_rejection(key, Some(stale), "If-Match")
-        )
-        .map(drop)
+    async fn check_operations(&self, prefix: &str, keys: &[String; 2]) -> Result<(), StoreError> {
+        // No check is cancelled by the failure of another, or its writes could follow the deletion.
+        let creations = futures::join!(
+            self.race_writes(&keys[0], None),
+            self.race_writes(&keys[1], None)
+        );
+        let results = futures::join!(
+            self.race_writes(&keys[0], Some(creations.0?)),
+            self.race_writes(&keys[1], Some(creations.1?)),
+            self.check_reads(prefix, keys),
+        );
+        results.0.and(results.1).and(results.2)
     }
 
-    async fn expect_rejection(
+    /// Sends concurrent writes with one true condition, and returns the version that results.
+    async fn race_writes(
         &self,
         key: &str,
         expected: Option<Version>,
-        header: &'static str,
-    ) -> Result<(), StoreError> {
-        let is_written = Request::new(&self.client, Operation::Put, key, 0, Priority::Commit)?
-            .execute(move |attempt| {
-                let mode = select_put_mode(expected.as_ref());
-                async move { Ok(attempt.write_object(header.into(), mode).await?.is_some()) }
-            })
-            .await?;
-        if is_written {
-            return Err(StoreError::ConditionalWritesUnsupported { header });
+    ) -> Result<Version, StoreError> {
+        let header = expected.as_ref().map_or("If-None-Match", |_| "If-Match");
+        let write = async |index| {
+            let mode = select_put_mode(expected.as_ref());
+            let bytes = Bytes::from(format!("{header} {index}"));
+            let operation = Operation::ConditionalPut;
+            Request::new(&self.client, operation, key, 0, Priority::Commit)?
+                .execute(move |attempt| {
+                    let (bytes, mode) = (bytes.clone(), mode.clone());
+                    async move { attempt.write_object(bytes, mode).await }
+                })
+                .await
+        };
+        let outcomes = try_join_all((0..RACING_WRITER_COUNT).map(write)).await?;
+        let winners = Vec::from_iter(outcomes.into_iter().flatten());
+        require(winners.len() <= 1, || {
+            format!(
+                "{} of {RACING_WRITER_COUNT} concurrent writes with {header} succeeded; \
+                 pagefill requires atomic conditional writes",
+                winners.len()
+            )
+        })?;
+        if winners.is_empty() {
+            // The winner's reply was lost, or all writes conflicted. This call retries conflicts,
+            // so it returns only once some write with the condition has been applied.
+            (self.replace(key, header.into(), expected.as_ref(), Priority::Commit)).await?;
         }
-        Ok(())
+        let actual = (self.get(key, Priority::Commit).await?).map(|object| object.version);
+        let is_latest = |version: &Version| {
+            Some(version) != expected.as_ref() && winners.iter().all(|winner| winner == version)
+        };
+        actual.clone().filter(is_latest).ok_or_else(|| {
+            StoreError::Incompatible(format!(
+                "GetObject returned {actual:?} after a write with {header} returned {winners:?}; \
+                 pagefill requires a read to return the latest write and its ETag"
+            ))
+        })
     }
 
-    async fn check_true_condition(&self, key: &str) -> Result<(), StoreError> {
-        let mut version = None;
-        for (contents, header) in [("first", "If-None-Match"), ("second", "If-Match")] {
-            let bytes = Bytes::from(contents);
-            version = (self.replace(key, bytes, version.as_ref(), Priority::Commit)).await?;
-            if version.is_none() {
-                return Err(StoreError::ConditionalWritesUnsupported { header });
-            }
-        }
-        Ok(())
+    async fn check_reads(&self, prefix: &str, keys: &[String; 2]) -> Result<(), StoreError> {
+        let absent_key = format!("{prefix}/absent");
+        let (absent, entries, _) = try_join!(
+            self.get(&absent_key, Priority::Commit),
+            self.list_page(prefix, Some(&keys[0]), Priority::Commit),
+            self.get_range(&keys[0], 1..3, Priority::Commit),
+        )?;
+        require(absent.is_none(), || {
+            format!("GetObject returned an object for the absent key {absent_key}")
+        })?;
+        let actual = Vec::from_iter(entries.into_iter().map(|entry| entry.key));
+        require(actual == keys[1..], || {
+            format!(
+                "ListObjectsV2 returned {actual:?}, expected {:?}; \
+                 pagefill requires a listing to include every completed write",
+                &keys[1..]
+            )
+        })
     }
-
-    /// Opens connections for urgent requests, and keeps a few in use for the store's lifetime.
-    pub async fn warm_connections(&self) {
-        use_connections(&self.client, WARM_CONNECTION_COUNT).await;
-        if (self.client.is_keepalive_running).swap(true, Ordering::Relaxed) {
-            return;
-        }
-        let client = Arc::downgrade(&self.client);
-        tokio::spawn(async move {
-            loop {
-                tokio::time::sleep(KEEPALIVE_INTERVAL.mul_f64(1.0 + fastrand::f64() / 8.0)).await;
-                let Some(client) = client.upgrade() else {
-                    return;
-                };
-                use_connections(&client, KEEPALIVE_CONNECTION_COUNT).await;
-            }
-        });
-    }
-}
-
-/// Sends `count` concurrent requests for absent keys, spread over prefixes.
-async fn use_connections(client: &Client, count: usize) {
-    metrics::counter!("pagefill_store_requests_total", "priority" => "keepalive", "method" => "head")
-        .increment(count as u64);
-    let keys = (0..count).map(|_| format!("{:02x}/.keepalive", fastrand::u8(..)));
-    let paths: Vec<_> = keys.flat_map(|key| client.parse_path(&key)).collect();
-    let requests = paths.iter().map(|path| client.urgent_backend.head(path));
-    _ = tokio::time::timeout(WARM_TIMEOUT, join_all(requests)).await;
 }

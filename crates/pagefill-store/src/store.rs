@@ -7,24 +7,20 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{
-    StreamExt,
-    stream::{self, FuturesOrdered},
-};
+use futures::{StreamExt, stream::FuturesOrdered};
 use object_store::{ObjectStore, PutMode, UpdateVersion, memory::InMemory};
 use parking_lot::Mutex;
 
 use crate::{
     Priority, StoreClock, StoreError, StoreOptions, Tuning,
     attempt::Attempt,
+    backend::Backends,
     budget::Budgets,
     error::Failure,
     request::{Client, Operation, Request},
     scheduler::{SMALL_REQUEST_BYTES, Scheduler},
 };
 
-/// The most keys that S3 accepts in one `DeleteObjects` request.
-const DELETE_BATCH_SIZE: usize = 1000;
 /// A background read goes to the back of its tenant's queue after this many bytes.
 const QUANTUM_BYTES: u64 = 4 << 20;
 
@@ -88,10 +84,9 @@ impl Store {
             "" => String::new(),
             prefix => format!("{prefix}/"),
         };
-        let clock = Arc::new(StoreClock::default());
-        let backends = [options.build_client(&clock)?, options.build_client(&clock)?];
-        let phase = Duration::from_millis(clock.get_unix_time_ms());
-        Ok(Self::new(backends, key_prefix, tuning, clock, phase))
+        let backends = Backends::from_builder(options.create_builder()?)?;
+        let phase = Duration::from_millis(backends.clock.get_unix_time_ms());
+        Ok(Self::new(backends, key_prefix, tuning, phase))
     }
 
     pub fn from_object_store(backend: Arc<dyn ObjectStore>, tuning: Tuning) -> Self {
@@ -104,31 +99,23 @@ impl Store {
         clock: Arc<StoreClock>,
         tuning: Tuning,
     ) -> Self {
-        let backends = [backend.clone(), backend];
-        Self::new(backends, String::new(), tuning, clock, Duration::ZERO)
+        let backends = Backends::from_object_store(backend, clock);
+        Self::new(backends, String::new(), tuning, Duration::ZERO)
     }
 
     pub fn new_in_memory() -> Self {
         Self::from_object_store(Arc::new(InMemory::new()), Tuning::default())
     }
 
-    fn new(
-        backends: [Arc<dyn ObjectStore>; 2],
-        key_prefix: String,
-        tuning: Tuning,
-        clock: Arc<StoreClock>,
-        phase: Duration,
-    ) -> Self {
-        let [urgent_backend, background_backend] = backends;
+    fn new(backends: Backends, key_prefix: String, tuning: Tuning, phase: Duration) -> Self {
         let client = Arc::new(Client {
-            urgent_backend,
-            background_backend,
+            backends,
             key_prefix,
             budgets: Mutex::new(Budgets::new()),
             tuning: tuning.clone(),
             scheduler: Scheduler::new(tuning, phase),
-            clock,
-            is_keepalive_running: false.into(),
+            is_warm: false.into(),
+            has_bulk_delete: true.into(),
         });
         Self { client }
     }
@@ -137,12 +124,12 @@ impl Store {
     ///
     /// Before the first successful reply, it is the wall clock's time; see `synchronize_clock`.
     pub fn get_unix_time_ms(&self) -> u64 {
-        self.client.clock.get_unix_time_ms()
+        self.client.backends.clock.get_unix_time_ms()
     }
 
     /// Sends one request, unless a reply has already corrected the clock.
     pub async fn synchronize_clock(&self) -> Result<(), StoreError> {
-        if !self.client.clock.is_synchronized() {
+        if !self.client.backends.clock.is_synchronized() {
             (self.list_page("probes/clock", None, Priority::Commit)).await?;
         }
         Ok(())
@@ -278,30 +265,6 @@ impl Store {
         Request::new(&self.client, Operation::ConditionalPut, key, size, priority)?
             .execute(move |attempt| write_conditionally(attempt, bytes.clone(), expected.clone()))
             .await
-    }
-
-    /// Deletes objects, in no particular order. An absent key is no error.
-    pub async fn delete(&self, keys: &[String], priority: Priority) -> Result<(), StoreError> {
-        for batch in keys.chunks(DELETE_BATCH_SIZE) {
-            let paths = batch.iter().map(|key| self.client.parse_path(key));
-            let paths = paths.collect::<Result<Vec<_>, _>>()?;
-            Request::new(&self.client, Operation::Delete, &batch[0], 0, priority)?
-                .execute(move |attempt| {
-                    let paths = stream::iter(paths.clone()).map(Ok).boxed();
-                    async move {
-                        let mut results = attempt.start_request("delete").delete_stream(paths);
-                        while let Some(result) = attempt.await_progress(results.next()).await? {
-                            match result.map_err(Failure::from) {
-                                Ok(_) | Err(Failure::NotFound) => {}
-                                Err(failure) => return Err(failure),
-                            }
-                        }
-                        Ok(())
-                    }
-                })
-                .await?;
-        }
-        Ok(())
     }
 }
 

@@ -351,16 +351,6 @@ async fn read_over_slow_link(initial_queue: Duration) -> Vec<u128> {
     join_all(reads).await
 }
 
-#[tokio::test(start_paused = true)]
-async fn idle_store_sends_at_most_one_request_in_five_seconds() {
-    let (network, stores) = create_servers(1, Tuning::default());
-    stores[0].warm_connections().await;
-    stores[0].warm_connections().await;
-    let before = network.lock().request_count;
-    sleep(Duration::from_secs(1000)).await;
-    assert!((100..=200).contains(&(network.lock().request_count - before)));
-}
-
 #[test]
 fn equal_seeds_give_equal_schedules() {
     #[tokio::main(flavor = "current_thread", start_paused = true)]

@@ -3,10 +3,10 @@
 use std::time::UNIX_EPOCH;
 
 use futures::{TryStreamExt, future::try_join_all};
-use pagefill_s3sim::{Fault, FaultKind};
+use pagefill_s3sim::{Config, Fault, FaultKind};
 use pagefill_store::{CreateOutcome, Priority::*, ReadOutcome};
 
-use crate::{KEY, start_store};
+use crate::{KEY, start_configured_store, start_store};
 
 #[tokio::test]
 async fn reply_of_a_proxy_proves_nothing_for_any_operation() {
@@ -74,5 +74,57 @@ async fn clock_follows_the_date_of_the_store() {
         let tolerance_ms = 1001 + get_wall_time_ms() - started_ms;
         assert!((actual_ms - started_ms).abs() <= tolerance_ms, "{offset_s}");
         assert_eq!(stand_in.get_stats().list_count, 1);
+    }
+}
+
+#[tokio::test]
+async fn startup_check_refuses_conditional_writes_that_are_not_atomic() {
+    for kind in [FaultKind::CheckThenWrite, FaultKind::IgnoreConditions] {
+        let config = Config::zero_latency().with_first_byte_ms(200, 400);
+        let (stand_in, store) = start_configured_store(config).await;
+        stand_in.set_faults(vec![Fault::new(kind)]);
+        let error = store.check_conditional_writes().await.unwrap_err();
+        let expected = "concurrent writes with If-None-Match succeeded";
+        assert!(error.to_string().contains(expected), "{kind:?}: {error}");
+        assert_eq!(stand_in.get_stats().object_count, 0);
+    }
+}
+
+#[tokio::test]
+async fn startup_check_accepts_lost_replies_and_conflicts() {
+    let (stand_in, store) = start_store().await;
+    for kind in [FaultKind::LoseReply, FaultKind::Conflict] {
+        stand_in.set_faults(vec![Fault::new(kind).with_probability(0.3)]);
+        let checks = (0..12).map(|_| store.check_conditional_writes());
+        try_join_all(checks).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn store_without_bulk_delete_gets_single_deletes() {
+    let (stand_in, store) = start_store().await;
+    stand_in.set_faults(vec![Fault::new(FaultKind::NoBulkDelete)]);
+    store.check_conditional_writes().await.unwrap();
+    let keys = Vec::from_iter((0..50).map(|index| format!("{KEY}{index}")));
+    let writes = keys.iter().map(|key| store.put(key, "x".into(), Bulk));
+    try_join_all(writes).await.unwrap();
+    let fault_count = stand_in.get_stats().fault_count;
+    store.delete(&keys, Upkeep).await.unwrap();
+    let stats = stand_in.get_stats();
+    assert_eq!((stats.object_count, stats.fault_count), (0, fault_count));
+}
+
+#[tokio::test]
+async fn reply_of_a_proxy_does_not_prove_a_single_delete() {
+    let (stand_in, store) = start_store().await;
+    stand_in.set_faults(vec![Fault::new(FaultKind::NoBulkDelete)]);
+    store.delete(&[KEY.to_owned()], Upkeep).await.unwrap();
+    for status in [404, 200] {
+        store.put(KEY, "x".into(), Upkeep).await.unwrap();
+        stand_in.set_faults(vec![
+            Fault::new(FaultKind::BareStatus { status }).with_count(1),
+        ]);
+        store.delete(&[KEY.to_owned()], Upkeep).await.unwrap();
+        assert_eq!(stand_in.get_stats().object_count, 0, "{status}");
     }
 }

@@ -138,20 +138,6 @@ async fn persistent_throttling_fails_with_its_cause_and_without_a_retry_storm() 
 }
 
 #[tokio::test]
-async fn check_conditional_writes_refuses_a_store_that_ignores_conditions() {
-    let (stand_in, store) = start_store().await;
-    for result in join_all((0..50).map(|_| store.check_conditional_writes())).await {
-        result.unwrap();
-    }
-    stand_in.set_faults(vec![Fault::new(FaultKind::IgnoreConditions)]);
-    let result = store.check_conditional_writes().await;
-    assert!(
-        matches!(result, Err(StoreError::ConditionalWritesUnsupported { .. })),
-        "{result:?}"
-    );
-}
-
-#[tokio::test]
 async fn unconditional_writes_are_never_duplicated() {
     let (stand_in, store) = start_store().await;
     stand_in.set_faults(vec![

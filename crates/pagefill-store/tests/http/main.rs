@@ -10,7 +10,11 @@ use pagefill_store::{Store, StoreOptions, Tuning};
 const KEY: &str = "ab/tenant/Az09._,=+@:-";
 
 async fn start_store() -> (Handle, Store) {
-    let stand_in = pagefill_s3sim::start(Config::zero_latency()).await.unwrap();
+    start_configured_store(Config::zero_latency()).await
+}
+
+async fn start_configured_store(config: Config) -> (Handle, Store) {
+    let stand_in = pagefill_s3sim::start(config).await.unwrap();
     let options =
         StoreOptions::for_stand_in("s3://bucket/some/prefix/", &format!("{}/", stand_in.url()));
     (

@@ -1,31 +1,42 @@
-//! S3 reports a denied key of a bulk delete inside a 200 response.
+//! Replies that the stand-in store does not produce.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 
-use axum::Router;
+use axum::{Router, http::StatusCode};
 use pagefill_store::{Priority, Store, StoreError, StoreOptions, Tuning};
 use tokio::net::TcpListener;
 
-const RESPONSE: &str = "<DeleteResult>
-    <Deleted><Key>allowed</Key></Deleted>
-    <Error><Key>denied</Key><Code>AccessDenied</Code><Message>Access Denied</Message></Error>
-</DeleteResult>";
-
-#[tokio::test]
-async fn denied_key_fails_a_bulk_delete_without_a_retry() {
+/// Answers with each of `replies` in turn, and then with the last. Returns the request count too.
+async fn start_mock(replies: &[(u16, &str)]) -> (Store, Arc<AtomicUsize>) {
+    let replies = Vec::from_iter(
+        (replies.iter())
+            .map(|(status, body)| (StatusCode::from_u16(*status).unwrap(), body.to_string())),
+    );
     let request_count = Arc::new(AtomicUsize::new(0));
     let counter = request_count.clone();
     let router = Router::new().fallback(async move || {
-        counter.fetch_add(1, Ordering::Relaxed);
-        RESPONSE
+        let index = counter.fetch_add(1, Ordering::Relaxed);
+        replies[index.min(replies.len() - 1)].clone()
     });
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
-
     let options = StoreOptions::for_stand_in("s3://bucket", &endpoint);
     let store = Store::connect(&options, Tuning::default()).unwrap();
+    (store, request_count)
+}
+
+/// S3 reports a denied key of a bulk delete inside a 200 response.
+#[tokio::test]
+async fn denied_key_fails_a_bulk_delete_without_a_retry() {
+    const REPLY: &str = "<DeleteResult>
+        <Deleted><Key>allowed</Key></Deleted>
+        <Error><Key>denied</Key><Code>AccessDenied</Code><Message>Access Denied</Message></Error>
+    </DeleteResult>";
+    let (store, request_count) = start_mock(&[(200, REPLY)]).await;
     let keys = ["allowed", "denied"].map(String::from);
     let result = store.delete(&keys, Priority::Upkeep).await;
     let Err(StoreError::Rejected { cause, .. }) = result else {
@@ -33,4 +44,51 @@ async fn denied_key_fails_a_bulk_delete_without_a_retry() {
     };
     assert!(cause.contains("AccessDenied"), "{cause}");
     assert_eq!(request_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn throttling_with_status_400_is_retried() {
+    let (store, request_count) = start_mock(&[
+        (400, "<Error><Code>ThrottlingException</Code></Error>"),
+        (400, "<Error><Code>KMS.ThrottlingException</Code></Error>"),
+        (400, "<Error><Code>RequestLimitExceeded</Code></Error>"),
+        (404, "<Error><Code>NoSuchKey</Code></Error>"),
+    ])
+    .await;
+    assert_eq!(store.get("key", Priority::Upkeep).await, Ok(None));
+    assert_eq!(request_count.load(Ordering::Relaxed), 4);
+}
+
+#[tokio::test]
+async fn rejection_names_the_operation_and_omits_the_body() {
+    let reply = "<Error><Code>NotImplemented</Code><Token>secret</Token></Error>";
+    let (store, _) = start_mock(&[(501, reply)]).await;
+    let error = store.create("key", "x".into(), Priority::Upkeep).await;
+    assert_eq!(
+        error.unwrap_err().to_string(),
+        "request for key was rejected: conditional PutObject: HTTP 501 NotImplemented"
+    );
+}
+
+#[tokio::test]
+async fn truncated_or_unordered_listing_is_not_returned() {
+    let format_listing = |is_truncated: bool, keys: &[&str]| {
+        let format_entry = |key| {
+            format!(
+                "<Contents><Key>{key}</Key><Size>1</Size>\
+                 <LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+            )
+        };
+        let entries = String::from_iter(keys.iter().map(format_entry));
+        format!(
+            "<ListBucketResult><IsTruncated>{is_truncated}</IsTruncated>{entries}</ListBucketResult>"
+        )
+    };
+    let (store, _) = start_mock(&[
+        (200, &format_listing(true, &["a/1"])),
+        (200, &format_listing(false, &["a/2", "a/1"])),
+    ])
+    .await;
+    let error = store.list("a", Priority::Upkeep).await.unwrap_err();
+    assert!(error.to_string().contains("a/1 after a/2"), "{error}");
 }
