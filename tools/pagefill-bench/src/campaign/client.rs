@@ -244,6 +244,10 @@ impl Client<'_> {
         } else {
             "reads"
         };
+        // Its rate is that of hundreds of others, whose samples it would outnumber.
+        if request.tenant.rank == 0 {
+            return report.add_samples(&format!("traffic, hottest tenant's {operation}"), [sample]);
+        }
         let losses = &self.arguments.losses;
         let mut current_losses = losses.iter().filter(|loss| loss.is_in_progress(offset));
         let Some(loss) = current_losses.next_back() else {
