@@ -30,7 +30,8 @@ def allocate_addresses(count: int) -> list[str]:
 
 def send_request(method: str, url: str, token: str = "", body: object = None) -> bytes:
     data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"}, method=method)
+    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+    request = urllib.request.Request(url, data, headers, method=method)
     with HTTP_OPENER.open(request, timeout=TIMEOUT_SECONDS) as response:
         return bytes(response.read())
 
@@ -58,11 +59,12 @@ class Cluster:
         self.admin_token = self.create_token("--admin")
 
         store_address, *addresses = allocate_addresses(7)
-        self.store_flags = f"--store s3://clients --store-endpoint http://{store_address}"
+        self.store_url = f"http://{store_address}"
+        self.store_flags = f"--store s3://clients --store-endpoint {self.store_url}"
         self.addresses = dict(zip(NODE_IDS, addresses[:3]))
         self.peer_addresses = dict(zip(NODE_IDS, addresses[3:]))
         self.start_process("store", f"store --listen {store_address} --dir store")
-        wait_until_ready(f"http://{store_address}/_stats")
+        wait_until_ready(f"{self.store_url}/_stats")
         for node_id in NODE_IDS:
             self.start_server(node_id, serve_flags)
 
@@ -75,9 +77,9 @@ class Cluster:
         )
         wait_until_ready(f"http://{self.addresses[node_id]}/health")
 
-    def run_backup_command(self, command: str, file: Path) -> None:
-        arguments = [self.binary, command, *self.store_flags.split(), TENANT, str(file)]
-        subprocess.run(arguments, env=CREDENTIALS, check=True)
+    def run_backup_command(self, command: str, file: Path, tenant: str = TENANT) -> None:
+        arguments = [self.binary, command, *self.store_flags.split(), tenant, str(file)]
+        subprocess.run(arguments, env=CREDENTIALS, check=True, stdout=subprocess.DEVNULL)
 
     def start_process(self, name: str, arguments: str) -> None:
         with (self.directory / f"{name}.log").open("a") as log:
@@ -95,21 +97,30 @@ class Cluster:
         command = [self.binary, "token", "--key-file", self.key_file, *arguments]
         return subprocess.check_output(command, text=True).strip()
 
-    def call_tenant_api(self, method: str, node_id: str, suffix: str = "") -> bytes:
-        url = f"http://{self.addresses[node_id]}/admin/v1/tenants/{TENANT}{suffix}"
+    def call_tenant_api(
+        self, method: str, node_id: str, suffix: str = "", tenant: str = TENANT
+    ) -> bytes:
+        url = f"http://{self.addresses[node_id]}/admin/v1/tenants/{tenant}{suffix}"
         return send_request(method, url, self.admin_token)
 
-    def get_status(self, node_id: str) -> Any:
-        return json.loads(self.call_tenant_api("GET", node_id))
+    def get_status(self, node_id: str, tenant: str = TENANT) -> Any:
+        return json.loads(self.call_tenant_api("GET", node_id, tenant=tenant))
 
-    def get_owner(self, node_id: str) -> str:
-        owner = self.get_status(node_id)["owner"]
+    def get_owner(self, node_id: str, tenant: str = TENANT) -> str:
+        owner = self.get_status(node_id, tenant)["owner"]
         assert isinstance(owner, str), f"server {node_id} reports no owner"
         return owner
 
     def kill_server(self, node_id: str) -> None:
         self.processes[node_id].kill()
         self.processes[node_id].wait()
+
+    def stop_server(self, node_id: str) -> None:
+        self.processes[node_id].terminate()
+        self.processes[node_id].wait(TIMEOUT_SECONDS)
+
+    def set_store_faults(self, faults: list[dict[str, str]]) -> None:
+        send_request("PUT", f"{self.store_url}/_faults", body=faults)
 
     def destroy_server(self, node_id: str) -> None:
         self.kill_server(node_id)

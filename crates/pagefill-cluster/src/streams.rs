@@ -43,7 +43,7 @@ impl Baton {
 pub(crate) fn report_expired_stream() -> RequestError {
     ErrorKind::StreamExpired.with_message(
         "the stream has expired, through idleness or a change of server; \
-         any open transaction was rolled back",
+         this request was not run, and no transaction is open any more",
     )
 }
 

@@ -13,6 +13,8 @@ pub struct Counters {
     last_insert_rowid: i64,
     change_count: u64,
     total_change_count: u64,
+    /// Whether the stream has set `PRAGMA foreign_keys`, even to its default.
+    has_set_foreign_keys: bool,
 }
 
 impl Counters {
@@ -21,6 +23,7 @@ impl Counters {
             last_insert_rowid: connection.last_insert_rowid(),
             change_count: connection.changes(),
             total_change_count: connection.total_changes(),
+            has_set_foreign_keys: false,
         }
     }
 }
@@ -64,7 +67,16 @@ impl CounterOffsets {
             counters.change_count = self.stream.change_count;
         }
         counters.total_change_count = new_change_count.wrapping_add(self.stream.total_change_count);
+        counters.has_set_foreign_keys = self.stream.has_set_foreign_keys;
         counters
+    }
+
+    pub fn has_set_foreign_keys(&self) -> bool {
+        self.stream.has_set_foreign_keys
+    }
+
+    pub fn record_foreign_keys_pragma(&mut self) {
+        self.stream.has_set_foreign_keys = true;
     }
 
     pub fn set_counters(&mut self, connection: &Connection, counters: Counters) {

@@ -7,7 +7,7 @@ use tempfile::SpooledTempFile;
 
 use crate::statement::RowSink;
 use crate::temporary_file::TemporarySpace;
-use crate::{Col, CursorChunk, CursorEntry, Error, Value};
+use crate::{Col, CommitState, CursorChunk, CursorEntry, Error, LostResult, Value};
 
 /// A chunk ends with the line that contains this offset. A result that fits uses no file.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -18,6 +18,8 @@ pub(crate) struct SpoolWriter {
     written_bytes: u64,
     space: TemporarySpace,
     max_size: ByteSize,
+    /// The first failed write, after which the file is useless.
+    failure: Option<Error>,
     /// Index of the batch step whose rows are being written.
     pub step: usize,
 }
@@ -31,39 +33,48 @@ impl SpoolWriter {
             written_bytes: 0,
             space: TemporarySpace::default(),
             max_size,
+            failure: None,
             step: 0,
         }
     }
 
-    pub fn write_entry(&mut self, entry: &CursorEntry) -> Result<(), Error> {
+    pub fn write_entry(&mut self, entry: &CursorEntry) {
         self.line.clear();
-        serde_json::to_writer(&mut self.line, entry)
-            .map_err(|error| convert_error(error.into()))?;
+        serde_json::to_writer(&mut self.line, entry).expect("an entry is valid JSON");
         self.line.push(b'\n');
         self.written_bytes += self.line.len() as u64;
-        self.file.write_all(&self.line).map_err(convert_error)
+        if self.failure.is_none() {
+            self.failure = self.file.write_all(&self.line).err().map(convert_error);
+        }
     }
 
-    pub fn into_reader(self) -> Result<SpoolReader, Error> {
-        let mut file = self
-            .file
-            .into_inner()
-            .map_err(|error| convert_error(error.into_error()))?;
-        file.rewind().map_err(convert_error)?;
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    pub fn into_reader(self, commit_state: CommitState) -> Result<SpoolReader, LostResult> {
+        let rewind_file = || {
+            let mut file = self.file.into_inner()?;
+            file.rewind().map(|()| file)
+        };
+        let file = self
+            .failure
+            .map_or_else(|| rewind_file().map_err(convert_error), Err);
         Ok(SpoolReader {
-            file: BufReader::new(file),
+            file: BufReader::new(file.map_err(LostResult::new)?),
             unread_bytes: self.written_bytes,
+            commit_state,
             _space: self.space,
         })
     }
 }
 
 impl RowSink for SpoolWriter {
-    fn set_columns(&mut self, cols: Vec<Col>) -> Result<(), Error> {
+    fn set_columns(&mut self, cols: Vec<Col>) {
         self.write_entry(&CursorEntry::StepBegin {
             step: self.step,
             cols,
-        })
+        });
     }
 
     fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error> {
@@ -78,32 +89,34 @@ impl RowSink for SpoolWriter {
             let result = self.space.extend_to(self.written_bytes);
             result.map_err(|error| Error::new("SQLITE_FULL", error.to_string()))?;
         }
-        self.write_entry(&CursorEntry::Row { row })
+        self.write_entry(&CursorEntry::Row { row });
+        self.failure.clone().map_or(Ok(()), Err)
     }
 }
 
 pub(crate) struct SpoolReader {
     file: BufReader<SpooledTempFile>,
     unread_bytes: u64,
+    pub commit_state: CommitState,
     _space: TemporarySpace,
 }
 
 impl SpoolReader {
-    pub fn read_chunk(&mut self) -> Result<CursorChunk, Error> {
-        let mut bytes = Vec::new();
-        (&mut self.file)
-            .take(CHUNK_BYTES as u64)
-            .read_to_end(&mut bytes)
-            .map_err(convert_error)?;
-        self.file
-            .read_until(b'\n', &mut bytes)
-            .map_err(convert_error)?;
-        self.unread_bytes -= bytes.len() as u64;
-        let lines =
-            String::from_utf8(bytes).map_err(|error| convert_error(io::Error::other(error)))?;
+    pub fn read_chunk(&mut self) -> Result<CursorChunk, LostResult> {
+        let mut read_lines = || {
+            let mut bytes = Vec::new();
+            (&mut self.file)
+                .take(CHUNK_BYTES as u64)
+                .read_to_end(&mut bytes)?;
+            self.file.read_until(b'\n', &mut bytes)?;
+            String::from_utf8(bytes).map_err(io::Error::other)
+        };
+        let lines = read_lines().map_err(|error| LostResult::new(convert_error(error)))?;
+        self.unread_bytes -= lines.len() as u64;
         Ok(CursorChunk {
             lines,
             is_last: self.unread_bytes == 0,
+            commit_state: self.commit_state,
         })
     }
 }

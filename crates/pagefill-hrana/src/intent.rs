@@ -86,14 +86,9 @@ impl Classifier {
         };
         for statement in split_statements(sql) {
             match classify_statement(statement) {
-                StatementKind::RowWrite
-                | StatementKind::SchemaWrite
-                | StatementKind::Vacuum
-                | StatementKind::BeginWrite
-                | StatementKind::Pragma {
-                    kind: PragmaKind::Write,
-                    ..
-                } => self.has_write = true,
+                kind if kind.is_write() || kind == StatementKind::BeginWrite => {
+                    self.has_write = true
+                }
                 StatementKind::Begin | StatementKind::BeginReadOnly => {
                     self.may_be_in_transaction = true
                 }
@@ -103,7 +98,7 @@ impl Classifier {
                 } => self.creates_state = true,
                 StatementKind::End => self.needs_state |= !self.may_be_in_transaction,
                 StatementKind::Other => self.needs_state = true,
-                StatementKind::Read | StatementKind::Pragma { .. } => {}
+                _ => {}
             }
         }
     }

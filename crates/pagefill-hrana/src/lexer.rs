@@ -116,6 +116,22 @@ pub(crate) enum StatementKind<'a> {
     Other,
 }
 
+impl StatementKind<'_> {
+    /// Returns whether the statement can change the database.
+    pub fn is_write(self) -> bool {
+        matches!(
+            self,
+            Self::RowWrite
+                | Self::SchemaWrite
+                | Self::Vacuum
+                | Self::Pragma {
+                    kind: PragmaKind::Write,
+                    ..
+                }
+        )
+    }
+}
+
 pub(crate) fn classify_statement(statement: &str) -> StatementKind<'_> {
     const READ_KEYWORDS: &[&str] = &["SELECT", "VALUES"];
     const WRITE_KEYWORDS: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE"];
@@ -162,15 +178,31 @@ pub(crate) fn classify_statement(statement: &str) -> StatementKind<'_> {
     }
 }
 
+pub(crate) fn split_tokens(sql: &str) -> impl Iterator<Item = &str> + Clone {
+    Tokens { remainder: sql }
+}
+
+pub(crate) fn starts_with_keywords(statement: &str, keywords: &[&str]) -> bool {
+    let mut tokens = split_tokens(statement);
+    (keywords.iter()).all(|keyword| {
+        tokens
+            .next()
+            .is_some_and(|token| token.eq_ignore_ascii_case(keyword))
+    })
+}
+
 /// Returns whether `statement` rolls back a whole transaction, and not to a savepoint.
 pub(crate) fn is_full_rollback(statement: &str) -> bool {
-    let mut tokens = Tokens {
-        remainder: statement,
-    };
-    tokens
-        .next()
-        .is_some_and(|token| is_any_keyword(token, &["ROLLBACK"]))
-        && !tokens.any(|token| is_any_keyword(token, &["TO"]))
+    starts_with_keywords(statement, &["ROLLBACK"])
+        && !split_tokens(statement).any(|token| is_any_keyword(token, &["TO"]))
+}
+
+/// Returns whether `statement` is an INSERT OR ROLLBACK or an UPDATE OR ROLLBACK.
+pub(crate) fn has_rollback_clause(statement: &str) -> bool {
+    let tokens = split_tokens(statement);
+    (tokens.clone().zip(tokens.skip(1))).any(|(first, second)| {
+        is_any_keyword(first, &["OR"]) && is_any_keyword(second, &["ROLLBACK"])
+    })
 }
 
 fn parse_pragma(mut tokens: Tokens<'_>) -> StatementKind<'_> {

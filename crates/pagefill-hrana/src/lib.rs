@@ -3,6 +3,9 @@
 //! The crate is synchronous and knows nothing about transports, batons or storage: a [`Session`]
 //! wraps any [`rusqlite::Connection`].
 
+mod arguments;
+mod client_patterns;
+mod columns;
 mod counters;
 mod cursor;
 mod error;
@@ -13,15 +16,20 @@ mod math;
 mod pacing;
 mod pragma;
 mod protocol;
+mod read_log;
 mod sandbox;
 mod session;
 mod statement;
 mod stored_sql;
 mod temporary_file;
+mod transaction;
 mod value;
 
+pub use client_patterns::{
+    DiscardedState, answer_expired_stream, answer_rollback, find_discarded_state,
+};
 pub use counters::Counters;
-pub use error::Error;
+pub use error::{CommitState, Error, FileFailure, LostResult};
 pub use intent::{Intent, classify_requests};
 pub use limits::Limits;
 pub use protocol::*;

@@ -38,7 +38,7 @@ impl Schedule {
 /// The progress of one request, which runs on one thread.
 #[derive(Default)]
 pub(crate) struct Pacer {
-    step_count: u64,
+    pub step_count: u64,
     slice_start: Option<Duration>,
 }
 

@@ -60,3 +60,16 @@ pub(crate) fn classify_pragma(name: &str, has_argument: bool) -> PragmaKind {
         PragmaKind::Read
     }
 }
+
+/// Returns whether the result of a pragma that only reads depends on the database size or the freelist.
+pub(crate) fn reads_allocation(name: &str) -> bool {
+    [
+        "freelist_count",
+        "integrity_check",
+        "max_page_count",
+        "page_count",
+        "quick_check",
+    ]
+    .iter()
+    .any(|pragma| name.eq_ignore_ascii_case(pragma))
+}

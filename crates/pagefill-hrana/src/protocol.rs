@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Value};
+use crate::{CommitState, Error, Value};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PipelineRequest {
@@ -89,6 +89,8 @@ pub struct CursorChunk {
     /// Whole lines, each one a JSON [`CursorEntry`].
     pub lines: String,
     pub is_last: bool,
+    /// Whether the cursor's batch has committed.
+    pub commit_state: CommitState,
 }
 
 /// An SQL text, given either directly or by the id under which it was stored.
@@ -152,7 +154,7 @@ pub struct Changes {
     pub last_insert_rowid: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct Col {
     pub name: String,
     pub decltype: Option<String>,

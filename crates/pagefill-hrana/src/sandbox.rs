@@ -1,18 +1,19 @@
 //! The SQLite hooks that confine a client to its own database and to its limits.
 
+use std::ffi::{c_char, c_int, c_void};
 use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use rusqlite::Connection;
 use rusqlite::config::DbConfig;
-use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
+use rusqlite::{Connection, ffi};
 use serde::{Deserialize, Serialize};
 
 use crate::Limits;
+use crate::columns::decode_text;
 use crate::pacing::Pacer;
-use crate::pragma::{PragmaKind, classify_pragma};
+use crate::pragma::{PragmaKind, classify_pragma, reads_allocation};
 
 /// Virtual machine instructions between two checks for a timeout or a stop request.
 const PROGRESS_INTERVAL: i32 = 250;
@@ -47,11 +48,14 @@ pub(crate) struct Sandbox {
     pub denial_reason: Option<String>,
     /// Set by temporary objects and by settings that the session cannot restore.
     pub is_connection_modified: bool,
-    pub may_reveal_file_size: bool,
+    /// Whether the request has run a statement that can depend on the database size or the freelist.
+    pub depends_on_allocation: bool,
+    /// How many commits the connection has begun.
+    pub commit_count: u64,
 }
 
 impl Sandbox {
-    /// Configures `connection` without reading any page.
+    /// Configures `connection` without reading any page. Its hooks keep the result alive.
     pub fn install(
         connection: &mut Connection,
         limits: &Limits,
@@ -70,16 +74,22 @@ impl Sandbox {
 
         let sandbox = Arc::new(Mutex::new(Self::default()));
         let shared = sandbox.clone();
-        connection.authorizer(Some(move |context: AuthContext<'_>| {
-            shared.lock().authorize(&context)
-        }))?;
-        let shared = sandbox.clone();
         connection.progress_handler(
             PROGRESS_INTERVAL,
             Some(move || shared.lock().should_interrupt()),
         )?;
         let shared = sandbox.clone();
-        connection.commit_hook(Some(move || shared.lock().is_commit_denied))?;
+        connection.commit_hook(Some(move || {
+            let mut sandbox = shared.lock();
+            sandbox.commit_count += u64::from(!sandbox.is_commit_denied);
+            sandbox.is_commit_denied
+        }))?;
+        let argument = Arc::as_ptr(&sandbox).cast_mut().cast();
+        // SAFETY: the handle is valid, and the hooks above hold the sandbox for as long as the
+        // connection can prepare a statement.
+        unsafe {
+            ffi::sqlite3_set_authorizer(connection.handle(), Some(call_authorizer), argument)
+        };
         Ok(sandbox)
     }
 
@@ -95,54 +105,48 @@ impl Sandbox {
                     .is_some_and(|should_stop| should_stop()))
     }
 
-    fn authorize(&mut self, context: &AuthContext<'_>) -> Authorization {
-        match context.action {
+    /// `names` are the two that SQLite documents for `action`, and then that of the database.
+    fn authorize(&mut self, action: c_int, names: [Option<&str>; 3]) -> c_int {
+        match (action, names) {
             _ if self.activity == Activity::Internal => {}
             // VACUUM attaches an anonymous temporary database; VACUUM INTO attaches a named file.
-            AuthAction::Attach { filename: "" } if self.activity == Activity::Vacuum => {}
-            // ATTACH is reported as unknown when its file name is an expression.
-            AuthAction::Attach { .. } | AuthAction::Detach { .. } | AuthAction::Unknown { .. } => {
+            (ffi::SQLITE_ATTACH, [Some(""), ..]) if self.activity == Activity::Vacuum => {}
+            (ffi::SQLITE_ATTACH | ffi::SQLITE_DETACH, _) => {
                 return self.deny("ATTACH, DETACH and VACUUM INTO are not allowed".into());
             }
             // FTS3's optimize() would write from within a SELECT.
-            AuthAction::Function {
-                function_name: name @ ("load_extension" | "fts3_tokenizer" | "optimize"),
-            } => {
+            (
+                ffi::SQLITE_FUNCTION,
+                [
+                    _,
+                    Some(name @ ("load_extension" | "fts3_tokenizer" | "optimize")),
+                    _,
+                ],
+            ) => {
                 return self.deny(format!("function {name}() is not allowed"));
             }
-            AuthAction::Pragma {
-                pragma_name,
-                pragma_value,
-            } => {
-                return self.authorize_pragma(pragma_name, pragma_value.is_some());
-            }
-            AuthAction::Read {
-                table_name: name, ..
-            }
-            | AuthAction::CreateVtable {
-                module_name: name, ..
-            } => {
-                self.may_reveal_file_size |= name.eq_ignore_ascii_case("dbstat")
-                    || name.eq_ignore_ascii_case("sqlite_dbpage");
+            (ffi::SQLITE_PRAGMA, [name, value, _]) => {
+                return self.authorize_pragma(name.unwrap_or_default(), value.is_some());
             }
             // Creating a temporary object inserts into the temporary schema table.
-            AuthAction::Insert { .. } if self.activity != Activity::Describe => {
-                self.is_connection_modified |= context.database_name == Some("temp");
+            (ffi::SQLITE_INSERT, [.., Some("temp")]) if self.activity != Activity::Describe => {
+                self.is_connection_modified = true;
             }
             _ => {}
         }
-        Authorization::Allow
+        ffi::SQLITE_OK
     }
 
-    fn authorize_pragma(&mut self, name: &str, has_argument: bool) -> Authorization {
-        self.may_reveal_file_size |= !name.eq_ignore_ascii_case("data_version");
+    fn authorize_pragma(&mut self, name: &str, has_argument: bool) -> c_int {
+        // No pragma is cached, not even that of a table-valued function, so this sees every run.
+        self.depends_on_allocation |= reads_allocation(name);
         match (classify_pragma(name, has_argument), self.activity) {
             (PragmaKind::Read, _) => {}
             (PragmaKind::Denied, _) => {
                 return self.deny(format!("PRAGMA {name} is not allowed in this form"));
             }
             // SQLite applies many pragmas while it prepares them, and `describe` has no effects.
-            (PragmaKind::Ignored, _) | (_, Activity::Describe) => return Authorization::Ignore,
+            (PragmaKind::Ignored, _) | (_, Activity::Describe) => return ffi::SQLITE_IGNORE,
             (PragmaKind::Setting, Activity::Pragma) => {
                 self.is_connection_modified |= !name.eq_ignore_ascii_case("foreign_keys");
             }
@@ -156,11 +160,32 @@ impl Sandbox {
                 ));
             }
         }
-        Authorization::Allow
+        ffi::SQLITE_OK
     }
 
-    fn deny(&mut self, reason: String) -> Authorization {
+    fn deny(&mut self, reason: String) -> c_int {
         self.denial_reason = Some(reason);
-        Authorization::Deny
+        ffi::SQLITE_DENY
     }
+}
+
+/// Replaces the authorizer of `rusqlite`, which panics on a name that is not UTF-8.
+unsafe extern "C" fn call_authorizer(
+    sandbox: *mut c_void,
+    action: c_int,
+    first_name: *const c_char,
+    second_name: *const c_char,
+    database_name: *const c_char,
+    _accessor: *const c_char,
+) -> c_int {
+    // SAFETY: `sandbox` is the pointer that `Sandbox::install` registered, and each name is null
+    // or a C string that is valid during the call.
+    let (sandbox, names) = unsafe {
+        let decode_name = |name: *const c_char| (!name.is_null()).then(|| decode_text(name));
+        let names = [first_name, second_name, database_name].map(decode_name);
+        (&*sandbox.cast::<Mutex<Sandbox>>(), names)
+    };
+    sandbox
+        .lock()
+        .authorize(action, names.each_ref().map(Option::as_deref))
 }

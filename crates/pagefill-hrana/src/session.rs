@@ -10,8 +10,9 @@ use crate::cursor::{SpoolReader, SpoolWriter};
 use crate::lexer::{StatementKind, classify_statement, split_statements};
 use crate::statement::{Executor, RowSink, get_single_statement};
 use crate::{
-    Access, Batch, BatchCond, BatchResult, Changes, Col, Counters, CursorEntry, Error, Limits,
-    Stmt, StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult, Value,
+    Access, Batch, BatchCond, BatchResult, Changes, Col, CommitState, Counters, CursorEntry, Error,
+    FileFailure, Limits, Stmt, StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult,
+    Value,
 };
 
 pub struct Session {
@@ -26,15 +27,15 @@ pub struct Session {
 
 impl Session {
     /// Wraps `connection` without reading any page, and replaces its authorizer, progress handler
-    /// and commit hook. `take_io_error` supplies the cause of an I/O, full or busy error.
+    /// and commit hook. `take_file_failure` returns and clears the file's last failure.
     pub fn new(
         connection: Connection,
         limits: Limits,
-        take_io_error: Box<dyn Fn() -> Option<String> + Send>,
+        take_file_failure: Box<dyn Fn() -> Option<FileFailure> + Send>,
     ) -> rusqlite::Result<Self> {
         Ok(Self {
             initial_foreign_keys: connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?,
-            executor: Executor::new(connection, limits, take_io_error)?,
+            executor: Executor::new(connection, limits, take_file_failure)?,
             stored_sql: StoredSql::default(),
             spool: None,
             is_closed: false,
@@ -45,13 +46,24 @@ impl Session {
     /// Executes every request, also after one has failed.
     pub fn execute(&mut self, requests: &[StreamRequest], access: Access) -> Vec<StreamResult> {
         self.executor.access = access;
-        self.executor.sandbox.lock().pacer = Default::default();
+        self.executor.request = Default::default();
+        {
+            let mut sandbox = self.executor.sandbox.lock();
+            (sandbox.pacer, sandbox.depends_on_allocation) = (Default::default(), false);
+        }
         self.executor.enforce_transaction_timeout();
         self.response_bytes = 0;
-        requests
-            .iter()
-            .map(|request| self.execute_request(request).into())
-            .collect()
+        let execute_request = |(index, request)| {
+            // The Python and Rust clients close the stream after any COMMIT, and remember this
+            // answer. In a transaction that no longer exists, their next write would autocommit.
+            if self.executor.request.has_failed_commit
+                && requests[index..] == [StreamRequest::GetAutocommit, StreamRequest::Close]
+            {
+                _ = self.executor.roll_back();
+            }
+            self.execute_request(request).into()
+        };
+        requests.iter().enumerate().map(execute_request).collect()
     }
 
     /// Runs the queries and writes of `requests` only to make SQLite read the pages that they
@@ -86,20 +98,23 @@ impl Session {
             for (source, stmt) in stmts {
                 let sql = stored_sql.resolve(source).unwrap_or_default();
                 for statement in split_statements(sql).take_while(|_| !should_stop()) {
-                    match classify_statement(statement) {
+                    let kind = classify_statement(statement);
+                    match kind {
                         StatementKind::Read => {}
                         StatementKind::RowWrite | StatementKind::SchemaWrite => {
                             if !std::mem::replace(&mut has_written, true) {
                                 let _ = executor.set_lenient(true);
                             }
                             // An error in an earlier statement may have ended the transaction.
-                            if executor.connection.is_autocommit() && executor.begin().is_err() {
+                            if executor.connection.is_autocommit()
+                                && executor.run_internal_sql("BEGIN").is_err()
+                            {
                                 continue;
                             }
                         }
                         _ => continue,
                     }
-                    let _ = executor.run_statement(statement, stmt, None);
+                    let _ = executor.execute_statement(statement, kind, stmt, None);
                 }
             }
         }
@@ -124,7 +139,7 @@ impl Session {
     }
 
     pub fn is_in_transaction(&self) -> bool {
-        !self.executor.connection.is_autocommit() || self.executor.is_transaction_timed_out
+        self.executor.is_in_transaction()
     }
 
     /// Returns whether a later request could tell this session from a new one, other than by
@@ -158,10 +173,10 @@ impl Session {
             .set_counters(&executor.connection, counters);
     }
 
-    /// Returns whether the connection has ever prepared a statement whose result can depend on
-    /// the size of the database file.
-    pub fn may_reveal_file_size(&self) -> bool {
-        self.executor.sandbox.lock().may_reveal_file_size
+    /// Returns whether the results of the last [`Self::execute`] can depend on the database size
+    /// or the freelist.
+    pub fn depends_on_allocation(&self) -> bool {
+        self.executor.sandbox.lock().depends_on_allocation
     }
 
     /// Rolls back and clears the stream's state. Returns false if the session still differs from
@@ -260,11 +275,11 @@ impl Session {
     }
 
     /// Calls `run_step` with the index of each step whose condition holds; it returns whether the
-    /// step succeeded.
+    /// step succeeded. Fails only before the first step.
     fn run_batch(
         &mut self,
         batch: &Batch,
-        mut run_step: impl FnMut(&mut Self, usize, &Stmt) -> Result<bool, Error>,
+        mut run_step: impl FnMut(&mut Self, usize, &Stmt) -> bool,
     ) -> Result<(), Error> {
         for (index, step) in batch.steps.iter().enumerate() {
             step.condition
@@ -277,11 +292,7 @@ impl Session {
                 .condition
                 .as_ref()
                 .is_none_or(|condition| self.evaluate_condition(condition, &outcomes));
-            outcomes.push(if is_enabled {
-                Some(run_step(self, index, &step.stmt)?)
-            } else {
-                None
-            });
+            outcomes.push(is_enabled.then(|| run_step(self, index, &step.stmt)));
         }
         Ok(())
     }
@@ -309,27 +320,37 @@ impl Session {
                 Ok(step_result) => result.step_results[index] = Some(step_result),
                 Err(error) => result.step_errors[index] = Some(error),
             }
-            Ok(result.step_errors[index].is_none())
+            result.step_errors[index].is_none()
         })?;
         Ok(result)
     }
 
     fn spool_batch(&mut self, batch: &Batch) -> Result<SpoolReader, Error> {
         let mut writer = SpoolWriter::new(self.executor.limits.max_cursor_size);
+        let commit_count = self.executor.sandbox.lock().commit_count;
         self.run_batch(batch, |session, step, stmt| {
+            if writer.has_failed() {
+                return false;
+            }
             writer.step = step;
             let entry = match session.run_stmt(stmt, &mut writer) {
                 Ok(changes) => CursorEntry::StepEnd(changes),
                 Err(error) => CursorEntry::StepError { step, error },
             };
-            writer.write_entry(&entry)?;
-            Ok(matches!(entry, CursorEntry::StepEnd(_)))
+            writer.write_entry(&entry);
+            matches!(entry, CursorEntry::StepEnd(_))
         })?;
-        writer.into_reader()
+        let commit_state = match self.executor.sandbox.lock().commit_count > commit_count {
+            true => CommitState::Committed,
+            false => CommitState::NotCommitted,
+        };
+        (writer.into_reader(commit_state)).map_err(|lost| lost.into_error(commit_state))
     }
 
     fn read_chunk(&mut self, mut spool: SpoolReader) -> Result<StreamResponse, Error> {
-        let chunk = spool.read_chunk()?;
+        let chunk = spool
+            .read_chunk()
+            .map_err(|lost| lost.into_error(spool.commit_state))?;
         self.spool = (!chunk.is_last).then_some(spool);
         Ok(StreamResponse::CursorChunk(chunk))
     }
@@ -374,10 +395,9 @@ struct RowCollector {
 }
 
 impl RowSink for RowCollector {
-    fn set_columns(&mut self, cols: Vec<Col>) -> Result<(), Error> {
+    fn set_columns(&mut self, cols: Vec<Col>) {
         self.response_bytes += estimate_column_bytes(&cols);
         self.result.cols = cols;
-        Ok(())
     }
 
     fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error> {

@@ -1,30 +1,35 @@
 //! Runs single statements inside the sandbox.
 
-use std::collections::HashMap;
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytesize::ByteSize;
 use parking_lot::Mutex;
-use rusqlite::config::DbConfig;
+use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_DEFENSIVE, SQLITE_DBCONFIG_ENABLE_FKEY};
 use rusqlite::{Connection, Row, Statement};
 
+use crate::arguments::bind_arguments;
+use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
-use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_statements};
+use crate::lexer::{StatementKind, classify_statement, split_statements, starts_with_keywords};
 use crate::pragma::PragmaKind;
 use crate::sandbox::{Activity, Sandbox};
 use crate::temporary_file::take_temporary_file_error;
-use crate::{Access, Changes, Col, DescribeParam, DescribeResult, Error, Limits, Stmt, Value};
+use crate::transaction::{RequestState, TransactionState};
+use crate::{
+    Access, Changes, Col, DescribeParam, DescribeResult, Error, FileFailure, Limits, Stmt, Value,
+};
 
 const STATEMENT_CACHE_CAPACITY: usize = 64;
 /// Longer statements are rarely repeated, and their programs are large.
 const MAX_CACHED_SQL_BYTES: usize = 16 << 10;
 
-/// Receives a statement's columns and then its rows. Size limits apply only in `add_row`, because
-/// a write that returns no rows has already completed when its columns are set.
+/// Receives a statement's columns and then its rows. `set_columns` cannot fail, because a write
+/// that returns no rows has already committed when its columns are set.
 pub(crate) trait RowSink {
-    fn set_columns(&mut self, cols: Vec<Col>) -> Result<(), Error>;
+    fn set_columns(&mut self, cols: Vec<Col>);
     fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error>;
 }
 
@@ -34,20 +39,20 @@ pub(crate) struct Executor {
     pub counter_offsets: Arc<Mutex<CounterOffsets>>,
     pub limits: Limits,
     pub access: Access,
-    is_read_only_transaction: bool,
-    /// When the last statement outside a transaction began, and so when an open transaction did.
-    transaction_start: Instant,
-    /// The transaction was rolled back for its age. To the client it stays open and refuses
-    /// statements, so that its remainder cannot run in autocommit mode.
-    pub is_transaction_timed_out: bool,
-    take_io_error: Box<dyn Fn() -> Option<String> + Send>,
+    pub transaction: TransactionState,
+    pub request: RequestState,
+    /// Whether the last statement failed with [`FileFailure::StaleSnapshot`].
+    pub is_snapshot_stale: Cell<bool>,
+    /// The failure that the running statement has met.
+    file_failure: Cell<Option<FileFailure>>,
+    take_file_failure: Box<dyn Fn() -> Option<FileFailure> + Send>,
 }
 
 impl Executor {
     pub fn new(
         mut connection: Connection,
         limits: Limits,
-        take_io_error: Box<dyn Fn() -> Option<String> + Send>,
+        take_file_failure: Box<dyn Fn() -> Option<FileFailure> + Send>,
     ) -> rusqlite::Result<Self> {
         connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
         crate::math::register_math_functions(&connection)?;
@@ -58,30 +63,22 @@ impl Executor {
             sandbox,
             limits,
             access: Access::ReadOnly,
-            is_read_only_transaction: false,
-            transaction_start: Instant::now(),
-            is_transaction_timed_out: false,
-            take_io_error,
+            transaction: TransactionState::default(),
+            request: RequestState::default(),
+            is_snapshot_stale: Cell::new(false),
+            file_failure: Cell::new(None),
+            take_file_failure,
         })
     }
 
-    /// Runs `sql`, a single statement, with the arguments of `stmt`.
-    pub fn run_statement(
+    /// Runs `sql`, a single statement of `kind`, in whatever transaction the connection has.
+    pub fn execute_statement(
         &mut self,
         sql: &str,
+        kind: StatementKind<'_>,
         stmt: &Stmt,
-        sink: Option<&mut dyn RowSink>,
+        sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
-        self.enforce_transaction_timeout();
-        if self.is_transaction_timed_out {
-            return self.run_after_timeout(sql);
-        }
-        let kind = classify_statement(sql);
-        let was_autocommit = self.connection.is_autocommit();
-        if was_autocommit {
-            self.transaction_start = Instant::now();
-        }
-        self.is_read_only_transaction &= !was_autocommit;
         self.start_activity(match kind {
             StatementKind::Pragma { .. } => Activity::Pragma,
             StatementKind::Vacuum => Activity::Vacuum,
@@ -94,22 +91,43 @@ impl Executor {
         {
             self.check_write_access()?;
         }
-        let sql = rewrite_statement(sql, kind);
-        let result =
-            if sql.len() > MAX_CACHED_SQL_BYTES || matches!(kind, StatementKind::Pragma { .. }) {
-                let statement = self.prepare_with_retry(|| self.connection.prepare(&sql));
-                statement.and_then(|mut statement| self.step_statement(&mut statement, stmt, sink))
-            } else {
-                let statement = self.prepare_with_retry(|| self.connection.prepare_cached(&sql));
-                statement.and_then(|mut statement| self.step_statement(&mut statement, stmt, sink))
-            };
+        self.sandbox.lock().depends_on_allocation |= kind.is_write();
+        // DROP TABLE deletes the table's rows first, and with them their children. Migrations that
+        // rebuild a table turn foreign keys off, but many clients lose that setting on the way.
+        let suspends_foreign_keys = kind == StatementKind::SchemaWrite
+            && starts_with_keywords(sql, &["DROP", "TABLE"])
+            && !self.counter_offsets.lock().has_set_foreign_keys()
+            && self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?;
+        if suspends_foreign_keys {
+            (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+        }
+        let result = self.prepare_and_step(&rewrite_statement(sql, kind), kind, stmt, sink);
+        if suspends_foreign_keys {
+            // This sets a flag, and fails only for an unknown option.
+            _ = (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true);
+        }
         let has_run = result
             .as_ref()
             .err()
             .is_none_or(|error| error.code == "SQLITE_CONSTRAINT");
         self.counter_offsets.lock().has_row_write |= has_run && kind == StatementKind::RowWrite;
+        if let Err(error) = self.check_page_reads() {
+            // A write may have gone on without the page. The file has refused to commit it.
+            if kind.is_write() {
+                self.roll_back_connection()?;
+            }
+            return Err(error);
+        }
         result.map_err(|error| self.add_error_cause(error))?;
-        self.is_read_only_transaction |= kind == StatementKind::BeginReadOnly;
+        if let StatementKind::Pragma {
+            name,
+            kind: PragmaKind::Setting,
+        } = kind
+            && name.eq_ignore_ascii_case("foreign_keys")
+            && self.connection.is_autocommit()
+        {
+            self.counter_offsets.lock().record_foreign_keys_pragma();
+        }
         Ok(Changes {
             affected_row_count: if kind == StatementKind::RowWrite {
                 self.connection.changes()
@@ -120,27 +138,38 @@ impl Executor {
         })
     }
 
-    /// Rolls back a transaction that is older than transaction-timeout, which releases its locks.
-    pub fn enforce_transaction_timeout(&mut self) {
-        if !self.connection.is_autocommit()
-            && self.transaction_start.elapsed() > self.limits.transaction_timeout
-        {
-            // If this fails, the next call tries again.
-            let _ = self.roll_back();
-            self.is_transaction_timed_out = true;
+    fn prepare_and_step(
+        &self,
+        sql: &str,
+        kind: StatementKind<'_>,
+        stmt: &Stmt,
+        sink: Option<&mut (dyn RowSink + '_)>,
+    ) -> Result<(), Error> {
+        if sql.len() > MAX_CACHED_SQL_BYTES || matches!(kind, StatementKind::Pragma { .. }) {
+            let mut statement = self.prepare_with_retry(|| self.connection.prepare(sql))?;
+            self.step_statement(&mut statement, sql, stmt, sink)
+        } else {
+            let mut statement = self.prepare_with_retry(|| self.connection.prepare_cached(sql))?;
+            self.step_statement(&mut statement, sql, stmt, sink)
         }
     }
 
-    fn run_after_timeout(&mut self, sql: &str) -> Result<Changes, Error> {
-        if !is_full_rollback(sql) {
-            let message = format!(
-                "the transaction exceeded transaction-timeout {:?} and cannot commit; send ROLLBACK",
-                self.limits.transaction_timeout
-            );
-            return Err(Error::new("TRANSACTION_TIMEOUT", message));
-        }
-        self.roll_back()?;
-        Ok(Changes::default())
+    /// Fails if the running statement could not read a page. Parts of SQLite go on after such an
+    /// error: `integrity_check` reports it as corruption, and virtual tables replace its code.
+    fn check_page_reads(&self) -> Result<(), Error> {
+        let failure = match self.file_failure.take() {
+            failure @ Some(FileFailure::Read(_)) => failure,
+            failure => (self.take_file_failure)().or(failure),
+        };
+        let result = match &failure {
+            Some(FileFailure::Read(cause)) => Err(Error::new(
+                "SQLITE_IOERR",
+                format!("disk I/O error: {cause}"),
+            )),
+            _ => Ok(()),
+        };
+        self.file_failure.set(failure);
+        result
     }
 
     /// SQLite compiles against its cached schema, and checks it after some errors only. Others,
@@ -163,8 +192,9 @@ impl Executor {
     fn step_statement(
         &self,
         statement: &mut Statement<'_>,
+        sql: &str,
         stmt: &Stmt,
-        sink: Option<&mut dyn RowSink>,
+        sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<(), Error> {
         let is_write = !statement.readonly() && statement.is_explain() == 0;
         if is_write {
@@ -181,8 +211,9 @@ impl Executor {
         let mut has_columns = false;
         while let Some(row) = rows.next()? {
             let mut emit_row = || {
+                self.check_page_reads()?;
                 if !std::mem::replace(&mut has_columns, true) {
-                    sink.set_columns(get_columns(row.as_ref())?)?;
+                    sink.set_columns(get_columns(&self.connection, row.as_ref(), sql));
                 }
                 if stmt.want_rows == Some(false) {
                     Ok(())
@@ -200,11 +231,10 @@ impl Executor {
             }
         }
         drop(rows);
-        if has_columns {
-            Ok(())
-        } else {
-            sink.set_columns(get_columns(statement)?)
+        if !has_columns {
+            sink.set_columns(get_columns(&self.connection, statement, sql));
         }
+        Ok(())
     }
 
     pub fn describe_statement(&self, sql: &str) -> Result<DescribeResult, Error> {
@@ -212,9 +242,7 @@ impl Executor {
         self.start_activity(Activity::Describe);
         let describe = || {
             // Preparing alone does not notice that another connection has changed the schema.
-            if self.connection.is_autocommit() {
-                self.refresh_schema()?;
-            }
+            self.refresh_schema()?;
             let sql = rewrite_statement(sql, kind);
             let statement = self.prepare_with_retry(|| self.connection.prepare(&sql))?;
             let describe_parameter = |index| DescribeParam {
@@ -224,7 +252,7 @@ impl Executor {
                 params: (1..=statement.parameter_count())
                     .map(describe_parameter)
                     .collect(),
-                cols: get_columns(&statement)?,
+                cols: get_columns(&self.connection, &statement, &sql),
                 is_explain: statement.is_explain() != 0,
                 is_readonly: statement.readonly()
                     && !matches!(
@@ -236,7 +264,9 @@ impl Executor {
                     ),
             })
         };
-        describe().map_err(|error| self.add_error_cause(error))
+        let result = describe();
+        self.check_page_reads()?;
+        result.map_err(|error| self.add_error_cause(error))
     }
 
     /// Runs SQL written by the server, outside the sandbox.
@@ -245,42 +275,29 @@ impl Executor {
         self.connection.execute_batch(sql)
     }
 
-    pub fn begin(&mut self) -> rusqlite::Result<()> {
-        self.transaction_start = Instant::now();
-        self.run_internal_sql("BEGIN")
-    }
-
-    /// Rolls back the open transaction, if there is one.
-    pub fn roll_back(&mut self) -> rusqlite::Result<()> {
-        self.is_transaction_timed_out = false;
-        if self.connection.is_autocommit() {
-            Ok(())
-        } else {
-            self.run_internal_sql("ROLLBACK")
-        }
-    }
-
     /// While lenient, writes proceed past missing index entries and failed CHECK constraints.
     pub fn set_lenient(&self, is_lenient: bool) -> rusqlite::Result<()> {
         self.connection
-            .set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, !is_lenient)?;
+            .set_db_config(SQLITE_DBCONFIG_DEFENSIVE, !is_lenient)?;
         self.run_internal_sql(&format!(
             "PRAGMA writable_schema = {is_lenient}; PRAGMA ignore_check_constraints = {is_lenient}"
         ))
     }
 
     fn start_activity(&self, activity: Activity) {
+        self.file_failure.take();
+        self.is_snapshot_stale.set(false);
         let mut sandbox = self.sandbox.lock();
         sandbox.activity = activity;
         sandbox.deadline = Instant::now().checked_add(self.limits.statement_timeout);
         sandbox.denial_reason = None;
         sandbox.is_commit_denied = self.access == Access::ReadOnly
-            || self.is_read_only_transaction
+            || self.transaction.is_read_only
             || sandbox.should_stop.is_some();
     }
 
     fn check_write_access(&self) -> Result<(), Error> {
-        match (self.access, self.is_read_only_transaction) {
+        match (self.access, self.transaction.is_read_only) {
             (Access::ReadWrite, false) => Ok(()),
             (Access::ReadWrite, true) => Err(Error::new(
                 "SQLITE_READONLY",
@@ -301,7 +318,13 @@ impl Executor {
         let limits = &self.limits;
         let cause = match error.code.as_str() {
             "SQLITE_IOERR" | "SQLITE_FULL" | "SQLITE_BUSY" => {
-                (self.take_io_error)().or(take_temporary_file_error())
+                let failure = self.file_failure.take();
+                let is_stale = matches!(failure, Some(FileFailure::StaleSnapshot(_)));
+                self.is_snapshot_stale
+                    .set(is_stale && error.code == "SQLITE_BUSY");
+                failure
+                    .map(FileFailure::into_cause)
+                    .or(take_temporary_file_error())
             }
             "SQLITE_INTERRUPT" => Some(format!(
                 "statement-timeout is {:?}",
@@ -351,69 +374,10 @@ fn rewrite_statement<'a>(sql: &'a str, kind: StatementKind<'_>) -> std::borrow::
     }
 }
 
-fn bind_arguments(statement: &mut Statement<'_>, stmt: &Stmt) -> Result<(), Error> {
-    let create_error = |message: String| Err(Error::new("ARGS_INVALID", message));
-    let (parameter_count, argument_count) = (statement.parameter_count(), stmt.args.len());
-    if argument_count > parameter_count
-        || (argument_count < parameter_count && stmt.named_args.is_empty())
-    {
-        return create_error(format!(
-            "expected {parameter_count} arguments, got {argument_count}"
-        ));
-    }
-    for (index, value) in stmt.args.iter().enumerate() {
-        statement.raw_bind_parameter(index + 1, value.as_sqlite_value())?;
-    }
-    if stmt.named_args.is_empty() {
-        return Ok(());
-    }
-    let mut is_bound: Vec<bool> = (0..=parameter_count)
-        .map(|index| index <= argument_count)
-        .collect();
-    // SQLite finds a name by comparing it with every other, and a statement can have 32,766.
-    let indexes: HashMap<_, _> = (1..=parameter_count)
-        .filter_map(|index| Some((statement.parameter_name(index)?.to_owned(), index)))
-        .collect();
-    for argument in &stmt.named_args {
-        let mut is_used = false;
-        for prefix in ["", ":", "@", "$", "?"] {
-            if let Some(&index) = indexes.get(&format!("{prefix}{}", argument.name)) {
-                statement.raw_bind_parameter(index, argument.value.as_sqlite_value())?;
-                (is_bound[index], is_used) = (true, true);
-            }
-        }
-        if !is_used {
-            return create_error(format!(
-                "the statement has no parameter named {:?}",
-                argument.name
-            ));
-        }
-    }
-    match is_bound.iter().position(|is_bound| !is_bound) {
-        Some(index) => {
-            let name = statement.parameter_name(index).unwrap_or("?");
-            create_error(format!("parameter {index} ({name}) has no argument"))
-        }
-        None => Ok(()),
-    }
-}
-
-/// `rusqlite` panics when SQLite cannot allocate a text or a column name. Unwinding any further
+/// `rusqlite` panics when SQLite cannot allocate a text. Unwinding any further
 /// would lose track of the commits of the request's earlier statements.
 fn catch_allocation_failure<T>(read: impl FnOnce() -> T) -> Result<T, Error> {
     catch_unwind(AssertUnwindSafe(read)).map_err(|_| Error::new("SQLITE_NOMEM", "out of memory"))
-}
-
-fn get_columns(statement: &Statement<'_>) -> Result<Vec<Col>, Error> {
-    catch_allocation_failure(|| {
-        statement
-            .columns()
-            .map(|column| Col {
-                name: column.name().to_owned(),
-                decltype: column.decl_type().map(str::to_owned),
-            })
-            .collect()
-    })
 }
 
 /// Stops at `max_size`, because one row can hold 2,000 values of max-value-size each.

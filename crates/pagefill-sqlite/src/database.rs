@@ -142,12 +142,12 @@ impl Database {
             self.create_miss_resolver(None),
             self.options.max_transaction_bytes,
         )));
-        let take_error = {
+        let take_failure = {
             let file = file.clone();
-            Box::new(move || file.lock().last_error.take().map(|error| error.to_string()))
+            Box::new(move || file.lock().take_failure())
         };
         let session = open_connection(file.clone()).and_then(|connection| {
-            Session::new(connection, self.options.limits.clone(), take_error)
+            Session::new(connection, self.options.limits.clone(), take_failure)
         });
         match session {
             Ok(session) => Ok(Connection { session, file }),
@@ -161,7 +161,7 @@ impl Database {
 
     /// Rolls back, and keeps the connection for another request if it holds nothing of this one.
     pub fn release_connection(&self, mut connection: Connection) {
-        let is_reusable = connection.session.reset() && !connection.session.may_reveal_file_size();
+        let is_reusable = connection.session.reset();
         let is_expired = {
             let mut file = connection.file.lock();
             (file.write_access, file.write_guard) = (None, None);
@@ -195,21 +195,21 @@ impl Database {
             file.misses = self.create_miss_resolver(Some(workload.clone()));
             file.write_access = write_access;
             file.write_guard = file.write_guard.take().or(write_guard);
-            file.last_error = None;
+            file.take_failure();
         }
         let results = connection.session.execute(&workload.requests, access);
-        let may_reveal_file_size = connection.session.may_reveal_file_size();
+        let depends_on_allocation = connection.session.depends_on_allocation();
         let mut file = connection.file.lock();
         Execution {
             results,
-            changes: std::mem::take(&mut file.changes),
+            changes: file.take_changes(),
             write_guard: if file.is_writing {
                 None
             } else {
                 file.write_guard.take()
             },
             // Every commit changes the counters in the header, which few statements can reveal.
-            dependency_txid: file.dependency_txid.max(if may_reveal_file_size {
+            dependency_txid: file.dependency_txid.max(if depends_on_allocation {
                 file.snapshot_txid
             } else {
                 Txid::ZERO

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefill_format::{PageNumber, Txid};
+use pagefill_hrana::FileFailure;
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Volume, VolumeError};
 
@@ -29,11 +30,14 @@ pub(crate) struct LiveFile {
     pub write_access: Option<WriteAccess>,
     /// Held from a request's first write to its end, so that its changes are consecutive.
     pub write_guard: Option<WriteGuard>,
-    pub changes: Vec<Arc<Change>>,
+    changes: Vec<Arc<Change>>,
+    change_page_count: u64,
     /// The newest txid whose effects this connection has seen, in its caches or otherwise.
     pub dependency_txid: Txid,
     pub snapshot_txid: Txid,
     pub last_error: Option<FileError>,
+    /// Set from a failed read until the session has taken `last_error`, which is then its cause.
+    has_failed_read: bool,
     /// Set when the request failed only because the volume or its owner changed under it.
     pub is_expired: bool,
 }
@@ -51,11 +55,34 @@ impl LiveFile {
             write_access: None,
             write_guard: None,
             changes: Vec::new(),
+            change_page_count: 0,
             dependency_txid: Txid::ZERO,
             snapshot_txid: Txid::ZERO,
             last_error: None,
+            has_failed_read: false,
             is_expired: false,
         }
+    }
+
+    pub fn take_changes(&mut self) -> Vec<Arc<Change>> {
+        self.change_page_count = 0;
+        std::mem::take(&mut self.changes)
+    }
+
+    pub fn take_failure(&mut self) -> Option<FileFailure> {
+        let error = self.last_error.take()?;
+        let create_failure = match error {
+            _ if std::mem::take(&mut self.has_failed_read) => FileFailure::Read,
+            FileError::StaleSnapshot => FileFailure::StaleSnapshot,
+            _ => FileFailure::Other,
+        };
+        Some(create_failure(error.to_string()))
+    }
+
+    /// Fails if SQLite has gone on after a failed read.
+    fn check_reads(&self) -> Result<(), FileError> {
+        let error = self.last_error.as_ref().filter(|_| self.has_failed_read);
+        error.cloned().map_or(Ok(()), Err)
     }
 }
 
@@ -91,13 +118,15 @@ impl DatabaseFile for LiveFile {
     }
 
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
+        // `integrity_check` would wait out the timeout of every missing page.
+        self.check_reads()?;
         // SQLite reads the header once without a lock, to learn the page size.
         let mut unlocked = None;
         let transaction = match &self.transaction {
             Some(transaction) => transaction,
             None => unlocked.insert(Transaction::begin(&self.volume)),
         };
-        transaction.read(offset, buffer, |snapshot, page_number, page| {
+        let result = transaction.read(offset, buffer, |snapshot, page_number, page| {
             self.misses.observe_read(page_number);
             let txid = loop {
                 match snapshot.read_page(page_number, page)? {
@@ -110,11 +139,24 @@ impl DatabaseFile for LiveFile {
                 self.hot_pages.push(page_number);
             }
             Ok(())
-        })
+        });
+        if let Err(error) = &result {
+            (self.last_error, self.has_failed_read) = (Some(error.clone()), true);
+        }
+        result
     }
 
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
-        require_transaction(&mut self.transaction)?.write(offset, data, self.max_transaction_bytes)
+        // The request's earlier commits are in memory until it ends, so they share the limit.
+        let committed_bytes = self.volume.page_size.to_byte_count(self.change_page_count);
+        let max_bytes = self.max_transaction_bytes.saturating_sub(committed_bytes);
+        let result = require_transaction(&mut self.transaction)?.write(offset, data, max_bytes);
+        result.map_err(|error| match error {
+            FileError::TransactionTooLarge(_) => {
+                FileError::TransactionTooLarge(self.max_transaction_bytes)
+            }
+            error => error,
+        })
     }
 
     fn truncate(&mut self, length: u64) -> Result<(), FileError> {
@@ -126,6 +168,7 @@ impl DatabaseFile for LiveFile {
     }
 
     fn commit(&mut self) -> Result<(), FileError> {
+        self.check_reads()?;
         let transaction = require_transaction(&mut self.transaction)?;
         if transaction.written_pages.is_empty() {
             return Ok(());
@@ -135,8 +178,11 @@ impl DatabaseFile for LiveFile {
             transaction.page_count,
         )?;
         self.dependency_txid = change.txid;
+        self.change_page_count += change.pages.len() as u64;
         self.changes.push(change);
-        self.begin_read()
+        // Nothing may fail from here on: SQLite would report that the commit was not applied.
+        self.transaction = Some(Transaction::begin(&self.volume));
+        Ok(())
     }
 
     fn unlock(&mut self, keeps_read: bool) {
@@ -155,6 +201,8 @@ impl DatabaseFile for LiveFile {
             FileError::NotOwner
                 | FileError::Volume(VolumeError::SnapshotExpired | VolumeError::Closed)
         );
-        self.last_error = Some(error);
+        if !self.has_failed_read {
+            self.last_error = Some(error);
+        }
     }
 }

@@ -24,14 +24,16 @@ pub enum FileError {
     #[error(transparent)]
     Volume(#[from] VolumeError),
     #[error(
-        "another transaction has committed since this one first read; roll back and use BEGIN IMMEDIATE"
+        "another transaction has committed a change to what this one may have read; roll back and try again, or use BEGIN IMMEDIATE"
     )]
     StaleSnapshot,
     #[error("another transaction has held the write lock for {0:?}")]
     LockTimeout(Duration),
     #[error("this server does not own the tenant")]
     NotOwner,
-    #[error("the transaction changes more than max-transaction-size, {0} bytes")]
+    #[error(
+        "the transaction, or the request with all its transactions, changes more than max-transaction-size, {0} bytes"
+    )]
     TransactionTooLarge(u64),
     #[error("no space is left for temporary files")]
     TemporarySpaceFull,

@@ -2,6 +2,7 @@ mod intent;
 mod protocol;
 mod sandbox;
 mod speculation;
+mod transaction;
 
 use pagefill_hrana::*;
 use rusqlite::Connection;

@@ -281,7 +281,7 @@ fn new_session_reads_no_page_and_errors_include_the_io_cause() {
     let mut session = Session::new(
         connection,
         Limits::default(),
-        Box::new(|| Some("quota".into())),
+        Box::new(|| Some(FileFailure::Other("quota".into()))),
     )
     .unwrap();
     let error = run_sql(&mut session, "CREATE TABLE u (a)").unwrap_err();

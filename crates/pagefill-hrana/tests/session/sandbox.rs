@@ -126,7 +126,6 @@ fn maintenance_and_virtual_tables_work() {
         query_text(&mut session, "SELECT count(*) FROM f5('page')"),
         "1"
     );
-    assert!(!session.may_reveal_file_size());
     assert_eq!(
         query_text(
             &mut session,
@@ -134,10 +133,6 @@ fn maintenance_and_virtual_tables_work() {
         ),
         "72"
     );
-    assert!(session.may_reveal_file_size());
-    let mut session = database.open_session();
-    run_sql(&mut session, "SELECT count(*) FROM DBSTAT").unwrap();
-    assert!(session.may_reveal_file_size());
 }
 
 #[test]

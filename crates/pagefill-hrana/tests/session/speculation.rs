@@ -48,7 +48,7 @@ fn speculation_runs_every_statement_and_leaves_no_effect() {
         query_text(&mut session, "SELECT count(*) FROM t NOT INDEXED"),
         "2"
     );
-    assert!(!session.has_stream_state() && !session.may_reveal_file_size());
+    assert!(!session.has_stream_state());
     assert_eq!(
         get_error_code(&mut session, "INSERT INTO t VALUES (3, 'invalid')"),
         "SQLITE_CONSTRAINT"

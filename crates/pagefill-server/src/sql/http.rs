@@ -9,16 +9,20 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
-use pagefill_hrana::{Batch, PipelineRequest, StreamRequest};
+use pagefill_hrana::{
+    Batch, PipelineRequest, PipelineResponse, StreamRequest, answer_expired_stream,
+    find_discarded_state,
+};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
 use tokio_util::io::ReaderStream;
 
-use super::stream::BackendStream;
+use super::MAX_REQUEST_BYTES;
+use super::json::parse_json;
+use super::stream::{BackendStream, report_invalid_response};
 use super::tenant::Tenant;
-use super::{MAX_REQUEST_BYTES, parse_json};
-use crate::{ApiError, AppState, get_bearer_token};
+use crate::{ApiError, AppState, ErrorKind, get_bearer_token};
 
 /// A request whose token was checked before its body was read.
 pub(super) struct Authorized<T> {
@@ -65,8 +69,34 @@ pub(super) async fn serve_pipeline(
             "request {index} has an unknown type"
         )));
     }
-    let json = state.backend.execute(&tenant, body, grant).await?;
+    let discarded_state = match &body.requests[..] {
+        [requests @ .., StreamRequest::Close] => find_discarded_state(requests),
+        _ => None,
+    };
+    let expired_answer = answer_expired_stream(&body);
+    let json = match (
+        state.backend.execute(&tenant, body, grant).await,
+        discarded_state,
+    ) {
+        (Ok(json), None) => json,
+        (Ok(json), Some(state)) => {
+            let mut response: PipelineResponse =
+                serde_json::from_slice(&json).map_err(report_invalid_response)?;
+            response.results[state.request_index] = Err(state.error).into();
+            encode_response(&response)
+        }
+        (Err(error), _) => {
+            let answer = expired_answer.filter(|_| error.kind == ErrorKind::StreamExpired);
+            encode_response(&answer.ok_or(error)?)
+        }
+    };
     Ok(([(header::CONTENT_TYPE, "application/json")], json))
+}
+
+fn encode_response(response: &PipelineResponse) -> Bytes {
+    serde_json::to_vec(response)
+        .expect("a response is valid JSON")
+        .into()
 }
 
 #[derive(Deserialize)]
@@ -88,7 +118,7 @@ pub(super) async fn serve_cursor(
         tenant,
         baton: body.baton,
     };
-    let entries = stream.open_cursor(body.batch, grant).await?;
+    let entries = stream.open_cursor(body.batch, grant).await?.lines;
     let first_line = format!(
         "{}\n",
         serde_json::json!({"baton": stream.baton, "base_url": null})

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -30,6 +31,8 @@ struct SqliteBackend {
     directory: TempDir,
     sessions: Mutex<HashMap<String, Session>>,
     baton_count: Mutex<u64>,
+    /// Loses each stream after its request, as an owner that is shutting down does.
+    is_losing_streams: AtomicBool,
 }
 
 #[async_trait]
@@ -55,7 +58,8 @@ impl Backend for SqliteBackend {
         let results = session.execute(&request.requests, grant.access);
         *self.baton_count.lock() += 1;
         let baton = (!session.is_closed()).then(|| self.baton_count.lock().to_string());
-        sessions.extend(baton.clone().zip(Some(session)));
+        let session = Some(session).filter(|_| !self.is_losing_streams.load(Relaxed));
+        sessions.extend(baton.clone().zip(session));
         Ok(serde_json::to_vec(&PipelineResponse {
             baton,
             base_url: None,
@@ -79,6 +83,7 @@ impl Server {
             directory,
             sessions: Mutex::default(),
             baton_count: Mutex::default(),
+            is_losing_streams: AtomicBool::new(false),
         });
         let state = AppState::new(backend.clone(), authenticator);
         let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
@@ -270,6 +275,21 @@ async fn http_cursor_returns_every_chunk_and_a_usable_baton() {
 }
 
 #[tokio::test]
+async fn cursor_that_loses_its_stream_says_whether_it_has_committed() {
+    let server = Server::start(Authenticator::disabled());
+    server.backend.is_losing_streams.store(true, Relaxed);
+    for (first_sql, expected_code) in [
+        ("SELECT 1", "STREAM_EXPIRED"),
+        ("CREATE TABLE t (a)", "OUTCOME_UNKNOWN"),
+    ] {
+        let steps = [first_sql, LARGE_QUERY].map(|sql| json!({"stmt": {"sql": sql}}));
+        let body = json!({"batch": {"steps": steps}});
+        let (_, lines) = server.post("/t/acme/v3/cursor", &[], body).await;
+        assert_eq!(lines[0]["code"], expected_code);
+    }
+}
+
+#[tokio::test]
 async fn tokens_are_enforced_on_both_transports() {
     let key = RootKey::from_secret(b"test secret");
     let server = Server::start(Authenticator::new(&key));
@@ -350,7 +370,7 @@ async fn websocket_shares_stored_sql_and_fetches_cursors() {
 }
 
 #[tokio::test]
-async fn websocket_stream_fails_permanently_once_its_transaction_is_lost() {
+async fn websocket_stream_whose_transaction_is_lost_fails_until_rollback() {
     let server = Server::start(Authenticator::disabled());
     let (mut client, _) = server.connect(None).await;
     client.open_stream(1).await;
@@ -362,11 +382,9 @@ async fn websocket_stream_fails_permanently_once_its_transaction_is_lost() {
             "STREAM_EXPIRED"
         );
     }
-    client.open_stream(2).await;
-    assert_eq!(
-        client.run_sql(2, "CREATE TABLE t (a)").await["type"],
-        "response_ok"
-    );
+    for sql in ["ROLLBACK", "CREATE TABLE t (a)"] {
+        assert_eq!(client.run_sql(1, sql).await["type"], "response_ok");
+    }
 }
 
 #[tokio::test]
@@ -422,5 +440,6 @@ async fn shutdown_closes_websockets() {
     let (mut client, _) = server.connect(None).await;
     client.open_stream(1).await;
     server.state.shutdown.cancel();
+    assert_eq!(client.receive_message().await["type"], "hello_error");
     assert_eq!(client.receive_message().await["close_code"], 1001);
 }

@@ -14,12 +14,14 @@ use pagefill_hrana::Error;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use super::MAX_REQUEST_BYTES;
+use super::json::parse_json;
 use super::tenant::Tenant;
+use super::websocket_drain::{Drain, QUIET_INTERVAL};
 use super::websocket_router::{Request, Route, Router};
 use super::websocket_stream::Job;
-use super::{MAX_REQUEST_BYTES, parse_json};
 use crate::{ApiError, AppState};
 
 /// Unanswered requests hold permits for their size, and at least this many, out of
@@ -29,6 +31,7 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pings keep proxies from closing an idle connection, and make TCP notice a dead client.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit of RFC 6455.
 const MAX_CLOSE_REASON_BYTES: usize = 123;
 
@@ -66,10 +69,6 @@ impl Responder {
     }
 }
 
-pub(super) fn convert_error(error: ApiError) -> Error {
-    Error::new(error.code, error.message)
-}
-
 pub(super) async fn accept_upgrade(
     State(state): State<AppState>,
     Tenant(tenant): Tenant,
@@ -98,10 +97,11 @@ pub(super) async fn accept_upgrade(
 }
 
 async fn serve_socket(socket: WebSocket, state: AppState, tenant: TenantName) {
-    let (mut sink, source) = socket.split();
+    let (mut sink, mut source) = socket.split();
+    let drain = Drain::default();
     let (outgoing, mut outgoing_receiver) = mpsc::channel(16);
     let connection = Connection {
-        router: Router::new(state.clone(), tenant.clone()),
+        router: Router::new(state.clone(), tenant.clone(), drain.get_transactions()),
         state,
         tenant,
         token: None,
@@ -117,20 +117,41 @@ async fn serve_socket(socket: WebSocket, state: AppState, tenant: TenantName) {
                 Ok(None) => return Ok(()),
                 Err(_) => (Message::Ping(Default::default()), None),
             };
-            send_message(&mut sink, message).await?;
+            write_message(&mut sink, message, !drain.holds_responses()).await?;
         }
     };
-    let read_messages = async { Ok::<_, ()>(connection.read_messages(source).await) };
-    if let Ok(((code, reason), ())) = tokio::try_join!(read_messages, write_messages) {
-        let reason = reason[..reason.floor_char_boundary(MAX_CLOSE_REASON_BYTES)].into();
-        let _is_disconnected =
-            send_message(&mut sink, Message::Close(Some(CloseFrame { code, reason }))).await;
-        let _is_disconnected = timeout(SEND_TIMEOUT, sink.close()).await;
+    let read_messages = async { Ok::<_, ()>(connection.read_messages(&mut source, &drain).await) };
+    let Ok(((code, reason), ())) = tokio::try_join!(read_messages, write_messages) else {
+        return;
+    };
+    if code == close_code::AWAY {
+        // `@libsql/client` keeps using a socket until its closing handshake has finished, but
+        // gives it up at once on this message, and reconnects for its next request.
+        let error = Error::new("UNAVAILABLE", &reason);
+        let message = json!({"type": "hello_error", "error": error}).to_string();
+        let _is_disconnected = write_message(&mut sink, message.into(), false).await;
     }
+    let reason = reason[..reason.floor_char_boundary(MAX_CLOSE_REASON_BYTES)].into();
+    let message = Message::Close(Some(CloseFrame { code, reason }));
+    let _is_disconnected = write_message(&mut sink, message, true).await;
+    let _is_disconnected = timeout(SEND_TIMEOUT, sink.close()).await;
+    // Closing a socket with unread input resets it, which can destroy the last responses.
+    let wait_for_close = async { while let Some(Ok(_)) = source.next().await {} };
+    _ = timeout(CLOSE_TIMEOUT, wait_for_close).await;
 }
 
-async fn send_message(sink: &mut (impl Sink<Message> + Unpin), message: Message) -> Result<(), ()> {
-    timeout(SEND_TIMEOUT, sink.send(message))
+async fn write_message(
+    sink: &mut (impl Sink<Message> + Unpin),
+    message: Message,
+    should_flush: bool,
+) -> Result<(), ()> {
+    let write = async {
+        match should_flush {
+            true => sink.send(message).await,
+            false => sink.feed(message).await,
+        }
+    };
+    timeout(SEND_TIMEOUT, write)
         .await
         .map_err(drop)?
         .map_err(drop)
@@ -148,13 +169,26 @@ struct Connection {
 
 impl Connection {
     /// Returns the code and reason with which to close the connection.
-    async fn read_messages(mut self, mut source: SplitStream<WebSocket>) -> (u16, String) {
-        let mut hello_timeout = std::pin::pin!(tokio::time::sleep(HELLO_TIMEOUT));
-        loop {
+    async fn read_messages(
+        mut self,
+        source: &mut SplitStream<WebSocket>,
+        drain: &Drain,
+    ) -> (u16, String) {
+        let mut hello_timeout = std::pin::pin!(sleep(HELLO_TIMEOUT));
+        while !drain.is_timed_out() {
             let message = tokio::select! {
+                biased;
+                () = self.state.shutdown.cancelled(), if !drain.is_started() => {
+                    drain.start();
+                    continue;
+                }
                 message = source.next() => message,
-                () = self.state.shutdown.cancelled() => {
-                    return (close_code::AWAY, "the server is shutting down".into());
+                () = async { sleep(QUIET_INTERVAL).await }, if drain.is_started() => {
+                    let is_answered = self.permits.available_permits() == MAX_REQUEST_BYTES;
+                    if is_answered && drain.holds_responses() {
+                        break;
+                    }
+                    continue;
                 }
                 () = &mut hello_timeout, if !self.has_hello => {
                     return (close_code::POLICY, "no hello message was received".into());
@@ -195,6 +229,7 @@ impl Connection {
                 Err(error) => return (close_code::PROTOCOL, error.message),
             }
         }
+        (close_code::AWAY, "the server is shutting down".into())
     }
 
     async fn handle_hello(&mut self, token: Option<String>) -> Result<(), ApiError> {
@@ -230,7 +265,7 @@ impl Connection {
             .state
             .authenticator
             .authorize_tenant(self.token.as_deref(), &self.tenant);
-        let routed = grant.map_err(convert_error).and_then(|grant| {
+        let routed = grant.map_err(Error::from).and_then(|grant| {
             Ok((
                 self.router.route_request(request, &mut request_bytes)?,
                 grant,

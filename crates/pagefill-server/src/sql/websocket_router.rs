@@ -1,6 +1,7 @@
 //! The streams, cursors and stored SQL of one WebSocket connection.
 
 use std::collections::HashMap;
+use std::sync::Weak;
 
 use pagefill_format::TenantName;
 use pagefill_hrana::{Batch, Error, SqlSource, Stmt, StoredSql, StreamRequest};
@@ -74,6 +75,7 @@ pub(super) enum Route {
 pub(super) struct Router {
     state: AppState,
     tenant: TenantName,
+    transactions: Weak<()>,
     stored_sql: StoredSql,
     streams: HashMap<i32, mpsc::UnboundedSender<Job>>,
     /// Stream ids by cursor id.
@@ -81,10 +83,11 @@ pub(super) struct Router {
 }
 
 impl Router {
-    pub fn new(state: AppState, tenant: TenantName) -> Self {
+    pub fn new(state: AppState, tenant: TenantName, transactions: Weak<()>) -> Self {
         Self {
             state,
             tenant,
+            transactions,
             stored_sql: StoredSql::default(),
             streams: HashMap::new(),
             cursor_streams: HashMap::new(),
@@ -244,7 +247,9 @@ impl Router {
             tenant: self.tenant.clone(),
             baton: None,
         };
-        self.state.tasks.spawn(serve_stream(stream, jobs));
+        self.state
+            .tasks
+            .spawn(serve_stream(stream, jobs, self.transactions.clone()));
         self.streams.insert(stream_id, sender);
         Ok(())
     }

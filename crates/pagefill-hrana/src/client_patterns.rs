@@ -1,0 +1,178 @@
+//! Pipelines by which libSQL clients lose state, or try to leave a stream that has lost it.
+
+use crate::lexer::{
+    StatementKind, classify_statement, is_full_rollback, split_statements, split_tokens,
+    starts_with_keywords,
+};
+use crate::pragma::PragmaKind;
+use crate::{
+    BatchResult, DescribeResult, Error, PipelineRequest, PipelineResponse, StmtResult,
+    StreamRequest, StreamResponse, StreamResult,
+};
+
+/// Settings whose loss changes results or data without an error, with their defaults.
+const SILENT_SETTINGS: [(&str, bool); 6] = [
+    ("case_sensitive_like", false),
+    ("foreign_keys", true),
+    ("legacy_alter_table", false),
+    ("query_only", false),
+    ("recursive_triggers", false),
+    ("secure_delete", false),
+];
+
+/// Returns the statements that `request` runs. SQL that was stored by id gives an empty one.
+fn list_statements(request: &StreamRequest) -> impl Iterator<Item = &str> {
+    let (source, steps) = match request {
+        StreamRequest::Execute { stmt } => (Some(&stmt.source), &[][..]),
+        StreamRequest::Sequence(source) => (Some(source), &[][..]),
+        StreamRequest::Batch { batch } => (None, &batch.steps[..]),
+        _ => (None, &[][..]),
+    };
+    let sources = source
+        .into_iter()
+        .chain(steps.iter().map(|step| &step.stmt.source));
+    sources.flat_map(|source| {
+        let statements = split_statements(source.sql.as_deref().unwrap_or_default());
+        statements.chain(source.sql.is_none().then_some(""))
+    })
+}
+
+/// Parses the argument of a pragma as SQLite parses a boolean.
+fn parse_flag(statement: &str) -> bool {
+    let mut tokens = split_tokens(statement).skip_while(|token| !matches!(*token, "=" | "("));
+    let value = tokens.find(|token| !matches!(*token, "=" | "(" | "+"));
+    let value = value
+        .unwrap_or_default()
+        .trim_matches(['"', '\'', '`', '[', ']']);
+    value.parse().is_ok_and(|number: u64| number != 0)
+        || ["on", "yes", "true"]
+            .iter()
+            .any(|word| value.eq_ignore_ascii_case(word))
+}
+
+pub struct DiscardedState {
+    pub request_index: usize,
+    /// False for a transaction.
+    pub is_setting: bool,
+    pub error: Error,
+}
+
+/// Finds a request that only prepares the stream for later
+/// statements, for the case that the stream closes right after `requests`.
+///
+/// Most clients close the stream after each statement outside a transaction. Their users would
+/// otherwise go on to delete rows, in the belief that foreign keys are off or a transaction is open.
+pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState> {
+    let mut discarded: Vec<(&str, usize, &str)> = Vec::new();
+    for (index, request) in requests.iter().enumerate() {
+        for statement in list_statements(request) {
+            match classify_statement(statement) {
+                StatementKind::Pragma {
+                    name,
+                    kind: PragmaKind::Setting,
+                } => {
+                    let mut settings = SILENT_SETTINGS.iter();
+                    if let Some(&(name, default)) =
+                        settings.find(|(setting, _)| name.eq_ignore_ascii_case(setting))
+                    {
+                        discarded.retain(|(earlier_name, ..)| *earlier_name != name);
+                        if parse_flag(statement) != default {
+                            discarded.push((name, index, statement));
+                        }
+                    }
+                }
+                StatementKind::Pragma {
+                    kind: PragmaKind::Ignored,
+                    ..
+                } => {}
+                // Clients that ask for the state after a BEGIN do keep the stream, but not after a SAVEPOINT.
+                StatementKind::Begin | StatementKind::BeginWrite
+                    if starts_with_keywords(statement, &["SAVEPOINT"])
+                        || !requests.contains(&StreamRequest::GetAutocommit) =>
+                {
+                    discarded.push(("", index, statement));
+                }
+                _ => return None,
+            }
+        }
+    }
+    let (name, index, statement) = discarded.into_iter().next()?;
+    let advice = match name {
+        "" => "use the client's transaction or batch function",
+        "foreign_keys" => {
+            "send it in one script with the statements that need it, or omit it: DROP TABLE alone \
+             leaves child rows in place"
+        }
+        _ => "send it in one script with the statements that need it",
+    };
+    let message = format!(
+        "{:?} has no effect, because the client closes its stream right after it; {advice}",
+        statement.trim()
+    );
+    Some(DiscardedState {
+        request_index: index,
+        is_setting: !name.is_empty(),
+        error: Error::new("STREAM_STATE_DISCARDED", message),
+    })
+}
+
+/// Returns the response to `request` if it only runs or describes a ROLLBACK, which has nothing
+/// left to do on a stream that was lost.
+pub fn answer_rollback(request: &StreamRequest) -> Option<StreamResponse> {
+    if let StreamRequest::Describe(source) = request {
+        let result = DescribeResult {
+            params: Vec::new(),
+            cols: Vec::new(),
+            is_explain: false,
+            is_readonly: true,
+        };
+        return is_full_rollback(source.sql.as_deref()?)
+            .then_some(StreamResponse::Describe { result });
+    }
+    let mut statements = list_statements(request);
+    if !is_full_rollback(statements.next()?) || statements.next().is_some() {
+        return None;
+    }
+    let result = StmtResult::default();
+    Some(match request {
+        StreamRequest::Execute { .. } => StreamResponse::Execute { result },
+        StreamRequest::Batch { .. } => StreamResponse::Batch {
+            result: BatchResult {
+                step_results: vec![Some(result)],
+                step_errors: vec![None],
+            },
+        },
+        _ => StreamResponse::Sequence,
+    })
+}
+
+/// Returns the response to `request` on an expired stream, if it only rolls back and closes.
+///
+/// The Python and Rust clients keep their baton after an HTTP error, and so would get that error
+/// for ever. They drop it when a response has none, which is safe once they end their transaction.
+pub fn answer_expired_stream(request: &PipelineRequest) -> Option<PipelineResponse> {
+    let baton = match &request.requests[..] {
+        [StreamRequest::Describe(_)] => request.baton.clone(),
+        [_, .., StreamRequest::Close] => None,
+        _ => return None,
+    };
+    let answer_request = |request: &StreamRequest| {
+        let response = match request {
+            StreamRequest::GetAutocommit => StreamResponse::GetAutocommit {
+                is_autocommit: true,
+            },
+            StreamRequest::Close => StreamResponse::Close,
+            request => answer_rollback(request)?,
+        };
+        Some(StreamResult::Ok { response })
+    };
+    Some(PipelineResponse {
+        baton,
+        base_url: None,
+        results: request
+            .requests
+            .iter()
+            .map(answer_request)
+            .collect::<Option<_>>()?,
+    })
+}

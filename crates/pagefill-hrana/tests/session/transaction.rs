@@ -1,0 +1,146 @@
+//! A statement that was sent as part of a transaction must never commit by itself.
+
+use bytesize::ByteSize;
+
+use crate::*;
+
+fn list_codes(session: &mut Session, statements: &[&str]) -> Vec<String> {
+    let requests: Vec<_> = statements.iter().map(|sql| create_request(sql)).collect();
+    let get_code = |result| match result {
+        StreamResult::Ok { .. } => "OK".to_owned(),
+        StreamResult::Error { error } => error.code,
+    };
+    let results = session.execute(&requests, Access::ReadWrite);
+    results.into_iter().map(get_code).collect()
+}
+
+#[test]
+fn statements_fail_after_each_kind_of_unrequested_rollback() {
+    for (sql, expected_code) in [
+        (
+            "INSERT INTO plain VALUES (zeroblob(1000000))",
+            "SQLITE_FULL",
+        ),
+        (
+            "DELETE FROM t RETURNING zeroblob(20000)",
+            "RESPONSE_TOO_LARGE",
+        ),
+        ("DELETE FROM t RETURNING 1e999", "VALUE_NOT_REPRESENTABLE"),
+        ("UPDATE t SET name = 'x'", "SQLITE_CONSTRAINT"),
+    ] {
+        let database = Database::new();
+        let connection = database.connect();
+        let setup = "PRAGMA max_page_count = 20;
+            CREATE TRIGGER veto AFTER UPDATE ON t BEGIN SELECT RAISE(ROLLBACK, 'veto'); END;
+            CREATE TABLE plain (value)";
+        connection.execute_batch(setup).unwrap();
+        let limits = Limits {
+            max_response_size: ByteSize::kb(10),
+            ..Limits::default()
+        };
+        let mut session = Session::new(connection, limits, Box::new(|| None)).unwrap();
+        let insert = "INSERT INTO t (name) VALUES ('c')";
+        let codes = list_codes(&mut session, &["BEGIN", insert, sql, insert, "COMMIT"]);
+        let aborted = "TRANSACTION_ABORTED";
+        assert_eq!(
+            codes,
+            ["OK", "OK", expected_code, aborted, aborted],
+            "{sql}"
+        );
+        assert!(session.is_in_transaction());
+        assert_eq!(database.count_rows(), 2);
+        assert_eq!(list_codes(&mut session, &["ROLLBACK", insert]), ["OK"; 2]);
+        assert_eq!(database.count_rows(), 3);
+    }
+}
+
+#[test]
+fn rollback_clause_ends_the_transaction_as_in_sqlite() {
+    let database = Database::new();
+    let statements = [
+        "BEGIN",
+        "INSERT OR ROLLBACK INTO t VALUES (1, 'a')",
+        "BEGIN",
+    ];
+    let codes = list_codes(&mut database.open_session(), &statements);
+    assert_eq!(codes, ["OK", "SQLITE_CONSTRAINT", "OK"]);
+}
+
+#[test]
+fn writes_that_were_pipelined_after_a_failed_begin_are_refused() {
+    let database = Database::new();
+    let (other, connection) = (database.connect(), database.connect());
+    connection.busy_timeout(std::time::Duration::ZERO).unwrap();
+    other.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let mut session = Session::new(connection, Limits::default(), Box::new(|| None)).unwrap();
+    let codes = list_codes(&mut session, &["BEGIN IMMEDIATE", "DELETE FROM t"]);
+    assert_eq!(codes, ["SQLITE_BUSY", "TRANSACTION_ABORTED"]);
+    drop(other);
+    assert_eq!(list_codes(&mut session, &["DELETE FROM t"]), ["OK"]);
+}
+
+#[test]
+fn stream_that_closes_after_a_failed_commit_reports_autocommit() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    let statements = [
+        "CREATE TABLE child (id REFERENCES t DEFERRABLE INITIALLY DEFERRED)",
+        "BEGIN",
+        "INSERT INTO child VALUES (7)",
+    ];
+    assert_eq!(list_codes(&mut session, &statements), ["OK"; 3]);
+    let requests = [
+        create_request("COMMIT"),
+        StreamRequest::GetAutocommit,
+        StreamRequest::Close,
+    ];
+    for (request_count, is_autocommit) in [(2, false), (3, true)] {
+        let results = session.execute(&requests[..request_count], Access::ReadWrite);
+        assert!(matches!(results[0], StreamResult::Error { .. }));
+        assert_eq!(
+            results[1],
+            Ok(StreamResponse::GetAutocommit { is_autocommit }).into()
+        );
+    }
+}
+
+#[test]
+fn drop_table_cascades_only_if_the_stream_has_turned_foreign_keys_on() {
+    for (prefix, expected_count) in [
+        ("BEGIN", "1"),
+        ("BEGIN; PRAGMA foreign_keys = ON", "1"),
+        ("PRAGMA foreign_keys = ON; BEGIN", "0"),
+    ] {
+        let database = Database::new();
+        let mut session = database.open_session();
+        let script = format!(
+            "CREATE TABLE child (id REFERENCES t ON DELETE CASCADE); INSERT INTO child VALUES (1);
+             {prefix}; DROP TABLE t; COMMIT"
+        );
+        let request = StreamRequest::Sequence(script.as_str().into());
+        send_request(&mut session, request, Access::ReadWrite).unwrap();
+        assert_eq!(
+            query_text(&mut session, "SELECT count(*) FROM child"),
+            expected_count
+        );
+        assert_eq!(query_text(&mut session, "PRAGMA foreign_keys"), "1");
+    }
+}
+
+#[test]
+fn only_state_that_no_statement_uses_counts_as_discarded() {
+    for (script, is_discarded) in [
+        ("PRAGMA journal_mode = WAL; PRAGMA Foreign_Keys('no')", true),
+        ("PRAGMA recursive_triggers = 1", true),
+        ("BEGIN", true),
+        ("PRAGMA foreign_keys = 1; PRAGMA query_only = false", false),
+        ("PRAGMA foreign_keys = OFF; PRAGMA foreign_keys = ON", false),
+        ("PRAGMA foreign_keys = OFF; DELETE FROM t", false),
+        ("DELETE FROM t; PRAGMA foreign_keys = OFF", false),
+        ("PRAGMA foreign_keys", false),
+        ("BEGIN; COMMIT", false),
+    ] {
+        let state = find_discarded_state(&[StreamRequest::Sequence(script.into())]);
+        assert_eq!(state.is_some(), is_discarded, "{script}");
+    }
+}
