@@ -12,8 +12,10 @@ use crate::{
     schema::{self, AccessPath},
 };
 
-/// Error texts that only a zeroed, stale or foreign page can cause in this workload.
-const CORRUPTION_MARKERS: [&str; 4] = [
+/// Error texts that only a zeroed, stale or foreign page, or an object that was wrongly taken to be
+/// absent, can cause in this workload.
+const CORRUPTION_MARKERS: [&str; 5] = [
+    "TENANT_NOT_FOUND",
     "SQLITE_CORRUPT",
     "SQLITE_NOTADB",
     "malformed",
@@ -40,6 +42,10 @@ pub enum ViolationKind {
     /// An operation is ordered before one that completed before it was invoked.
     RealTimeOrder,
     CorruptionError,
+    /// A write was acknowledged while its tenant was deleted, or outlived its tenant's deletion.
+    DeletionIgnored,
+    /// A tenant's creation or deletion took effect although its error said otherwise.
+    RefusedLifecycleChangeApplied,
 }
 
 /// One broken promise with its evidence.
@@ -153,7 +159,7 @@ impl<'a> Checker<'a> {
             self.report_violation(
                 ViolationKind::CorruptionError,
                 operation,
-                "SQLite saw a bad page".into(),
+                "the error reports damage or absence".into(),
             );
         }
         let mut start_states: Vec<_> = (operation.reads.iter())

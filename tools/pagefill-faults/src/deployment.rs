@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::{TryStreamExt, future::try_join_all};
+use object_store::{ObjectMeta, ObjectStore, aws::AmazonS3Builder, prefix::PrefixStore};
 use pagefill_testkit::{
     AdminClient, HranaClient, Server, Store, StoreLocation, TenantStatus, build_http_client,
     wait_until,
@@ -15,6 +16,8 @@ use pagefill_testkit::{
 use tempfile::TempDir;
 
 use crate::{
+    endpoints::Endpoints,
+    interposer::Interposer,
     network::{Endpoint, Network, Proxy},
     workload::RECOVERY_TIMEOUT,
 };
@@ -23,6 +26,8 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct DeploymentOptions {
     pub binary: PathBuf,
+    /// The binary that runs the stand-in, which may be newer than the one under test.
+    pub store_binary: PathBuf,
     pub server_count: usize,
     /// An S3 endpoint and bucket to use in place of the stand-in.
     pub external_store: Option<StoreLocation>,
@@ -33,6 +38,8 @@ pub struct DeploymentOptions {
 /// Running processes. Dropping it kills them and deletes their files.
 pub struct Deployment {
     pub servers: Vec<Server>,
+    /// The clock and the disk of each server.
+    pub interposers: Vec<Interposer>,
     pub network: Arc<Network>,
     /// The bucket, reached without a proxy.
     pub location: StoreLocation,
@@ -58,12 +65,18 @@ impl Deployment {
             }
             None => {
                 let store = Store::start(
-                    &options.binary,
+                    &options.store_binary,
                     &directory.path().join("store"),
                     &options.store_arguments,
                 )
                 .await?;
-                (store.location.clone(), Some(store))
+                (
+                    StoreLocation {
+                        binary: options.binary.clone(),
+                        ..store.location.clone()
+                    },
+                    Some(store),
+                )
             }
         };
         let store_address = (location
@@ -78,7 +91,7 @@ impl Deployment {
             )
         })?;
         let network = Arc::<Network>::default();
-        let (mut servers, mut proxies) = (Vec::new(), Vec::new());
+        let (mut servers, mut interposers, mut proxies) = (Vec::new(), Vec::new(), Vec::new());
         for index in 0..options.server_count {
             let mut server = Server::new(
                 &location,
@@ -99,11 +112,15 @@ impl Deployment {
             server.store.endpoint = format!("http://{}", store_proxy.address);
             server.arguments = vec!["--advertise".into(), peer_proxy.address.to_string()];
             server.arguments.extend(options.serve_arguments.clone());
+            let interposer = Interposer::create(&server.data_directory)?;
+            server.environment = interposer.build_environment();
+            interposers.push(interposer);
             servers.push(server);
             proxies.extend([store_proxy, peer_proxy]);
         }
         Ok(Self {
             servers,
+            interposers,
             network,
             location,
             stand_in,
@@ -143,8 +160,41 @@ impl Deployment {
         self.directory.path().join(name)
     }
 
-    pub fn list_urls(&self) -> Vec<String> {
-        self.servers.iter().map(Server::url).collect()
+    pub fn list_endpoints(&self) -> Endpoints {
+        Endpoints::from_urls(self.servers.iter().map(Server::url).collect())
+    }
+
+    pub fn open_bucket(&self) -> Result<impl ObjectStore + use<>> {
+        let (bucket, prefix) =
+            (self.location.bucket.split_once('/')).unwrap_or((&self.location.bucket, ""));
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(&self.location.endpoint)
+            .with_bucket_name(bucket)
+            .with_access_key_id("cli")
+            .with_secret_access_key("testkit")
+            .with_allow_http(true);
+        Ok(PrefixStore::new(builder.build()?, prefix))
+    }
+
+    /// Lists the objects whose key contains `key_part`, in key order.
+    pub async fn list_objects(&self, key_part: &str) -> Result<Vec<ObjectMeta>> {
+        let mut objects: Vec<_> = self.open_bucket()?.list(None).try_collect().await?;
+        objects.retain(|object| object.location.as_ref().contains(key_part));
+        Ok(objects)
+    }
+
+    /// Kills every server at once and deletes the disks.
+    pub async fn wipe_servers(&self) -> Result<()> {
+        self.servers.iter().try_for_each(Server::kill)?;
+        try_join_all(self.servers.iter().map(Server::wipe))
+            .await
+            .map(drop)
+    }
+
+    /// Returns the servers that are the owner, the standby and the witness.
+    pub fn find_member_indexes(&self, status: &TenantStatus) -> [Option<usize>; 3] {
+        [&status.owner, &status.standby, &status.witness]
+            .map(|node_id| self.find_server_index(node_id.as_deref()))
     }
 
     pub fn build_client(&self, index: usize) -> HranaClient {
@@ -192,6 +242,42 @@ impl Deployment {
         }
     }
 
+    /// Waits until a request has met `rule`, which must be set and have a `count`.
+    pub async fn wait_until_rule_is_hit(&self, rule: &pagefill_s3sim::Fault) -> Result<()> {
+        let store = self.stand_in.as_ref().context("no stand-in is running")?;
+        wait_until(
+            &format!("a request meets {rule:?}"),
+            RECOVERY_TIMEOUT,
+            || async {
+                let rules: Vec<pagefill_s3sim::Fault> =
+                    serde_json::from_value(store.client.get_faults().await?)?;
+                let is_hit = |current: pagefill_s3sim::Fault| {
+                    current.count < rule.count
+                        && pagefill_s3sim::Fault {
+                            count: rule.count,
+                            ..current
+                        } == *rule
+                };
+                Ok(rules.into_iter().any(is_hit).then_some(()))
+            },
+        )
+        .await
+    }
+
+    /// Waits until `tenant` has an owner and a standby, and returns their indexes. Both come from one
+    /// status, because the tenant may move between two.
+    pub async fn wait_for_owner_and_standby(&self, tenant: &str) -> Result<(usize, usize)> {
+        wait_until(
+            &format!("{tenant} has a standby"),
+            RECOVERY_TIMEOUT,
+            || async {
+                let [owner, standby, _] = self.find_member_indexes(&self.get_status(tenant).await?);
+                Ok(owner.zip(standby))
+            },
+        )
+        .await
+    }
+
     /// Completes the fill, checkpoints, and returns the status that names the owner's file.
     pub async fn complete_fill(&self, tenant: &str, timeout: Duration) -> Result<TenantStatus> {
         wait_until(
@@ -216,7 +302,8 @@ impl Deployment {
     }
 }
 
-fn check_log(path: &Path) -> Result<()> {
+/// Fails if the log at `path` contains a panic.
+pub fn check_log(path: &Path) -> Result<()> {
     let log = std::fs::read_to_string(path).unwrap_or_default();
     let panic_lines: Vec<_> = log
         .lines()

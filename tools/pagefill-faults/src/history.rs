@@ -3,6 +3,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use pagefill_testkit::HranaError;
 use serde::{Deserialize, Serialize};
 
 use crate::schema::AccessPath;
@@ -43,6 +44,16 @@ pub enum Outcome {
     Refused { error: String },
     /// A transport error or `OUTCOME_UNKNOWN`: the transaction may commit at any later time.
     Unknown { error: String },
+}
+
+impl Outcome {
+    /// Classifies the error of a request. `may_commit` is whether its success would have been a commit.
+    pub fn from_error(error: &HranaError, may_commit: bool) -> Self {
+        match (may_commit && error.is_outcome_unknown(), error.to_string()) {
+            (true, error) => Self::Unknown { error },
+            (false, error) => Self::Refused { error },
+        }
+    }
 }
 
 /// One transaction.

@@ -1,179 +1,181 @@
 //! Injects random, overlapping faults into a deployment and ends them.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use pagefill_s3sim::FaultKind;
 use pagefill_testkit::{AdminClient, build_http_client};
-use parking_lot::Mutex;
-use serde::Serialize;
-use strum::{Display, EnumString, VariantArray};
-use tempfile::TempDir;
 
 use crate::{
     deployment::Deployment,
     disk,
+    disk_images::DiskImages,
+    fault::Fault,
+    interposer::DiskState,
     network::{Endpoint, Link, list_links_across},
     workload::RECOVERY_TIMEOUT,
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
+const CLOCK_OFFSETS_SECONDS: [i64; 6] = [3, -3, 600, -600, 200_000, -200_000];
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Display, EnumString, Serialize, VariantArray,
-)]
-#[strum(serialize_all = "kebab-case")]
-#[serde(rename_all = "kebab-case")]
-pub enum Fault {
-    Kill,
-    KillAndWipe,
-    /// Restart from a copy of the server's own disk, taken at an earlier kill.
-    OldDisk,
-    /// Restart from a mix of current files and files of an earlier copy.
-    TornDisk,
-    RottedDisk,
-    /// Restart from the disk of another server, if possible of another cluster with equal tenant names.
-    ForeignDisk,
-    Freeze,
-    Terminate,
-    Drain,
-    WipeOwnerAndStandby,
-    FreezeOwnerAndStandby,
-    /// Kills the standby, and freezes the owner at about the time when it chooses the next one.
-    KillStandbyThenFreezeOwner,
-    /// Kills the owner, and freezes its standby at about the time when that chooses one of its own.
-    KillOwnerThenFreezeSuccessor,
-    KillFleet,
-    WipeFleet,
-    /// Cuts a server off from its peers; it still reaches the store and its clients.
-    PeerPartition,
-    /// Cuts only the link between a tenant's owner and its standby.
-    StandbyPartition,
-    /// Cuts an owner and its standby, which go on granting each other leases, off from the others.
-    PairPartition,
-    /// Blocks a random half of the directed links between a server and its peers.
-    OneWayPartition,
-    /// Cuts a server off from its peers and the store; it still reaches its clients.
-    Isolation,
-    /// Holds a server's requests to the store, which arrive when the fault ends.
-    HeldStoreRequests,
-    HeldStoreResponses,
-    StoreOutage,
-    StoreThrottling,
-    StoreConflicts,
-    StoreLostReplies,
-    StoreLateWrites,
-    StoreCorruptBodies,
-    StoreCutBodies,
-    StoreShortBodies,
-    StoreSlowness,
-    StoreDown,
-    StoreInternalErrors,
+/// The disk with which a killed server restarts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Disk {
+    Same,
+    Empty,
+    Old,
+    Torn,
+    Rotted,
+    Foreign,
 }
-
-/// The latest copy of a server's data directory.
-pub struct DiskImage {
-    deployment_path: std::path::PathBuf,
-    server_index: usize,
-    directory: TempDir,
-}
-
-/// Disk images, shared by the deployments of one run.
-pub type DiskImages = Arc<Mutex<Vec<Arc<DiskImage>>>>;
 
 /// The faults that are currently active in one deployment.
 pub struct Injector<'a> {
     pub deployment: &'a mut Deployment,
     rng: Rng,
     disk_images: DiskImages,
+    /// How many servers may lose the contents of their disks between two recoveries.
+    max_lost_disk_count: usize,
+    lost_disk_indexes: BTreeSet<usize>,
     blocked_links: Vec<Link>,
     store_rules: Vec<pagefill_s3sim::Fault>,
     /// Servers that were told to stop or drain, and so may exit.
-    stopped_indexes: Vec<usize>,
+    stopped_indexes: BTreeSet<usize>,
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(deployment: &'a mut Deployment, rng: Rng, disk_images: DiskImages) -> Self {
+    pub fn new(
+        deployment: &'a mut Deployment,
+        rng: Rng,
+        disk_images: DiskImages,
+        max_lost_disk_count: usize,
+    ) -> Self {
         Self {
             deployment,
             rng,
             disk_images,
+            max_lost_disk_count,
+            lost_disk_indexes: BTreeSet::new(),
             blocked_links: Vec::new(),
             store_rules: Vec::new(),
-            stopped_indexes: Vec::new(),
+            stopped_indexes: BTreeSet::new(),
         }
     }
 
-    /// Starts `fault`, aimed mostly at the owner of `tenant`. Returns the target server, or `None`
-    /// if the fault is not possible now.
-    pub async fn inject_fault(&mut self, fault: Fault, tenant: &str) -> Result<Option<usize>> {
-        let all_indexes = 0..self.deployment.servers.len();
-        let (owner, standby) = self.find_owner_and_standby(tenant).await;
-        let target =
-            [owner, owner, standby, self.rng.usize(all_indexes.clone())][self.rng.usize(..4)];
+    /// Records that every tenant has committed a write since the last fault, which leaves none that
+    /// depends on a lost disk.
+    pub fn record_recovery(&mut self) {
+        self.lost_disk_indexes.clear();
+    }
+
+    /// Starts `fault`, aimed mostly at the owner of `tenant`. Returns the servers that it affects,
+    /// which are none for a fault of the store, or `None` if the fault is not possible now.
+    pub async fn inject_fault(&mut self, fault: Fault, tenant: &str) -> Result<Option<Vec<usize>>> {
+        let all_indexes: Vec<_> = (0..self.deployment.servers.len()).collect();
+        let members @ [owner, standby, witness] = self.find_members(tenant).await;
+        let any_index = self.rng.usize(..all_indexes.len());
+        let target = [owner, owner, owner, standby, witness, any_index][self.rng.usize(..6)];
+        let member_mask = self.rng.usize(1..8);
+        let some_members = (0..3)
+            .filter(|role| member_mask >> role & 1 == 1)
+            .map(|role| members[role]);
+        use Fault::*;
+        let targets = match fault {
+            WipeOwnerAndStandby
+            | FreezeOwnerAndStandby
+            | KillOwnerThenFreezeSuccessor
+            | StandbyPartition
+            | PairPartition
+            | StandbyWithoutStore => vec![owner, standby],
+            KillStandbyThenFreezeOwner => vec![standby, owner],
+            WitnessWithoutStore => vec![owner, witness],
+            OwnerWithoutStore => vec![owner],
+            KillFleet | WipeFleet | StoreOutage => all_indexes.clone(),
+            KillMembers | FreezeMembers | WipeMembers | OldDiskMembers | PartitionMembers => {
+                some_members.collect()
+            }
+            MixedRestartOfMembers => members.into(),
+            _ => vec![target],
+        };
+        let peer_links = list_links_across(&targets, all_indexes.len()).into_iter();
         let (server, store) = (Endpoint::Server(target), Endpoint::Store);
-        let peer_links = list_links_across(&[target], all_indexes.len()).into_iter();
-        let delay_ms = self.rng.u32(10..3000);
+        let all_links = peer_links.clone().chain([(server, store), (store, server)]);
         match fault {
-            Fault::Kill => self.kill_servers([target], false).await?,
-            Fault::KillAndWipe => self.kill_servers([target], true).await?,
-            Fault::WipeOwnerAndStandby => self.kill_servers([owner, standby], true).await?,
-            Fault::KillFleet => self.kill_servers(all_indexes, false).await?,
-            Fault::WipeFleet => self.kill_servers(all_indexes, true).await?,
-            Fault::OldDisk | Fault::TornDisk | Fault::RottedDisk | Fault::ForeignDisk => {
-                return Ok(self.replace_disk(fault, target).await?.then_some(target));
+            Kill | KillFleet | KillMembers => self.kill_servers(&targets, &[Disk::Same]).await?,
+            KillAndWipe | WipeOwnerAndStandby | WipeFleet | WipeMembers => {
+                self.kill_servers(&targets, &[Disk::Empty]).await?
             }
-            Fault::Freeze => self.deployment.servers[target].freeze()?,
-            Fault::FreezeOwnerAndStandby => {
-                self.deployment.servers[owner].freeze()?;
-                self.deployment.servers[standby].freeze()?;
+            OldDisk | OldDiskMembers => self.kill_servers(&targets, &[Disk::Old]).await?,
+            TornDisk => self.kill_servers(&targets, &[Disk::Torn]).await?,
+            RottedDisk => self.kill_servers(&targets, &[Disk::Rotted]).await?,
+            ForeignDisk => self.kill_servers(&targets, &[Disk::Foreign]).await?,
+            MixedRestartOfMembers => {
+                self.kill_servers(&targets, &[Disk::Same, Disk::Empty, Disk::Old])
+                    .await?
             }
-            Fault::KillStandbyThenFreezeOwner => self.fail_in_turn(standby, owner, 0..300).await?,
-            Fault::KillOwnerThenFreezeSuccessor => {
-                self.fail_in_turn(owner, standby, 400..1200).await?
+            Freeze | FreezeOwnerAndStandby | FreezeMembers => targets
+                .iter()
+                .try_for_each(|&index| self.deployment.servers[index].freeze())?,
+            KillStandbyThenFreezeOwner => self.fail_in_turn(standby, owner, 0..300).await?,
+            KillOwnerThenFreezeSuccessor => self.fail_in_turn(owner, standby, 400..1200).await?,
+            Terminate | Drain => {
+                return Ok(self
+                    .stop_gracefully(fault, target)
+                    .await?
+                    .then_some(targets));
             }
-            Fault::Terminate | Fault::Drain => {
-                return Ok(self.stop_gracefully(fault, target).await?.then_some(target));
+            PeerPartition | PairPartition | PartitionMembers => {
+                self.blocked_links.extend(peer_links)
             }
-            Fault::PeerPartition => self.blocked_links.extend(peer_links),
-            Fault::PairPartition => self
-                .blocked_links
-                .extend(list_links_across(&[owner, standby], all_indexes.len())),
-            Fault::StandbyPartition => {
+            StandbyPartition => {
                 let (owner, standby) = (Endpoint::Server(owner), Endpoint::Server(standby));
                 self.blocked_links
                     .extend([(owner, standby), (standby, owner)]);
             }
-            Fault::OneWayPartition => self
+            OneWayPartition => self
                 .blocked_links
                 .extend(peer_links.filter(|_| self.rng.bool())),
-            Fault::Isolation => self
+            Isolation => self.blocked_links.extend(all_links),
+            InboundPartition => self
                 .blocked_links
-                .extend(peer_links.chain([(server, store), (store, server)])),
-            Fault::HeldStoreRequests => self.blocked_links.push((server, store)),
-            Fault::HeldStoreResponses => self.blocked_links.push((store, server)),
-            Fault::StoreOutage => self
-                .blocked_links
-                .extend(all_indexes.map(|index| (Endpoint::Server(index), store))),
-            _ if self.deployment.stand_in.is_none() => return Ok(None),
-            Fault::StoreThrottling => self.add_store_rule(FaultKind::Unavailable),
-            Fault::StoreConflicts => self.add_store_rule(FaultKind::Conflict),
-            Fault::StoreLostReplies => self.add_store_rule(FaultKind::LoseReply),
-            Fault::StoreLateWrites => self.add_store_rule(FaultKind::ApplyLate { delay_ms }),
-            Fault::StoreSlowness => self.add_store_rule(FaultKind::Slow { delay_ms }),
-            Fault::StoreDown => self.add_store_rule(FaultKind::Down),
-            Fault::StoreInternalErrors => self.add_store_rule(FaultKind::InternalError),
-            Fault::StoreCorruptBodies => self.add_store_rule(FaultKind::CorruptBody),
-            Fault::StoreCutBodies => self.add_store_rule(FaultKind::CutBody),
-            Fault::StoreShortBodies => self.add_store_rule(FaultKind::ShortBody),
+                .extend(all_links.filter(|(_, receiver)| *receiver == server)),
+            HeldStoreRequests | StoreOutage => self.blocked_links.extend(
+                targets
+                    .iter()
+                    .map(|&index| (Endpoint::Server(index), store)),
+            ),
+            HeldStoreResponses => self.blocked_links.push((store, server)),
+            OwnerWithoutStore => self.cut_store_access(owner),
+            StandbyWithoutStore | WitnessWithoutStore => {
+                self.cut_store_access(targets[1]);
+                self.apply_link_and_store_faults().await?;
+                tokio::time::sleep(Duration::from_millis(self.rng.u64(..3000))).await;
+                self.kill_servers(&[owner], &[Disk::Same]).await?;
+            }
+            ClockSkew => {
+                let offset = CLOCK_OFFSETS_SECONDS[self.rng.usize(..CLOCK_OFFSETS_SECONDS.len())];
+                self.deployment.interposers[target].set_clock_offset(offset)?;
+            }
+            FullDisk => self.set_disk_state(target, DiskState::Full)?,
+            FailedDisk => self.set_disk_state(target, DiskState::Failed)?,
+            FailedSyncs => self.set_disk_state(target, DiskState::FailedSyncs)?,
+            StalledSyncs => self.set_disk_state(target, DiskState::StalledSyncs)?,
+            StoreThrottling | StoreConflicts | StoreLostReplies | StoreLateWrites
+            | StoreSlowness | StoreDown | StoreInternalErrors | StoreCorruptBodies
+            | StoreCutBodies | StoreShortBodies | StoreStrayNotFound | StorePageReadErrors => {
+                self.add_store_rule(fault);
+                self.apply_link_and_store_faults().await?;
+                return Ok(self.deployment.stand_in.is_some().then(Vec::new));
+            }
         }
-        self.deployment.network.block_links(&self.blocked_links);
-        self.deployment.set_store_faults(&self.store_rules).await?;
-        Ok(Some(target))
+        self.apply_link_and_store_faults().await?;
+        Ok(Some(targets))
     }
 
-    /// Ends every fault and restarts the stopped servers. Fails if a server exited by itself.
+    /// Ends every fault, except for half of the clock offsets, and restarts the stopped servers.
+    /// Fails if a server exited by itself.
     pub async fn end_faults(&mut self) -> Result<()> {
         if self.rng.usize(..3) == 0 {
             self.deployment.network.reset_blocked_connections();
@@ -183,73 +185,137 @@ impl<'a> Injector<'a> {
             .unblock_links(&std::mem::take(&mut self.blocked_links));
         self.store_rules.clear();
         self.deployment.set_store_faults(&[]).await?;
+        let mut result = Ok(());
         for (index, server) in self.deployment.servers.iter().enumerate() {
+            self.set_disk_state(index, DiskState::Healthy)?;
+            if self.rng.bool() {
+                self.deployment.interposers[index].set_clock_offset(0)?;
+            }
             server.thaw()?;
-            if self.stopped_indexes.contains(&index) {
+            if self.stopped_indexes.remove(&index) {
                 self.deployment.kill_server(index).await?;
-            } else {
-                let exit_status = server.process()?.get_exit_status();
-                ensure!(
-                    exit_status.is_none(),
-                    "{} exited by itself with {exit_status:?}",
+            } else if let Some(status) = server.process()?.get_exit_status() {
+                result = Err(anyhow::anyhow!(
+                    "{} exited by itself with {status}",
                     server.node_id
-                );
+                ));
             }
         }
-        self.stopped_indexes.clear();
-        self.deployment.start_stopped_servers().await
+        self.deployment.start_stopped_servers().await.and(result)
     }
 
-    fn add_store_rule(&mut self, kind: FaultKind) {
-        self.store_rules.push(
-            pagefill_s3sim::Fault::new(kind)
-                .with_probability([0.1, 0.3, 0.6, 1.0][self.rng.usize(..4)]),
-        );
+    async fn apply_link_and_store_faults(&self) -> Result<()> {
+        self.deployment.network.block_links(&self.blocked_links);
+        self.deployment.set_store_faults(&self.store_rules).await
     }
 
-    /// Asks a random server. Either index is random if that server does not name it in time.
-    async fn find_owner_and_standby(&mut self, tenant: &str) -> (usize, usize) {
-        let servers = &self.deployment.servers;
-        let [asked, owner, standby] = std::array::from_fn(|_| self.rng.usize(..servers.len()));
-        let admin =
-            AdminClient::with_http_client(build_http_client(STATUS_TIMEOUT), &servers[asked].url());
-        let Ok(status) = admin.get_tenant(tenant).await else {
-            return (owner, standby);
+    fn set_disk_state(&self, index: usize, state: DiskState) -> Result<()> {
+        self.deployment.interposers[index].set_disk_state(state)
+    }
+
+    fn add_store_rule(&mut self, fault: Fault) {
+        let delay_ms = self.rng.u32(10..3000);
+        let kind = match fault {
+            Fault::StoreThrottling => FaultKind::Unavailable,
+            Fault::StoreConflicts => FaultKind::Conflict,
+            Fault::StoreLostReplies => FaultKind::LoseReply,
+            Fault::StoreLateWrites => FaultKind::ApplyLate { delay_ms },
+            Fault::StoreSlowness => FaultKind::Slow { delay_ms },
+            Fault::StoreDown => FaultKind::Down,
+            Fault::StoreInternalErrors => FaultKind::InternalError,
+            Fault::StoreCorruptBodies => FaultKind::CorruptBody,
+            Fault::StoreCutBodies => FaultKind::CutBody,
+            Fault::StoreShortBodies => FaultKind::ShortBody,
+            Fault::StoreStrayNotFound => FaultKind::BareStatus { status: 404 },
+            Fault::StorePageReadErrors => {
+                [FaultKind::InternalError, FaultKind::AccessDenied][self.rng.usize(..2)]
+            }
+            _ => unreachable!("{fault} is not a rule of the stand-in"),
         };
-        (
-            self.deployment
-                .find_server_index(status.owner.as_deref())
-                .unwrap_or(owner),
-            self.deployment
-                .find_server_index(status.standby.as_deref())
-                .unwrap_or(standby),
-        )
+        let rule = pagefill_s3sim::Fault::new(kind)
+            .with_probability([0.1, 0.3, 0.6, 1.0][self.rng.usize(..4)]);
+        self.store_rules.push(match fault {
+            Fault::StorePageReadErrors => rule.with_method("GET").with_key_contains("/layers/"),
+            _ => rule,
+        });
     }
 
-    async fn kill_servers(
-        &mut self,
-        indexes: impl IntoIterator<Item = usize> + Clone,
-        wipes_disks: bool,
-    ) -> Result<()> {
+    /// Holds a server's requests to the store, closes their connections, or refuses its credentials.
+    fn cut_store_access(&mut self, index: usize) {
+        let kind =
+            [None, Some(FaultKind::Down), Some(FaultKind::AccessDenied)][self.rng.usize(..3)];
+        match kind.filter(|_| self.deployment.stand_in.is_some()) {
+            Some(kind) => self.store_rules.push(
+                pagefill_s3sim::Fault::new(kind)
+                    .with_client(&self.deployment.servers[index].node_id),
+            ),
+            None => self
+                .blocked_links
+                .push((Endpoint::Server(index), Endpoint::Store)),
+        }
+    }
+
+    /// Asks a random server for the owner, the standby and the witness. A role that it does not name
+    /// in time goes to a random server, if possible one without another role.
+    async fn find_members(&mut self, tenant: &str) -> [usize; 3] {
+        let mut indexes: Vec<_> = (0..self.deployment.servers.len()).collect();
+        self.rng.shuffle(&mut indexes);
+        let url = self.deployment.servers[indexes[0]].url();
+        let admin = AdminClient::with_http_client(build_http_client(STATUS_TIMEOUT), &url);
+        let status = admin.get_tenant(tenant).await;
+        let members = status.map_or([None; 3], |status| {
+            self.deployment.find_member_indexes(&status)
+        });
+        let any_index = indexes[0];
+        indexes.retain(|index| !members.contains(&Some(*index)));
+        members.map(|member| member.or_else(|| indexes.pop()).unwrap_or(any_index))
+    }
+
+    /// Kills servers at once, and prepares a random one of `disks` for each. A server keeps its disk
+    /// if the limit on lost disks is reached.
+    async fn kill_servers(&mut self, indexes: &[usize], disks: &[Disk]) -> Result<()> {
         indexes
-            .clone()
-            .into_iter()
-            .try_for_each(|index| self.deployment.servers[index].kill())?;
+            .iter()
+            .try_for_each(|&index| self.deployment.servers[index].kill())?;
+        let mut indexes = indexes.to_vec();
+        self.rng.shuffle(&mut indexes);
         for index in indexes {
-            self.stopped_indexes.push(index);
+            self.stopped_indexes.insert(index);
             self.deployment.kill_server(index).await?;
-            if self
-                .find_image(|image| self.is_own_image(image, index))
-                .is_none()
-                || self.rng.usize(..3) == 0
-            {
-                self.save_image(index)?;
-            }
-            if wipes_disks {
-                self.deployment.servers[index].wipe().await?;
-            }
+            let may_lose_disk = self.lost_disk_indexes.len() < self.max_lost_disk_count
+                || self.lost_disk_indexes.contains(&index);
+            let disk = disks[self.rng.usize(..disks.len())];
+            self.replace_disk(index, if may_lose_disk { disk } else { Disk::Same })
+                .await?;
         }
         Ok(())
+    }
+
+    /// Without an image to restart from, the disk stays as it is.
+    async fn replace_disk(&mut self, index: usize, disk: Disk) -> Result<()> {
+        let server = &self.deployment.servers[index];
+        let directory = &server.data_directory;
+        let own_image = self.disk_images.find_own_image(directory);
+        if own_image.is_none() || self.rng.usize(..3) == 0 {
+            self.disk_images.save_image(directory)?;
+        }
+        let image = match disk {
+            Disk::Same => return Ok(()),
+            Disk::Empty | Disk::Rotted => None,
+            Disk::Old | Disk::Torn => own_image,
+            Disk::Foreign => self.disk_images.find_foreign_image(directory),
+        };
+        self.lost_disk_indexes.insert(index);
+        if disk == Disk::Empty || (image.is_some() && disk != Disk::Torn) {
+            server.wipe().await?;
+        }
+        tokio::task::block_in_place(|| match image {
+            Some(image) => disk::copy_files(image.directory.path(), directory, || {
+                disk != Disk::Torn || self.rng.bool()
+            }),
+            None if disk == Disk::Rotted => disk::damage_files(directory, &mut self.rng),
+            None => Ok(()),
+        })
     }
 
     async fn fail_in_turn(
@@ -258,31 +324,9 @@ impl<'a> Injector<'a> {
         frozen_index: usize,
         delay_ms: Range<u64>,
     ) -> Result<()> {
-        self.kill_servers([killed_index], false).await?;
+        self.kill_servers(&[killed_index], &[Disk::Same]).await?;
         tokio::time::sleep(Duration::from_millis(self.rng.u64(delay_ms))).await;
         self.deployment.servers[frozen_index].freeze()
-    }
-
-    async fn replace_disk(&mut self, fault: Fault, target: usize) -> Result<bool> {
-        let image = match fault {
-            Fault::ForeignDisk => (self
-                .find_image(|image| image.deployment_path != self.deployment.directory.path()))
-            .or_else(|| self.find_image(|image| !self.is_own_image(image, target))),
-            _ => self.find_image(|image| self.is_own_image(image, target)),
-        };
-        if image.is_none() && fault != Fault::RottedDisk {
-            return Ok(false);
-        }
-        let is_whole_copy = matches!(fault, Fault::OldDisk | Fault::ForeignDisk);
-        self.kill_servers([target], is_whole_copy).await?;
-        let data_directory = &self.deployment.servers[target].data_directory;
-        tokio::task::block_in_place(|| match image.filter(|_| fault != Fault::RottedDisk) {
-            Some(image) => disk::copy_files(image.directory.path(), data_directory, || {
-                is_whole_copy || self.rng.bool()
-            }),
-            None => disk::damage_files(data_directory, &mut self.rng),
-        })?;
-        Ok(true)
     }
 
     /// A graceful stop must finish and succeed, so it has to be the first fault of its round.
@@ -291,7 +335,7 @@ impl<'a> Injector<'a> {
         if !server.is_running() {
             return Ok(false);
         }
-        self.stopped_indexes.push(target);
+        self.stopped_indexes.insert(target);
         if fault == Fault::Terminate {
             let status = tokio::time::timeout(RECOVERY_TIMEOUT, server.terminate()).await??;
             ensure!(
@@ -312,36 +356,5 @@ impl<'a> Injector<'a> {
             );
         }
         Ok(true)
-    }
-
-    fn is_own_image(&self, image: &DiskImage, server_index: usize) -> bool {
-        image.deployment_path == self.deployment.directory.path()
-            && image.server_index == server_index
-    }
-
-    fn find_image(&self, is_match: impl Fn(&DiskImage) -> bool) -> Option<Arc<DiskImage>> {
-        self.disk_images
-            .lock()
-            .iter()
-            .rev()
-            .find(|image| is_match(image))
-            .cloned()
-    }
-
-    fn save_image(&self, server_index: usize) -> Result<()> {
-        let directory = TempDir::with_prefix("pagefill-disk-")?;
-        let data_directory = &self.deployment.servers[server_index].data_directory;
-        tokio::task::block_in_place(|| {
-            disk::copy_files(data_directory, directory.path(), || true)
-        })?;
-        let mut disk_images = self.disk_images.lock();
-        disk_images.retain(|image| !self.is_own_image(image, server_index));
-        let deployment_path = self.deployment.directory.path().to_owned();
-        disk_images.push(Arc::new(DiskImage {
-            deployment_path,
-            server_index,
-            directory,
-        }));
-        Ok(())
     }
 }

@@ -6,8 +6,13 @@ use anyhow::{Result, ensure};
 use clap::{Args, Parser};
 use pagefill_faults::{
     deployment::DeploymentOptions,
-    harness::{Report, RunOptions, run_against_urls, run_with_faults},
-    injector::{DiskImages, Fault},
+    disk_images::DiskImages,
+    fault::Fault,
+    harness::{RunOptions, run_with_faults},
+    maintenance::Durability,
+    open_burst::{BurstOptions, run_open_burst},
+    record::{RecordOptions, record_histories},
+    report::Report,
 };
 use pagefill_testkit::StoreLocation;
 use strum::VariantArray;
@@ -19,6 +24,8 @@ enum Command {
     Run(RunArguments),
     /// Load running servers and check the histories, with no process control
     Record(RecordArguments),
+    /// Open many small tenants at once on a few servers, and print a line of JSON for each phase
+    Open(OpenArguments),
 }
 
 #[derive(Args)]
@@ -32,12 +39,24 @@ struct WorkloadArguments {
         value_parser = clap::value_parser!(i64).range(1..1 << 30)
     )]
     row_count: i64,
+    /// Levels that the clusters of `run`, or the tenants of `record`, take in turn
+    #[arg(long, value_delimiter = ',', default_value = "bucket")]
+    durability: Vec<Durability>,
+}
+
+impl WorkloadArguments {
+    fn get_durability(&self, index: usize) -> Durability {
+        self.durability[index % self.durability.len()]
+    }
 }
 
 #[derive(Args)]
 struct RunArguments {
     #[arg(long, default_value = "target/release/pagefill")]
     binary: PathBuf,
+    /// The binary that runs the stand-in [default: --binary]
+    #[arg(long)]
+    store_binary: Option<PathBuf>,
     /// Clusters that run in parallel, with consecutive seeds
     #[arg(long, default_value_t = 8)]
     cluster_count: u64,
@@ -56,8 +75,8 @@ struct RunArguments {
     /// Kinds of fault to leave out
     #[arg(long, value_delimiter = ',')]
     skip_faults: Vec<Fault>,
-    /// Duration of one round in 25; it should exceed every lease
-    #[arg(long, default_value = "12s", value_parser = humantime::parse_duration)]
+    /// Duration of one round in 25; it should exceed every lease and timeout
+    #[arg(long, default_value = "18s", value_parser = humantime::parse_duration)]
     long_fault_duration: Duration,
     /// First-byte latency of the stand-in
     #[arg(long, default_value = "5-30")]
@@ -78,46 +97,97 @@ struct RunArguments {
 
 #[derive(Args)]
 struct RecordArguments {
-    /// Servers that run with --no-auth or behind an authenticating proxy
     #[arg(long, required = true, value_delimiter = ',')]
     urls: Vec<String>,
     #[arg(long, default_value_t = 4)]
     tenant_count: usize,
-    /// How long to load; faults must end within a minute after that
+    /// How long to load, unless SIGINT comes first; every server must be back a minute after that
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Receives the history of each tenant that has a violation
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    output_directory: PathBuf,
     #[command(flatten)]
     workload: WorkloadArguments,
+    /// For servers that require tokens, a command such as `pagefill token --key-file FILE`. It
+    /// is run with `--admin` or a tenant's name appended
+    #[arg(last = true)]
+    token_command: Vec<String>,
+}
+
+#[derive(Args)]
+struct OpenArguments {
+    #[arg(long, default_value = "target/release/pagefill")]
+    binary: PathBuf,
+    #[arg(long, default_value_t = 2500)]
+    tenant_count: usize,
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..))]
+    server_count: u8,
+    /// The most requests in progress, each of which takes a connection
+    #[arg(long, default_value_t = 10_000)]
+    concurrency: usize,
+    /// How long one phase may take
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// First-byte latency of the stand-in
+    #[arg(long, default_value = "30-80")]
+    first_byte_ms: String,
+    /// Arguments of `pagefill serve`
+    #[arg(last = true)]
+    serve_arguments: Vec<String>,
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    match Command::parse() {
-        Command::Run(arguments) => run_clusters(arguments).await,
-        Command::Record(RecordArguments {
-            urls,
-            tenant_count,
-            duration,
-            workload,
-        }) => {
-            let run_id = fastrand::u32(..);
-            let tenants: Vec<_> = (0..tenant_count)
-                .map(|index| format!("faults-{run_id:08x}-{index}"))
-                .collect();
-            print_report(
-                &run_against_urls(&urls, &tenants, workload.row_count, duration, workload.seed)
-                    .await?,
-            )
-        }
-    }
+    let report = match Command::parse() {
+        Command::Run(arguments) => run_clusters(arguments).await?,
+        Command::Record(arguments) => record_servers(arguments).await?,
+        Command::Open(arguments) => return open_tenants(arguments).await,
+    };
+    println!("{}", serde_json::to_string_pretty(&report)?);
+    report.require_success()
 }
 
-fn print_report(report: &Report) -> Result<()> {
-    println!("{}", serde_json::to_string_pretty(report)?);
-    Ok(())
+async fn open_tenants(arguments: OpenArguments) -> Result<()> {
+    let options = BurstOptions {
+        binary: arguments.binary,
+        tenant_count: arguments.tenant_count,
+        server_count: arguments.server_count.into(),
+        concurrency: arguments.concurrency,
+        timeout: arguments.timeout,
+        store_arguments: vec!["--first-byte-ms".into(), arguments.first_byte_ms],
+        serve_arguments: arguments.serve_arguments,
+    };
+    run_open_burst(&options, |report| println!("{}", serde_json::json!(report))).await
 }
 
-async fn run_clusters(arguments: RunArguments) -> Result<()> {
+async fn record_servers(arguments: RecordArguments) -> Result<Report> {
+    let (run_id, workload) = (fastrand::u32(..), arguments.workload);
+    let describe_tenant = |index| {
+        (
+            format!("faults-{run_id:08x}-{index}"),
+            workload.get_durability(index),
+        )
+    };
+    let options = RecordOptions {
+        urls: arguments.urls,
+        token_command: arguments.token_command,
+        tenants: (0..arguments.tenant_count).map(describe_tenant).collect(),
+        row_count: workload.row_count,
+        seed: workload.seed,
+        output_directory: arguments.output_directory,
+    };
+    let load_period = async {
+        eprintln!(
+            "recording {:?} for {:?}",
+            options.tenants, arguments.duration
+        );
+        _ = tokio::time::timeout(arguments.duration, tokio::signal::ctrl_c()).await;
+    };
+    record_histories(&options, load_period).await
+}
+
+async fn run_clusters(arguments: RunArguments) -> Result<Report> {
     let mut faults = if arguments.faults.is_empty() {
         Fault::VARIANTS.to_vec()
     } else {
@@ -129,6 +199,7 @@ async fn run_clusters(arguments: RunArguments) -> Result<()> {
     let options = RunOptions {
         deployment: DeploymentOptions {
             binary: binary.clone(),
+            store_binary: arguments.store_binary.unwrap_or(binary.clone()),
             server_count: arguments.server_count.into(),
             external_store: arguments.store_endpoint.map(|endpoint| StoreLocation {
                 binary,
@@ -142,6 +213,7 @@ async fn run_clusters(arguments: RunArguments) -> Result<()> {
         faults,
         fault_count: arguments.fault_count,
         row_count: arguments.workload.row_count,
+        durability: Durability::Bucket,
         idle_server_count: arguments.idle_server_count,
         long_fault_duration: arguments.long_fault_duration,
         disk_images: DiskImages::default(),
@@ -149,25 +221,14 @@ async fn run_clusters(arguments: RunArguments) -> Result<()> {
     let runs = (0..arguments.cluster_count).map(|index| {
         run_with_faults(RunOptions {
             seed: options.seed + index,
+            durability: arguments.workload.get_durability(index as usize),
             ..options.clone()
         })
     });
-    let (mut runs, mut total_report, mut failure_count) =
-        (tokio::task::JoinSet::from_iter(runs), Report::default(), 0);
-    while let Some(result) = runs.join_next().await {
-        match result? {
-            Ok(report) => total_report.merge_report(report),
-            Err(error) => {
-                eprintln!("{error:?}\n");
-                failure_count += 1;
-            }
-        }
+    let mut total_report = Report::default();
+    for result in tokio::task::JoinSet::from_iter(runs).join_all().await {
+        let report = total_report.record_result("start", result);
+        total_report.merge_report(report.unwrap_or_default());
     }
-    print_report(&total_report)?;
-    ensure!(
-        failure_count == 0,
-        "{failure_count} of {} clusters failed",
-        arguments.cluster_count
-    );
-    Ok(())
+    Ok(total_report)
 }

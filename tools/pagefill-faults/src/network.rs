@@ -196,11 +196,13 @@ impl Connection {
         loop {
             let byte_count = reader.read(&mut buffer).await.unwrap_or(0);
             let is_partitioned = !blocked_links.borrow().is_empty();
+            // Identifying the client takes time, during which a reset must not be missed.
+            let reset = self.network.reset.notified();
             if is_partitioned && let Some(client) = self.identify_client().await {
                 let link = build_link(client);
                 tokio::select! {
                     biased;
-                    () = self.network.reset.notified() => return Ok(()),
+                    () = reset => return Ok(()),
                     result = blocked_links.wait_for(|links| !links.contains(&link)) => drop(result?),
                 }
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use pagefill_faults::{
     checker::{ViolationKind, ViolationKind::*, check_history},
     history::{History, Operation, Outcome, Read, Register, Write},
+    recreation::{Incarnation, check_incarnations},
     schema::{self, AccessPath},
 };
 
@@ -269,4 +270,50 @@ fn read_without_the_newest_event_is_judged_by_its_values() {
         ];
         assert_violations(&operations, &[1, 2], expected_kinds);
     }
+}
+
+/// Checks `write` against two incarnations. They are created at 10 and 110 ms, read at 50 and 150 ms,
+/// and deleted at 60 and 160 ms.
+#[track_caller]
+fn assert_recreation_violations(
+    write: Operation,
+    write_ids: [&[i64]; 2],
+    expected_kinds: &[ViolationKind],
+) {
+    let incarnations = [0, 1].map(|index| {
+        let get_time = |milliseconds| Duration::from_millis(100 * index as u64 + milliseconds);
+        Incarnation {
+            creation_invoked_at: get_time(5),
+            created_at: get_time(10),
+            read_invoked_at: get_time(50),
+            write_ids: write_ids[index].to_vec(),
+            deleted_at: get_time(60),
+        }
+    });
+    let violations = check_incarnations(&incarnations, &[write]);
+    let kinds: Vec<_> = violations.iter().map(|violation| violation.kind).collect();
+    assert_eq!(kinds, expected_kinds, "{violations:#?}");
+}
+
+#[test]
+fn write_may_apply_in_one_incarnation_that_it_overlaps() {
+    for write_ids in [[&[1][..], &[]], [&[], &[1]], [&[], &[]]] {
+        assert_recreation_violations(build_acknowledged((20, 120), &[1], &[]), write_ids, &[]);
+        assert_recreation_violations(build_unknown((20, 30), &[1]), write_ids, &[]);
+    }
+}
+
+#[test]
+fn recreation_violations_are_named() {
+    let build_write = |interval_ms| build_acknowledged(interval_ms, &[1], &[]);
+    assert_recreation_violations(build_write((20, 120)), [&[1], &[1]], &[DuplicateWrite]);
+    assert_recreation_violations(build_write((20, 30)), [&[], &[]], &[LostWrite]);
+    assert_recreation_violations(build_write((70, 80)), [&[], &[]], &[DeletionIgnored]);
+    assert_recreation_violations(build_write((52, 55)), [&[], &[1]], &[DeletionIgnored]);
+    assert_recreation_violations(
+        build_refused(&[1], "busy"),
+        [&[1], &[]],
+        &[RefusedWriteApplied],
+    );
+    assert_recreation_violations(build_write((20, 30)), [&[1], &[2]], &[UnsentWriteApplied]);
 }

@@ -13,6 +13,9 @@ use crate::http::{build_http_client, send_request};
 pub struct TenantStatus {
     pub owner: Option<String>,
     pub standby: Option<String>,
+    pub witness: Option<String>,
+    /// `bucket` or `replicated`.
+    pub durability: Option<String>,
     pub epoch: u64,
     pub txid: u64,
     /// `closed`, `incomplete` or `complete`.
@@ -59,6 +62,17 @@ impl AdminClient {
     pub async fn delete_tenant(&self, tenant: &str) -> Result<()> {
         let request = self.http.delete(self.format_tenant_url(tenant));
         send_request(request).await.map(drop)
+    }
+
+    pub async fn set_durability(&self, tenant: &str, durability: &str) -> Result<()> {
+        let request = self.http.patch(self.format_tenant_url(tenant));
+        let body = serde_json::json!({"durability": durability});
+        send_request(request.json(&body)).await.map(drop)
+    }
+
+    /// Fails unless `GET /health` succeeds.
+    pub async fn check_health(&self) -> Result<()> {
+        self.get_text("health").await.map(drop)
     }
 
     /// Runs `checkpoint`, `compact`, `snapshot`, `gc`, `fill/pause` or `fill/resume`.

@@ -1,4 +1,4 @@
-//! A Hrana client over the HTTP pipeline endpoint. It never retries.
+//! A Hrana client over HTTP. It never retries.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -69,6 +69,11 @@ impl HranaError {
         }
     }
 
+    /// Returns whether the request may have taken effect, or still may, despite this error.
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Self::Transport(_)) || self.get_code().as_deref() == Some("OUTCOME_UNKNOWN")
+    }
+
     fn from_json(error: &Json) -> Self {
         Self::Statement {
             code: error["code"].as_str().map(str::to_owned),
@@ -121,7 +126,7 @@ impl HranaClient {
     pub fn open_stream(&self, tenant: &str) -> HranaStream {
         HranaStream {
             http: self.http.clone(),
-            url: format!("{}/t/{tenant}/v3/pipeline", self.server_url),
+            url: format!("{}/t/{tenant}/v3", self.server_url),
             baton: None,
             token: self.tokens.get(tenant).cloned(),
         }
@@ -222,8 +227,78 @@ impl HranaStream {
         self.send_requests(requests).await.map(drop)
     }
 
+    /// Returns whether the server has returned a baton, without which a request starts a new stream.
+    pub fn is_open(&self) -> bool {
+        self.baton.is_some()
+    }
+
+    /// Executes `statements` in one request, each whatever the outcome of the earlier ones.
+    pub async fn execute_each(
+        &mut self,
+        statements: &[Statement],
+    ) -> Result<Vec<Result<StatementResult>>> {
+        let requests = statements.iter().map(encode_execute).collect();
+        let responses = self.send_pipeline(requests).await?.into_iter();
+        Ok(responses
+            .map(|response| decode(&response?["result"]))
+            .collect())
+    }
+
+    /// Executes `statements` as a batch through `v3/cursor`, and returns the rows or the error of
+    /// each. An error of the whole batch is the result of every step that had not ended.
+    pub async fn execute_cursor(
+        &mut self,
+        statements: &[Statement],
+    ) -> Result<Vec<Result<Vec<Vec<Value>>>>> {
+        let steps: Vec<_> = statements
+            .iter()
+            .map(|statement| json!({"stmt": statement}))
+            .collect();
+        let body = json!({"baton": self.baton, "batch": {"steps": steps}});
+        let text = self.post_json("cursor", &body).await?;
+        let (mut results, mut rows) = (Vec::new(), Vec::new());
+        for entry in serde_json::Deserializer::from_str(&text).into_iter::<Json>() {
+            let entry = entry.map_err(|error| HranaError::Protocol(error.to_string()))?;
+            let decode_error = || Err(HranaError::from_json(&entry["error"]));
+            match entry["type"].as_str() {
+                None => self.baton = decode(&entry["baton"])?,
+                Some("row") => rows.push(decode(&entry["row"])?),
+                Some("step_end") => results.push(Ok(std::mem::take(&mut rows))),
+                Some("step_error") => results.push(decode_error()),
+                Some("error") => results.resize_with(statements.len(), decode_error),
+                Some(_) => rows.clear(),
+            }
+        }
+        if results.len() != statements.len() {
+            let message = format!("{} results for {} steps", results.len(), statements.len());
+            return Err(HranaError::Protocol(message));
+        }
+        Ok(results)
+    }
+
     /// Sends raw Hrana stream requests and returns one response each, or the first error.
     pub async fn send_requests(&mut self, requests: Vec<Json>) -> Result<Vec<Json>> {
+        self.send_pipeline(requests).await?.into_iter().collect()
+    }
+
+    async fn post_json(&self, endpoint: &str, body: &Json) -> Result<String> {
+        let mut request = self
+            .http
+            .post(format!("{}/{endpoint}", self.url))
+            .json(body);
+        if let Some(token) = &self.token {
+            request = request.bearer_auth(token);
+        }
+        let response = request.send().await?;
+        let status = response.status().as_u16();
+        let body = response.text().await?;
+        match status {
+            200 => Ok(body),
+            _ => Err(HranaError::Status { status, body }),
+        }
+    }
+
+    async fn send_pipeline(&mut self, requests: Vec<Json>) -> Result<Vec<Result<Json>>> {
         #[derive(Deserialize)]
         struct PipelineResponse {
             baton: Option<String>,
@@ -231,16 +306,7 @@ impl HranaStream {
         }
         let request_count = requests.len();
         let body = json!({"baton": self.baton, "requests": requests});
-        let mut request = self.http.post(&self.url).json(&body);
-        if let Some(token) = &self.token {
-            request = request.bearer_auth(token);
-        }
-        let response = request.send().await?;
-        let status = response.status().as_u16();
-        let body = response.text().await?;
-        if status != 200 {
-            return Err(HranaError::Status { status, body });
-        }
+        let body = self.post_json("pipeline", &body).await?;
         let response: PipelineResponse =
             serde_json::from_str(&body).map_err(|error| HranaError::Protocol(error.to_string()))?;
         self.baton = response.baton;
@@ -250,12 +316,12 @@ impl HranaStream {
             return Err(HranaError::Protocol(message));
         }
         let results = response.results.into_iter();
-        results
+        Ok(results
             .map(|mut result| match result["type"].as_str() {
                 Some("ok") => Ok(result["response"].take()),
                 _ => Err(HranaError::from_json(&result["error"])),
             })
-            .collect()
+            .collect())
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use reqwest::header::{AUTHORIZATION, HeaderMap};
+
+use crate::HranaError;
 
 /// Builds a client with its own connection pool that ignores proxy variables.
 pub fn build_http_client(timeout: Duration) -> reqwest::Client {
@@ -20,14 +22,17 @@ pub fn build_authorized_client(timeout: Duration, token: Option<&str>) -> Result
     Ok(builder.timeout(timeout).default_headers(headers).build()?)
 }
 
-/// Sends `request` and turns any status other than 2xx into an error that includes the body.
+/// Sends `request` and turns any status other than 2xx into a [`HranaError`], as the admin API
+/// has the same error bodies.
 pub(crate) async fn send_request(request: reqwest::RequestBuilder) -> Result<reqwest::Response> {
-    let response = request.send().await?;
+    let response = request.send().await.map_err(HranaError::from)?;
     let status = response.status();
     if !status.is_success() {
         let url = response.url().clone();
         let body = response.text().await.unwrap_or_default();
-        bail!("{url} returned {status}: {body}");
+        let status = status.as_u16();
+        return Err(HranaError::Status { status, body })
+            .context(format!("request to {url} failed"));
     }
     Ok(response)
 }

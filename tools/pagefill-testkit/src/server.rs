@@ -1,5 +1,6 @@
 //! One `pagefill serve` process and the faults that apply to it.
 
+use std::ffi::OsString;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -23,6 +24,8 @@ pub struct Server {
     pub store: StoreLocation,
     /// Further arguments of `pagefill serve`.
     pub arguments: Vec<String>,
+    /// Further environment variables of the process.
+    pub environment: Vec<(String, OsString)>,
     process: Option<Process>,
 }
 
@@ -38,6 +41,7 @@ impl Server {
             log_path: directory.join(format!("{node_id}.log")),
             store: store.clone(),
             arguments: Vec::new(),
+            environment: Vec::new(),
             process: None,
         }
     }
@@ -73,7 +77,8 @@ impl Server {
             .args(["--node-id", &self.node_id, "--rack", &self.rack])
             .args(["--no-auth", "--data-dir"])
             .arg(&self.data_directory)
-            .args(&self.arguments);
+            .args(&self.arguments)
+            .envs(self.environment.iter().cloned());
         self.process = Some(Process::spawn(&mut command, &self.log_path)?);
         let health_url = format!("{}/health", self.url());
         self.process()?.wait_until_ready(&health_url).await

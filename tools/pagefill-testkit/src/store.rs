@@ -108,6 +108,11 @@ impl StoreClient {
         Ok(send_request(request).await?.json().await?)
     }
 
+    pub async fn get_faults(&self) -> Result<serde_json::Value> {
+        let request = self.http.get(format!("{}/_faults", self.endpoint));
+        Ok(send_request(request).await?.json().await?)
+    }
+
     /// Sends `faults` as the body of `PUT /_faults`.
     pub async fn set_faults(&self, faults: &serde_json::Value) -> Result<()> {
         let request = self.http.put(format!("{}/_faults", self.endpoint));

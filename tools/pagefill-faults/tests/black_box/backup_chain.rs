@@ -1,10 +1,8 @@
 //! Compaction, collection and gaps in the chain of backup files.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use object_store::ObjectStoreExt;
-use pagefill_s3sim::{Fault, FaultKind};
+use pagefill_s3sim::FaultKind;
 use pagefill_testkit::wait_until;
 
 use crate::scenario::*;
@@ -56,14 +54,21 @@ async fn collection_spares_a_compaction_that_is_not_yet_published() -> Result<()
     let scenario = Scenario::start_paused(2).await?;
     for (round, action) in [(0, "compact"), (1, "snapshot")] {
         update_scattered_rows(&scenario, round).await?;
-        let held_publication = Fault::new(FaultKind::Slow { delay_ms: 2000 })
-            .with_method("PUT")
-            .with_key_contains("/manifest");
-        scenario.set_store_faults(&[held_publication]).await?;
+        let publication = build_fault_point(FaultKind::Stall, "PUT", "/manifest");
+        let listing = build_fault_point(FaultKind::Slow { delay_ms: 0 }, "LIST", "/layers/");
+        scenario
+            .set_store_faults(&[publication.clone(), listing.clone()])
+            .await?;
+        let release_publication = async {
+            scenario.deployment.wait_until_rule_is_hit(&listing).await?;
+            scenario.set_store_faults(&[]).await
+        };
         let collect_meanwhile = async {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            scenario.set_store_faults(&[]).await?;
-            scenario.run_actions(&["gc", "gc"]).await
+            scenario
+                .deployment
+                .wait_until_rule_is_hit(&publication)
+                .await?;
+            tokio::try_join!(scenario.run_actions(&["gc", "gc"]), release_publication)
         };
         let actions = [action];
         tokio::try_join!(scenario.run_actions(&actions), collect_meanwhile)?;
@@ -88,7 +93,7 @@ async fn writes_survive_three_host_losses_during_fill() -> Result<()> {
 async fn redundant_files_change_nothing() -> Result<()> {
     let scenario = Scenario::start_paused(1).await?;
     update_scattered_rows(&scenario, 0).await?;
-    let (bucket, mut objects) = (scenario.open_bucket()?, Vec::new());
+    let (bucket, mut objects) = (scenario.deployment.open_bucket()?, Vec::new());
     for object in [
         scenario.list_objects("/log/").await?,
         scenario.list_objects("/layers/").await?,
@@ -102,7 +107,7 @@ async fn redundant_files_change_nothing() -> Result<()> {
     }
     scenario.run_actions(&["compact", "snapshot", "gc"]).await?;
     update_scattered_rows(&scenario, 1).await?;
-    scenario.wipe_fleet().await?;
+    scenario.deployment.wipe_servers().await?;
     for (bytes, key) in objects {
         bucket.put(&key, bytes.into()).await?;
     }
@@ -114,9 +119,9 @@ async fn redundant_files_change_nothing() -> Result<()> {
 async fn missing_middle_change_file_is_an_error_and_not_an_older_state() -> Result<()> {
     let mut scenario = Scenario::start_paused(1).await?;
     update_scattered_rows(&scenario, 0).await?;
-    scenario.wipe_fleet().await?;
+    scenario.deployment.wipe_servers().await?;
     let (bucket, records) = (
-        scenario.open_bucket()?,
+        scenario.deployment.open_bucket()?,
         scenario.list_objects("/log/").await?,
     );
     let key = &records[records.len() - 3].location;
@@ -136,10 +141,9 @@ async fn missing_middle_change_file_is_an_error_and_not_an_older_state() -> Resu
         "restore accepted a log without {key}"
     );
     scenario.deployment.start_stopped_servers().await?;
-    ensure!(
-        !scenario.attempt_read("SELECT sum(tag) FROM item").await?,
-        "a server answered without {key}"
-    );
+    scenario
+        .require_unanswered_read("SELECT sum(tag) FROM item", &format!("{key} is missing"))
+        .await?;
 
     bucket.put(key, bytes.into()).await?;
     scenario.finish().await
@@ -160,9 +164,12 @@ async fn fork_keeps_its_pages_after_the_source_is_rewritten_and_deleted() -> Res
         .await?;
     scenario.run_actions(&["snapshot", "gc"]).await?;
     admin.delete_tenant(TENANT).await?;
+    let result = scenario.build_client().execute(TENANT, SCAN_ITEMS).await;
     ensure!(
-        !scenario.attempt_read(SCAN_ITEMS).await?,
-        "a deleted tenant answered"
+        result
+            .as_ref()
+            .is_err_and(|error| error.get_code().as_deref() == Some("TENANT_NOT_FOUND")),
+        "a deleted tenant answered {result:?}"
     );
 
     scenario.compare_result(

@@ -99,7 +99,7 @@ async fn run_cold_starts(seed: u64, pragmas: &str) -> Result<()> {
         }
         scenario.count_missing_pages().await?;
         scenario.run_actions(&["compact"]).await?;
-        scenario.wipe_fleet().await?;
+        scenario.deployment.wipe_servers().await?;
         scenario.deployment.start_stopped_servers().await?;
     }
     scenario.finish().await

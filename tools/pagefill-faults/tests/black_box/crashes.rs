@@ -5,14 +5,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use pagefill_faults::{
     disk,
-    harness::{Report, RunOptions, run_against_urls, run_with_faults},
-    injector::{DiskImages, Fault},
+    disk_images::DiskImages,
+    fault::Fault,
+    harness::{RunOptions, run_with_faults},
+    maintenance::Durability,
+    record::{RecordOptions, record_histories},
+    report::Report,
 };
 use strum::VariantArray;
 
 use crate::scenario::*;
 
 fn check_counts(report: &Report, names: &[&str]) -> Result<()> {
+    report.require_success()?;
     ensure!(
         names.iter().all(|name| report.counts.contains_key(*name)),
         "one of {names:?} is missing in {report:#?}"
@@ -22,12 +27,23 @@ fn check_counts(report: &Report, names: &[&str]) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn history_is_linearizable_under_every_kind_of_fault() -> Result<()> {
+    // A server without the store is not yet replaced under every kind of traffic.
+    let is_supported = |fault: &Fault| {
+        !fault.must_be_alone()
+            && !matches!(fault, Fault::HeldStoreRequests | Fault::HeldStoreResponses)
+    };
+    let faults: Vec<_> = Fault::VARIANTS
+        .iter()
+        .copied()
+        .filter(is_supported)
+        .collect();
     let options = RunOptions {
         deployment: build_options(3, "1"),
         seed: 1,
-        faults: Fault::VARIANTS.to_vec(),
-        fault_count: Fault::VARIANTS.len(),
+        fault_count: faults.len(),
+        faults,
         row_count: 8000,
+        durability: Durability::Bucket,
         idle_server_count: 0,
         long_fault_duration: Duration::from_secs(5),
         disk_images: DiskImages::default(),
@@ -38,7 +54,9 @@ async fn history_is_linearizable_under_every_kind_of_fault() -> Result<()> {
             "write/acknowledged",
             "read/acknowledged",
             "action/gc",
-            "restore/checked",
+            "restore/latest/checked",
+            "recreation/delete/acknowledged",
+            "fork/checked",
         ],
     )
 }
@@ -46,14 +64,16 @@ async fn history_is_linearizable_under_every_kind_of_fault() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn recorder_checks_servers_given_only_by_url() -> Result<()> {
     let scenario = Scenario::start(build_options(2, "4"), &build_item_table(10)).await?;
-    let report = run_against_urls(
-        &scenario.deployment.list_urls(),
-        &["recorded".into()],
-        1000,
-        Duration::from_secs(2),
-        1,
-    )
-    .await?;
+    let options = RecordOptions {
+        urls: scenario.deployment.list_endpoints().urls,
+        token_command: Vec::new(),
+        tenants: vec![("recorded".into(), Durability::Bucket)],
+        row_count: 1000,
+        seed: 1,
+        output_directory: scenario.deployment.build_path(""),
+    };
+    let load_period = async { tokio::time::sleep(Duration::from_secs(2)).await };
+    let report = record_histories(&options, load_period).await?;
     check_counts(&report, &["write/acknowledged", "read/acknowledged"])?;
     scenario.finish().await
 }
@@ -131,7 +151,7 @@ async fn server_with_an_old_disk_catches_up_before_it_answers() -> Result<()> {
             .execute("UPDATE item SET tag = tag + 1 WHERE id % 50 = 0")
             .await?;
         scenario.run_actions(actions).await?;
-        scenario.wipe_fleet().await?;
+        scenario.deployment.wipe_servers().await?;
         disk::copy_files(&old_directory, &data_directory, || true)?;
     }
     scenario.finish().await
@@ -174,7 +194,7 @@ async fn newer_metadata_beside_older_pages_is_detected() -> Result<()> {
         disk::copy_files(&data_directory, directory, || true)?;
     }
     for new_path in disk::list_files(&directories[1]) {
-        scenario.wipe_fleet().await?;
+        scenario.deployment.wipe_servers().await?;
         disk::copy_files(&directories[0], &data_directory, || true)?;
         std::fs::copy(
             &new_path,

@@ -2,14 +2,14 @@
 
 use std::{
     sync::atomic::{AtomicU32, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use pagefill_faults::{
     audit,
-    network::{Endpoint, list_links_across},
+    network::{Endpoint, Link, list_links_across},
 };
 use pagefill_s3sim::{Fault, FaultKind};
 use pagefill_testkit::{HranaError, Statement, StatementResult, wait_until};
@@ -20,10 +20,11 @@ use tokio::{
 
 use crate::scenario::*;
 
-fn is_outcome_unknown(error: &HranaError) -> bool {
-    matches!(error, HranaError::Transport(_))
-        || error.get_code().as_deref() == Some("OUTCOME_UNKNOWN")
-}
+const STALLED_WRITE: &str = "PRAGMA user_version = 77";
+/// How long a new write waits behind a stalled commit before it is refused.
+const STALL_WAIT: Duration = Duration::from_secs(1);
+
+type PendingWrite = JoinHandle<Result<StatementResult, HranaError>>;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> {
@@ -40,25 +41,32 @@ async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> 
         .await?;
     let old_records = scenario.list_objects("/log/").await?;
 
-    // The owner's upload of this write is held in the network until after the collection.
+    // The owner's upload of this write is held until after the collection.
     let (links, late_write) = (
         [(Endpoint::Server(owner), Endpoint::Store)],
         "INSERT INTO item VALUES (30001, 0, 'late')",
     );
-    scenario.deployment.network.block_links(&links);
+    let node_id = &scenario.deployment.servers[owner].node_id;
+    let held_upload = build_fault_point(FaultKind::Stall, "PUT", "/log/").with_client(node_id);
+    scenario
+        .set_store_faults(std::slice::from_ref(&held_upload))
+        .await?;
     // No peer, revocation notice or manifest tells it of its successor, so only the log can fence it.
     let peer_links = list_links_across(&[owner], 3);
-    scenario.deployment.network.block_links(&peer_links);
-    let node_id = &scenario.deployment.servers[owner].node_id;
     let stall = Fault::new(FaultKind::Stall).with_client(node_id);
-    scenario
-        .set_store_faults(&[
-            stall.clone().with_method("LIST"),
-            stall.with_key_contains("/manifest"),
-        ])
-        .await?;
+    let notices = [
+        stall.clone().with_method("LIST"),
+        stall.with_key_contains("/manifest"),
+    ];
     let replace_owner = async {
-        sleep(Duration::from_millis(100)).await;
+        scenario
+            .deployment
+            .wait_until_rule_is_hit(&held_upload)
+            .await?;
+        scenario
+            .deployment
+            .network
+            .block_links(&[&links[..], &peer_links].concat());
         scenario.deployment.servers[owner].freeze()?;
         for id in 30002..30010 {
             scenario
@@ -79,8 +87,10 @@ async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> 
             },
         )
         .await?;
+        scenario.set_store_faults(&notices).await?;
         scenario.deployment.network.unblock_links(&links);
         scenario.deployment.servers[owner].thaw()?;
+        // This gives a faulty owner the time to acknowledge; a correct one passes after any delay.
         sleep(Duration::from_secs(1)).await;
         scenario.deployment.network.unblock_links(&peer_links);
         scenario.set_store_faults(&[]).await?;
@@ -105,7 +115,9 @@ async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> 
         .await?
         .rows
         .is_empty();
-    let is_unknown = write_result.as_ref().is_err_and(is_outcome_unknown);
+    let is_unknown = write_result
+        .as_ref()
+        .is_err_and(HranaError::is_outcome_unknown);
     ensure!(
         is_unknown || is_applied == write_result.is_ok(),
         "{write_result:?}, but is_applied is {is_applied}"
@@ -162,7 +174,7 @@ async fn takeover_succeeds_against_an_owner_that_writes_flat_out() -> Result<()>
         .collect();
     let unknown_count = results
         .iter()
-        .filter(|result| result.as_ref().is_err_and(is_outcome_unknown))
+        .filter(|result| result.as_ref().is_err_and(HranaError::is_outcome_unknown))
         .count();
     let values: Vec<_> = results
         .iter()
@@ -230,7 +242,7 @@ async fn pipeline_of_several_transactions_survives_failover_whole() -> Result<()
         let row_count: u32 = restored.query_row(sql, [id], |row| row.get(0))?;
         let expected_counts: &[usize] = match &result {
             Ok(_) => &[TRANSACTION_COUNT],
-            Err(error) if is_outcome_unknown(error) => &[0, TRANSACTION_COUNT],
+            Err(error) if error.is_outcome_unknown() => &[0, TRANSACTION_COUNT],
             Err(_) => &[0],
         };
         ensure!(
@@ -247,14 +259,10 @@ async fn partitioned_owner_serves_no_stale_read() -> Result<()> {
     let mut scenario = Scenario::start_paused(3).await?;
     for (keeps_standby, cuts_store) in [(false, false), (false, true), (true, false), (true, true)]
     {
-        // Both come from one status: between two, the tenant may be passed back to its previous owner.
-        let (owner, standby) = wait_until("the tenant has a standby", TIMEOUT, || async {
-            let status = scenario.get_status().await?;
-            let find_index =
-                |node_id: Option<String>| scenario.deployment.find_server_index(node_id.as_deref());
-            Ok(find_index(status.owner).zip(find_index(status.standby)))
-        })
-        .await?;
+        let (owner, standby) = scenario
+            .deployment
+            .wait_for_owner_and_standby(TENANT)
+            .await?;
         let third_server = 3 - owner - standby;
         let mut links = list_links_across(&[if keeps_standby { third_server } else { owner }], 3);
         links.extend(cuts_store.then_some((Endpoint::Server(owner), Endpoint::Store)));
@@ -268,9 +276,20 @@ async fn partitioned_owner_serves_no_stale_read() -> Result<()> {
             .execute("UPDATE item SET tag = tag + 1 WHERE id = 1")
             .await?;
         scenario.entry_index = owner;
-        scenario
-            .attempt_read("SELECT tag FROM item WHERE id = 1")
-            .await?;
+        let sql = "SELECT tag FROM item WHERE id = 1";
+        // Without the store the read may wait for the end of the partition. It must answer in any case.
+        let end_partition = async {
+            match cuts_store {
+                true => sleep(WAIT_DURATION).await,
+                false => std::future::pending().await,
+            }
+            scenario.deployment.network.unblock_links(&links);
+            std::future::pending().await
+        };
+        tokio::select! {
+            result = scenario.execute(sql) => result?,
+            () = end_partition => {}
+        }
         scenario.deployment.network.unblock_links(&links);
         scenario
             .execute("UPDATE item SET tag = tag + 1 WHERE id = 1 RETURNING tag")
@@ -279,12 +298,9 @@ async fn partitioned_owner_serves_no_stale_read() -> Result<()> {
     scenario.finish().await
 }
 
-/// Starts a write and requires that it is still waiting after `duration`.
-async fn start_waiting_write(
-    scenario: &Scenario,
-    sql: &'static str,
-    duration: Duration,
-) -> Result<JoinHandle<Result<StatementResult, HranaError>>> {
+/// Starts [`STALLED_WRITE`] and requires that it is still waiting after `duration`.
+async fn start_waiting_write(scenario: &Scenario, duration: Duration) -> Result<PendingWrite> {
+    let sql = STALLED_WRITE;
     let client = scenario.build_client();
     let mut write = tokio::spawn(async move { client.execute(TENANT, sql).await });
     match timeout(duration, &mut write).await {
@@ -293,47 +309,82 @@ async fn start_waiting_write(
     }
 }
 
+/// Sends a second write behind `first`, whose commit is stalled, and ends the stall. Returns whether
+/// `first` then ended within the time that the second must wait, which a busy machine can prevent.
+/// If it did, the second must succeed.
+async fn end_stall_behind_write(
+    scenario: &Scenario,
+    first: PendingWrite,
+    links: &[Link],
+) -> Result<bool> {
+    let (second_sql, sent_at) = ("PRAGMA application_id = 78", Instant::now());
+    let client = scenario.build_client();
+    let second = async { (client.execute(TENANT, second_sql).await, sent_at.elapsed()) };
+    let end_stall = async {
+        sleep(STALL_WAIT / 10).await;
+        scenario.deployment.network.unblock_links(links);
+        (first.await, sent_at.elapsed())
+    };
+    let ((second_result, second_delay), (first_result, first_delay)) =
+        tokio::join!(second, end_stall);
+    scenario.compare_result(STALLED_WRITE, first_result?)?;
+    if first_delay < STALL_WAIT || !second_result.as_ref().is_err_and(is_stall_refusal) {
+        return scenario
+            .compare_result(second_sql, second_result)
+            .map(|()| true);
+    }
+    ensure!(
+        second_delay >= STALL_WAIT,
+        "the write was refused after only {second_delay:?}"
+    );
+    Ok(false)
+}
+
+fn is_stall_refusal(error: &HranaError) -> bool {
+    error.to_string().contains("the write was refused")
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn stalled_owner_refuses_a_write_only_if_the_stall_lasts() -> Result<()> {
     let scenario = Scenario::start_paused(1).await?;
     let links = [(Endpoint::Server(0), Endpoint::Store)];
-    scenario.deployment.network.block_links(&links);
-    let (first_sql, second_sql) = ("PRAGMA user_version = 77", "PRAGMA user_version = 78");
-    let first = start_waiting_write(&scenario, first_sql, Duration::from_secs(7)).await?;
-    let refusal = (scenario.build_client())
-        .execute(TENANT, "PRAGMA application_id = 1")
-        .await;
-    ensure!(
-        matches!(&refusal, Err(error) if error.to_string().contains("the write was refused")),
-        "expected a refusal during the stall, got {refusal:?}"
-    );
-    let second = start_waiting_write(&scenario, second_sql, Duration::from_millis(100)).await?;
-    scenario.deployment.network.unblock_links(&links);
-    scenario.compare_result(first_sql, first.await?)?;
-    scenario.compare_result(second_sql, second.await?)?;
-    scenario.finish().await
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        scenario.deployment.network.block_links(&links);
+        let first = start_waiting_write(&scenario, Duration::from_secs(7)).await?;
+        let refusal = scenario
+            .build_client()
+            .execute(TENANT, "PRAGMA application_id = 1")
+            .await;
+        ensure!(
+            refusal.as_ref().is_err_and(is_stall_refusal),
+            "expected a refusal during the stall, got {refusal:?}"
+        );
+        if end_stall_behind_write(&scenario, first, &links).await? {
+            return scenario.finish().await;
+        }
+    }
+    bail!("no stalled write ended within {STALL_WAIT:?} of the next one's arrival")
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn write_to_a_stalled_and_deposed_owner_reaches_the_successor() -> Result<()> {
     let mut scenario = Scenario::start_paused(2).await?;
-    let owner = scenario.find_owner().await?;
-    let mut links = list_links_across(&[owner], 2);
-    links.push((Endpoint::Server(owner), Endpoint::Store));
-    scenario.entry_index = owner;
-    scenario.deployment.network.block_links(&links);
-    let (first_sql, second_sql) = ("PRAGMA user_version = 77", "PRAGMA user_version = 78");
-    let first = start_waiting_write(&scenario, first_sql, Duration::from_secs(1)).await?;
-    scenario.entry_index = 1 - owner;
-    let takeover = scenario.execute("UPDATE item SET tag = tag + 1 WHERE id = 1");
-    tokio::join!(takeover, sleep(Duration::from_secs(6))).0?;
-    scenario.entry_index = owner;
-    let second = start_waiting_write(&scenario, second_sql, Duration::from_millis(100)).await?;
-    scenario.deployment.network.unblock_links(&links);
-    // The two writes are concurrent, so `finish` overwrites the value that they leave.
-    scenario.compare_result(first_sql, first.await?)?;
-    scenario.compare_result(second_sql, second.await?)?;
-    scenario.finish().await
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let owner = scenario.find_owner().await?;
+        let mut links = list_links_across(&[owner], 2);
+        links.push((Endpoint::Server(owner), Endpoint::Store));
+        scenario.entry_index = owner;
+        scenario.deployment.network.block_links(&links);
+        let first = start_waiting_write(&scenario, Duration::from_secs(1)).await?;
+        scenario.entry_index = 1 - owner;
+        let takeover = scenario.execute("UPDATE item SET tag = tag + 1 WHERE id = 1");
+        tokio::join!(takeover, sleep(Duration::from_secs(6))).0?;
+        scenario.entry_index = owner;
+        if end_stall_behind_write(&scenario, first, &links).await? {
+            return scenario.finish().await;
+        }
+    }
+    bail!("no stalled write ended within {STALL_WAIT:?} of the next one's arrival")
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,7 +13,10 @@ use crate::scenario::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn page_absent_from_backup_is_an_error_until_it_returns() -> Result<()> {
     let scenario = Scenario::start_paused(1).await?;
-    let (bucket, location) = (scenario.open_bucket()?, &scenario.deployment.location);
+    let (bucket, location) = (
+        scenario.deployment.open_bucket()?,
+        &scenario.deployment.location,
+    );
     let object = scenario
         .list_objects("")
         .await?
@@ -24,10 +27,9 @@ async fn page_absent_from_backup_is_an_error_until_it_returns() -> Result<()> {
     let mut zeroed_bytes = original_bytes.to_vec();
     zeroed_bytes[object.size as usize * 3 / 4..][..100_000].fill(0);
     bucket.put(&object.location, zeroed_bytes.into()).await?;
-    ensure!(
-        !scenario.attempt_read(SCAN_ITEMS).await?,
-        "a scan over zeroed backup pages answered"
-    );
+    scenario
+        .require_unanswered_read(SCAN_ITEMS, "backup pages are zeroed")
+        .await?;
     ensure!(
         location.verify_tenant(TENANT).await.is_err(),
         "verify accepted zeroed pages"
@@ -35,10 +37,9 @@ async fn page_absent_from_backup_is_an_error_until_it_returns() -> Result<()> {
 
     bucket.delete(&object.location).await?;
     scenario.run_actions(&["fill/resume"]).await?;
-    ensure!(
-        !scenario.attempt_read(SCAN_ITEMS).await?,
-        "a scan over deleted backup pages answered"
-    );
+    scenario
+        .require_unanswered_read(SCAN_ITEMS, "backup pages are deleted")
+        .await?;
     let path = scenario.deployment.build_path("damaged.db");
     ensure!(
         location.restore_tenant(TENANT, &path).await.is_err() && !path.exists(),
@@ -61,7 +62,7 @@ async fn snapshot_during_fill_is_whole() -> Result<()> {
         .await?;
     scenario.run_actions(&["snapshot", "gc"]).await?;
     scenario.count_missing_pages().await?;
-    scenario.wipe_fleet().await?;
+    scenario.deployment.wipe_servers().await?;
     scenario.check_restore().await?;
     scenario.finish().await
 }
@@ -87,20 +88,20 @@ async fn growing_batches_are_current_on_two_servers_while_uploads_are_slow() -> 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn late_fill_response_does_not_overwrite_a_write() -> Result<()> {
-    const RESPONSE_DELAY: Duration = Duration::from_secs(3);
     let mut scenario = Scenario::start(build_options(1, "4"), &build_item_table(10_000)).await?;
     scenario.pause_fill().await?;
+    // Past the working set, the fill reads only leaves.
+    scenario.advance_fill(200).await?;
+    let held_read = build_fault_point(FaultKind::Stall, "GET", "/layers/").with_count(1);
     scenario
-        .set_store_faults(&[Fault::new(FaultKind::Slow {
-            delay_ms: RESPONSE_DELAY.as_millis() as u32,
-        })
-        .with_method("GET")
-        .with_key_contains("/layers/")])
+        .set_store_faults(std::slice::from_ref(&held_read))
         .await?;
     scenario.run_actions(&["fill/resume"]).await?;
-    sleep(RESPONSE_DELAY / 3).await;
-    scenario.set_store_faults(&[]).await?;
-    // Every leaf changes, so each held response covers a rewritten page.
+    scenario
+        .deployment
+        .wait_until_rule_is_hit(&held_read)
+        .await?;
+    // Every leaf changes, so the held response covers a rewritten page.
     scenario
         .execute("UPDATE item SET body = CAST(printf('%900d', id) AS BLOB)")
         .await?;
@@ -109,7 +110,8 @@ async fn late_fill_response_does_not_overwrite_a_write() -> Result<()> {
     scenario
         .execute_stream(&["BEGIN", SCAN_ITEMS, "COMMIT"])
         .await?;
-    sleep(RESPONSE_DELAY).await;
+    scenario.set_store_faults(&[]).await?;
+    scenario.deployment.complete_fill(TENANT, TIMEOUT).await?;
     scenario.execute(SCAN_ITEMS).await?;
     scenario.deployment.kill_server(0).await?;
     scenario.deployment.start_stopped_servers().await?;
@@ -119,8 +121,7 @@ async fn late_fill_response_does_not_overwrite_a_write() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn damaged_responses_give_right_rows_or_an_error() -> Result<()> {
-    let scenario = Scenario::start(build_options(1, "2"), &build_item_table(20_000)).await?;
-    scenario.open_tenant().await?;
+    let scenario = Scenario::start_paused(1).await?;
     for (fault_index, fault) in [
         FaultKind::ShortBody,
         FaultKind::OverlongBody,
@@ -131,15 +132,22 @@ async fn damaged_responses_give_right_rows_or_an_error() -> Result<()> {
     .enumerate()
     {
         for (probability_index, probability) in [1.0, 0.5].into_iter().enumerate() {
+            let rule = Fault::new(fault).with_probability(probability);
+            let page_read = build_fault_point(fault, "GET", "/layers/").with_count(1);
             scenario
-                .set_store_faults(&[Fault::new(fault).with_probability(probability)])
+                .set_store_faults(&[page_read.clone(), rule])
                 .await?;
             let id = 19_000 - 1500 * (2 * fault_index + probability_index);
+            let sql = format!("SELECT * FROM item WHERE id BETWEEN {id} AND {id} + 50");
+            scenario.attempt_read(&sql).await?;
             scenario
-                .attempt_read(&format!(
-                    "SELECT * FROM item WHERE id BETWEEN {id} AND {id} + 50"
-                ))
+                .deployment
+                .wait_until_rule_is_hit(&page_read)
                 .await?;
+            if probability == 1.0 {
+                scenario.set_store_faults(&[]).await?;
+            }
+            scenario.wait_for_answer(&sql).await?;
         }
     }
     scenario.set_store_faults(&[]).await?;
@@ -183,10 +191,9 @@ async fn store_outage_refuses_writes_and_returns_no_wrong_row() -> Result<()> {
     let scenario = Scenario::start_paused(1).await?;
     let links = [(Endpoint::Server(0), Endpoint::Store)];
     scenario.deployment.network.block_links(&links);
-    ensure!(
-        !scenario.attempt_read(SCAN_ITEMS).await?,
-        "a scan of missing pages answered with no store"
-    );
+    scenario
+        .require_unanswered_read(SCAN_ITEMS, "the store is unreachable")
+        .await?;
     let (client, sql) = (scenario.build_client(), "PRAGMA user_version = 77");
     let mut write = std::pin::pin!(client.execute(TENANT, sql));
     ensure!(

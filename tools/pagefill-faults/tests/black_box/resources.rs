@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use pagefill_faults::audit;
+use pagefill_faults::{audit, liveness::Usage};
 use pagefill_s3sim::{Fault, FaultKind};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
@@ -23,16 +23,6 @@ fn limit_file_size(scenario: &Scenario, byte_count: Option<u64>) -> Result<()> {
     Ok(())
 }
 
-fn read_resident_bytes(scenario: &Scenario) -> Result<u64> {
-    let process =
-        procfs::process::Process::new(scenario.deployment.servers[0].process()?.id() as i32)?;
-    Ok(process
-        .status()?
-        .rssanon
-        .context("no RssAnon in the process status")?
-        * 1024)
-}
-
 /// A file size limit stands in for a full disk, because it needs no privilege and can be lifted.
 #[tokio::test(flavor = "multi_thread")]
 async fn full_disk_is_visible_loses_nothing_and_recovers() -> Result<()> {
@@ -45,7 +35,7 @@ async fn full_disk_is_visible_loses_nothing_and_recovers() -> Result<()> {
     limit_file_size(&scenario, Some(1_000_000))?;
     scenario.run_actions(&["fill/resume"]).await?;
     scenario
-        .attempt_read("SELECT * FROM item WHERE id = 18000")
+        .execute("SELECT * FROM item WHERE id = 18000")
         .await?;
     let sql = "UPDATE item SET body = zeroblob(50000) WHERE id = 19000";
     match scenario.build_client().execute(TENANT, sql).await {
@@ -100,7 +90,7 @@ async fn memory_of_an_open_tenant_does_not_follow_its_page_count() -> Result<()>
             .execute(&fork, "UPDATE item SET tag = 0 WHERE id = 500")
             .await?;
         scenario.deployment.run_actions(&fork, &["compact"]).await?;
-        resident_bytes.push(read_resident_bytes(&scenario)?);
+        resident_bytes.push(Usage::measure(&scenario.deployment.servers[0])?.anonymous_bytes);
     }
     println!("resident bytes after each fork: {resident_bytes:?}");
     let growth =
@@ -183,7 +173,7 @@ async fn open_after_40000_commits_takes_few_requests() -> Result<()> {
         anyhow::Ok(())
     }))
     .await?;
-    scenario.wipe_fleet().await?;
+    scenario.deployment.wipe_servers().await?;
     scenario.deployment.start_stopped_servers().await?;
     let get_count = scenario.get_store_stats().await?.get_count;
     let rows = scenario

@@ -6,14 +6,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::TryStreamExt;
-use object_store::{ObjectMeta, ObjectStore, aws::AmazonS3Builder};
+use anyhow::{Context, Result, ensure};
+use object_store::ObjectMeta;
 use pagefill_faults::{
     audit,
     deployment::{Deployment, DeploymentOptions},
 };
-use pagefill_s3sim::Fault;
+use pagefill_s3sim::{Fault, FaultKind};
 use pagefill_testkit::{
     HranaClient, HranaError, StatementResult, StoreStats, TenantStatus, wait_until,
 };
@@ -23,6 +22,11 @@ use crate::unspecified_bytes::UnspecifiedBytes;
 
 pub const TENANT: &str = "tenant";
 pub const TIMEOUT: Duration = Duration::from_secs(90);
+/// A request that has not ended after this long counts as waiting.
+pub const WAIT_DURATION: Duration = Duration::from_secs(2);
+/// How often a test may set up a state that a busy machine can prevent, such as an unchanged owner.
+pub const MAX_ATTEMPT_COUNT: usize = 5;
+const UNAVAILABILITY_CODES: [&str; 3] = ["SQLITE_IOERR", "UNAVAILABLE", "INTERNAL"];
 /// Reads every page of the table that [`build_item_table`] creates.
 pub const SCAN_ITEMS: &str =
     "SELECT count(*), sum(tag), sum(unicode(hex(substr(body, -1)))), max(hex(body)) FROM item";
@@ -56,6 +60,8 @@ pub fn add_test_seed(seed: u64) -> Result<u64> {
 pub fn build_options(server_count: usize, fill_mb_per_s: &str) -> DeploymentOptions {
     DeploymentOptions {
         binary: BINARY.clone(),
+        store_binary: std::env::var_os("PAGEFILL_TEST_STORE_BINARY")
+            .map_or(BINARY.clone(), PathBuf::from),
         server_count,
         external_store: None,
         store_arguments: ["--first-byte-ms", "1-3"].map(String::from).into(),
@@ -63,6 +69,14 @@ pub fn build_options(server_count: usize, fill_mb_per_s: &str) -> DeploymentOpti
             .map(String::from)
             .into(),
     }
+}
+
+/// Returns a rule for `method` on keys that contain `key_part`, whose hits can be awaited.
+pub fn build_fault_point(kind: FaultKind, method: &str, key_part: &str) -> Fault {
+    Fault::new(kind)
+        .with_method(method)
+        .with_key_contains(key_part)
+        .with_count(u32::MAX.into())
 }
 
 /// Returns SQL that creates `item` with `row_count` incompressible rows of 900 bytes.
@@ -184,23 +198,44 @@ impl Scenario {
         .with_context(|| format!("statement {sql:.300}"))
     }
 
-    /// Requires that a read of possibly unavailable pages is right, fails or waits. Returns whether it answered.
+    /// Requires that a read is right, waits, or fails with an error that reports unavailability.
+    /// Returns whether it answered.
     pub async fn attempt_read(&self, sql: &str) -> Result<bool> {
-        let client = HranaClient::new(
-            &self.deployment.servers[self.entry_index].url(),
-            Duration::from_secs(2),
-        );
-        match client.execute(TENANT, sql).await {
+        let url = self.deployment.servers[self.entry_index].url();
+        match HranaClient::new(&url, WAIT_DURATION)
+            .execute(TENANT, sql)
+            .await
+        {
+            Err(HranaError::Transport(message)) if message.contains("timed out") => Ok(false),
             Err(error)
-                if error.get_code().is_some_and(|code| {
-                    code.starts_with("SQLITE_CORRUPT") || code == "SQLITE_NOTADB"
-                }) =>
+                if error
+                    .get_code()
+                    .is_some_and(|code| UNAVAILABILITY_CODES.contains(&code.as_str())) =>
             {
-                bail!("SQLite saw a bad page in {sql}: {error}")
+                Ok(false)
             }
-            Err(_) => Ok(false),
             result => self.compare_result(sql, result).map(|()| true),
         }
+    }
+
+    /// Requires that a read waits or reports unavailability, because of `cause`.
+    pub async fn require_unanswered_read(&self, sql: &str, cause: &str) -> Result<()> {
+        ensure!(
+            !self.attempt_read(sql).await?,
+            "{sql} was answered although {cause}"
+        );
+        Ok(())
+    }
+
+    /// Repeats [`Self::attempt_read`] until it answers. A wrong answer is not retried.
+    pub async fn wait_for_answer(&self, sql: &str) -> Result<()> {
+        wait_until(&format!("{sql} is answered"), TIMEOUT, || async {
+            Ok(match self.attempt_read(sql).await {
+                Ok(false) => None,
+                result => Some(result.map(drop)),
+            })
+        })
+        .await?
     }
 
     pub async fn get_status(&self) -> Result<TenantStatus> {
@@ -277,37 +312,10 @@ impl Scenario {
         Ok(())
     }
 
-    pub async fn wipe_fleet(&self) -> Result<()> {
-        self.deployment
-            .servers
-            .iter()
-            .try_for_each(|server| server.kill())?;
-        for server in &self.deployment.servers {
-            server.wipe().await?;
-        }
-        Ok(())
-    }
-
-    pub fn open_bucket(&self) -> Result<impl ObjectStore + use<>> {
-        let location = &self.deployment.location;
-        let builder = AmazonS3Builder::new()
-            .with_endpoint(&location.endpoint)
-            .with_bucket_name(&location.bucket);
-        Ok(builder
-            .with_access_key_id("test")
-            .with_secret_access_key("test")
-            .with_allow_http(true)
-            .build()?)
-    }
-
     /// Lists the tenant's objects whose key contains `key_part`, in key order.
     pub async fn list_objects(&self, key_part: &str) -> Result<Vec<ObjectMeta>> {
-        let mut objects: Vec<_> = self.open_bucket()?.list(None).try_collect().await?;
-        objects.retain(|object| {
-            [&format!("/{TENANT}/"), key_part]
-                .iter()
-                .all(|part| object.location.as_ref().contains(part))
-        });
+        let mut objects = self.deployment.list_objects(&format!("/{TENANT}/")).await?;
+        objects.retain(|object| object.location.as_ref().contains(key_part));
         Ok(objects)
     }
 

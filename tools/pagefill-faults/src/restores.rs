@@ -1,0 +1,102 @@
+//! Eager restores as reads of every register.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+use pagefill_testkit::{StoreLocation, Value};
+
+use crate::{
+    audit,
+    history::{Operation, Outcome},
+    report::{SharedReport, summarize_command_error},
+    schema::AccessPath,
+    transaction::decode_read,
+    workload::Recorder,
+};
+
+const RESTORE_INTERVAL: Duration = Duration::from_secs(5);
+/// How much later than the true time a commit may be labelled. The store's `Date` header, which is
+/// the servers' common clock, has a resolution of one second.
+const TIMESTAMP_TOLERANCE: Duration = Duration::from_secs(2);
+
+/// Restores the latest state, and the state at the current time, in turn and forever. A restore may
+/// fail, but one that succeeds must be as current and as right as any other read.
+pub async fn record_restores(
+    recorder: Arc<Recorder>,
+    location: StoreLocation,
+    path: PathBuf,
+    report: Arc<SharedReport>,
+) {
+    for target in ["latest", "timestamp"].into_iter().cycle() {
+        tokio::time::sleep(RESTORE_INTERVAL).await;
+        let mut invoked_at = recorder.read_clock();
+        let timestamp = UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .as_millis()
+            .to_string();
+        let path_text = path.to_string_lossy();
+        let mut arguments = vec![recorder.tenant.as_str(), &path_text];
+        if target == "timestamp" {
+            arguments.extend(["--timestamp", &timestamp]);
+            invoked_at = invoked_at.saturating_sub(TIMESTAMP_TOLERANCE);
+        }
+        if let Err(error) = location.run_command("restore", &arguments).await {
+            report.lock().add_count(
+                format!(
+                    "restore/{target}/failed/{}",
+                    summarize_command_error(&error)
+                ),
+                1,
+            );
+            continue;
+        }
+        report
+            .lock()
+            .add_count(format!("restore/{target}/checked"), 1);
+        let completed_at = recorder.read_clock();
+        let (reads, outcome) =
+            match tokio::task::block_in_place(|| read_registers(&path, recorder.row_count)) {
+                Ok(rows) => (
+                    vec![decode_read(
+                        AccessPath::Key,
+                        0..recorder.row_count,
+                        completed_at,
+                        &rows,
+                    )],
+                    Outcome::Acknowledged {
+                        sequences: Vec::new(),
+                    },
+                ),
+                Err(error) => (
+                    Vec::new(),
+                    Outcome::Refused {
+                        error: format!("malformed restore: {error:#}"),
+                    },
+                ),
+            };
+        _ = std::fs::remove_file(&path);
+        recorder.record_operation(Operation {
+            description: format!("pagefill restore of the {target} state"),
+            invoked_at,
+            completed_at,
+            reads,
+            writes: Vec::new(),
+            outcome,
+        });
+    }
+}
+
+fn read_registers(path: &Path, row_count: i64) -> Result<Vec<Vec<Value>>> {
+    audit::check_integrity(path)?;
+    let sql = AccessPath::Key.build_select(true);
+    Ok(audit::query_rows(
+        &audit::open_immutable(path)?,
+        &sql,
+        [0, row_count],
+    )?)
+}

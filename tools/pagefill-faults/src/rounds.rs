@@ -1,0 +1,178 @@
+//! The schedule of faults, and the checks of availability during and after them.
+
+use std::{
+    fs::File,
+    io::Write,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use fastrand::Rng;
+use futures::future::try_join_all;
+use strum::VariantArray;
+use tokio::time::sleep;
+
+use crate::{
+    deployment::Deployment,
+    fault::Fault,
+    harness::RunOptions,
+    injector::Injector,
+    liveness,
+    report::SharedReport,
+    workload::{LEASE_EXPIRY_DELAY, Recorder, Traffic},
+};
+
+struct Rounds<'a> {
+    injector: Injector<'a>,
+    options: &'a RunOptions,
+    recorders: &'a [Arc<Recorder>],
+    report: &'a SharedReport,
+    rng: Rng,
+    log: File,
+    /// Faults are drawn without replacement, so that a short run covers many kinds.
+    pending_faults: Vec<Fault>,
+    fault_count: usize,
+}
+
+/// Runs rounds until `options.fault_count` faults have been injected. Fails if the cluster does not recover.
+pub async fn run_fault_rounds(
+    deployment: &mut Deployment,
+    options: &RunOptions,
+    recorders: &[Arc<Recorder>],
+    mut rng: Rng,
+    report: &SharedReport,
+) -> Result<()> {
+    let max_lost_disk_count = options.durability.get_max_lost_disk_count();
+    let mut rounds = Rounds {
+        log: File::create(deployment.build_path("faults.log"))?,
+        injector: Injector::new(
+            deployment,
+            rng.fork(),
+            options.disk_images.clone(),
+            max_lost_disk_count,
+        ),
+        options,
+        recorders,
+        report,
+        rng,
+        pending_faults: Vec::new(),
+        fault_count: 0,
+    };
+    rounds.wait_for_recovery().await?;
+    while rounds.fault_count < options.fault_count {
+        let result = rounds.run_round().await;
+        report.lock().record_result("round", result);
+        rounds.set_traffic(Traffic::Mixed);
+        rounds.write_log("ending faults")?;
+        let result = rounds.injector.end_faults().await;
+        report.lock().record_result("restart", result);
+        // Every other round, the next faults hit a cluster that is still recovering.
+        if rounds.rng.bool() {
+            rounds.wait_for_recovery().await?;
+        }
+        sleep(Duration::from_millis(rounds.rng.u64(..400))).await;
+    }
+    rounds.wait_for_recovery().await
+}
+
+impl Rounds<'_> {
+    /// Starts one to three overlapping faults and holds them.
+    async fn run_round(&mut self) -> Result<()> {
+        let round_size = self.rng.usize(1..=3);
+        for index in 0..round_size {
+            if self.pending_faults.is_empty() {
+                self.pending_faults.clone_from(&self.options.faults);
+                self.rng.shuffle(&mut self.pending_faults);
+            }
+            let Some(fault) = self
+                .pending_faults
+                .pop_if(|fault| index == 0 || !fault.must_be_first())
+            else {
+                break;
+            };
+            if fault.must_be_alone() || (round_size == 1 && fault.is_tolerated()) {
+                return self.check_availability(fault).await;
+            }
+            self.inject_fault(fault).await?;
+            sleep(Duration::from_millis(self.rng.u64(..250))).await;
+        }
+        let short_duration = Duration::from_millis(self.rng.u64(50..1200));
+        let is_long = self.rng.usize(..25) == 0;
+        sleep(if is_long {
+            self.options.long_fault_duration
+        } else {
+            short_duration
+        })
+        .await;
+        Ok(())
+    }
+
+    /// Holds `fault` under one kind of traffic until every unaffected server answers every tenant.
+    async fn check_availability(&mut self, fault: Fault) -> Result<()> {
+        // The fault is not alone while a tenant still depends on the survivors of an earlier one.
+        self.wait_for_recovery().await?;
+        let traffic = Traffic::VARIANTS[self.rng.usize(..Traffic::VARIANTS.len())];
+        self.set_traffic(traffic);
+        self.write_log(&format!("checking availability under {traffic} traffic"))?;
+        let affected_indexes = self.inject_fault(fault).await?;
+        sleep(LEASE_EXPIRY_DELAY).await;
+        let result = self.wait_until_available(&affected_indexes).await;
+        let mut report = self.report.lock();
+        report.add_count(format!("availability-checked/{traffic}"), 1);
+        let check = format!("availability/{fault}/{traffic}");
+        if let Some(duration) = report.record_result(&check, result) {
+            report.add_sample(
+                format!("wait_after_lease_expiry_ms/{fault}"),
+                duration.as_millis() as u64,
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the affected servers.
+    async fn inject_fault(&mut self, fault: Fault) -> Result<Vec<usize>> {
+        let tenant = &self.recorders[self.rng.usize(..self.recorders.len())].tenant;
+        self.write_log(&format!("starting {fault} for {tenant}"))?;
+        let result = self.injector.inject_fault(fault, tenant).await;
+        self.fault_count += usize::from(!matches!(result, Ok(None)));
+        let Some(indexes) = result.with_context(|| format!("cannot inject {fault}"))? else {
+            return Ok(Vec::new());
+        };
+        self.write_log(&format!("started {fault} on servers {indexes:?}"))?;
+        self.report.lock().add_count(format!("fault/{fault}"), 1);
+        Ok(indexes)
+    }
+
+    async fn wait_for_recovery(&mut self) -> Result<()> {
+        let duration = self.wait_until_available(&[]).await?;
+        self.report
+            .lock()
+            .add_sample("recovery_ms", duration.as_millis() as u64);
+        self.injector.record_recovery();
+        self.write_log("recovered")?;
+        liveness::check_usage(self.injector.deployment, self.report).await
+    }
+
+    async fn wait_until_available(&self, skipped_indexes: &[usize]) -> Result<Duration> {
+        let (started_at, recorders) = (Instant::now(), self.recorders.iter());
+        try_join_all(recorders.map(|recorder| recorder.wait_until_available(skipped_indexes)))
+            .await?;
+        Ok(started_at.elapsed())
+    }
+
+    fn set_traffic(&self, traffic: Traffic) {
+        self.recorders
+            .iter()
+            .for_each(|recorder| recorder.set_traffic(traffic));
+    }
+
+    fn write_log(&mut self, text: &str) -> Result<()> {
+        let wall_time = humantime::format_rfc3339_millis(SystemTime::now());
+        Ok(writeln!(
+            self.log,
+            "{wall_time} {:?} {text}",
+            self.recorders[0].read_clock()
+        )?)
+    }
+}

@@ -1,0 +1,372 @@
+//! The kinds of transaction that the workload sends, and what each one records.
+
+use std::{ops::Range, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use pagefill_testkit::{HranaClient, HranaError, HranaStream, Statement, StatementResult, Value};
+
+use crate::{
+    history::{Operation, Outcome, Read, Register, Write},
+    schema::{self, AccessPath},
+    workload::{MAX_THINK_TIME_MS, Recorder},
+};
+
+const HOT_KEY_COUNT: i64 = 8;
+const WRITE_COUNT_DESPITE_ERRORS: usize = 3;
+const ROLLBACK_MESSAGE: &str = "rolled back by the client";
+/// Returns 2.5 MB, which a server transfers from the owner in several chunks.
+const SELECT_PADDING: &str =
+    "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 25)
+    SELECT hex(zeroblob(50000)) FROM series";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum RequestKind {
+    AutocommitRead,
+    AutocommitWrite,
+    Batch,
+    /// A batch whose last statement violates a constraint.
+    FailingBatch,
+    InteractiveRead,
+    InteractiveWrite,
+    InteractiveRollback,
+    InteractiveDespiteErrors,
+    PipelineDespiteErrors,
+    CursorWrite,
+}
+
+/// The statements of one transaction and the answers received so far.
+struct Transaction<'a> {
+    recorder: &'a Recorder,
+    rng: &'a mut Rng,
+    reads: Vec<Read>,
+    writes: Vec<Write>,
+    /// Writes that do not share the outcome of the transaction, because their statement failed.
+    separate_writes: Vec<(Write, Outcome)>,
+    is_commit_sent: bool,
+}
+
+/// Runs one transaction through `client`, records it and returns its outcome.
+pub async fn run_transaction(
+    recorder: &Recorder,
+    client: &HranaClient,
+    url: &str,
+    kind: RequestKind,
+    rng: &mut Rng,
+) -> Outcome {
+    let mut transaction = Transaction {
+        recorder,
+        rng,
+        reads: Vec::new(),
+        writes: Vec::new(),
+        separate_writes: Vec::new(),
+        is_commit_sent: false,
+    };
+    let invoked_at = recorder.read_clock();
+    let outcome = match transaction.execute_request(client, kind).await {
+        Ok(sequences) => Outcome::Acknowledged { sequences },
+        Err(error) => match error.downcast_ref() {
+            Some(error) => Outcome::from_error(error, transaction.is_commit_sent),
+            None => Outcome::Refused {
+                error: format!("{error:#}"),
+            },
+        },
+    };
+    let record_operation = |reads, writes, outcome| {
+        recorder.record_operation(Operation {
+            description: format!("{kind:?} at {url}"),
+            invoked_at,
+            completed_at: recorder.read_clock(),
+            reads,
+            writes,
+            outcome,
+        });
+    };
+    record_operation(transaction.reads, transaction.writes, outcome.clone());
+    for (write, outcome) in transaction.separate_writes {
+        record_operation(Vec::new(), vec![write], outcome);
+    }
+    outcome
+}
+
+/// Decodes the rows of [`AccessPath::build_select`]. Malformed rows are left out, which the checker reports.
+pub fn decode_read(
+    access_path: AccessPath,
+    range: Range<i64>,
+    completed_at: Duration,
+    rows: &[Vec<Value>],
+) -> Read {
+    let get_state_column = |index: usize| rows.first()?.get(index)?.as_integer();
+    let registers = rows.iter().filter_map(|row| match &row[..] {
+        [
+            _,
+            _,
+            Value::Integer(key),
+            Value::Integer(value),
+            Value::Text(payload),
+        ] => Some(Register {
+            key: *key,
+            value: *value,
+            payload_hash: schema::hash_payload(payload),
+        }),
+        _ => None,
+    });
+    Read {
+        access_path,
+        range,
+        completed_at,
+        newest_event: get_state_column(0)
+            .map(|count| count as usize)
+            .zip(get_state_column(1)),
+        registers: registers.collect(),
+    }
+}
+
+fn decode_sequence(rows: &[Vec<Value>]) -> Result<usize> {
+    let sequence = rows.first().and_then(|row| row.first()?.as_integer());
+    Ok(sequence.with_context(|| format!("malformed insert result {rows:?}"))? as usize)
+}
+
+fn build_invalid_write() -> Statement {
+    Statement::new(schema::INSERT_EVENT, [0.into(), (-1).into()])
+}
+
+/// Fails if the server has closed `stream`, or if `last_error` leaves the state of its transaction unknown.
+fn check_stream(stream: &HranaStream, last_error: Option<anyhow::Error>) -> Result<()> {
+    let is_unknown = |error: &anyhow::Error| {
+        error
+            .downcast_ref()
+            .is_some_and(HranaError::is_outcome_unknown)
+    };
+    last_error.filter(is_unknown).map_or(Ok(()), Err)?;
+    ensure!(stream.is_open(), "the server closed the stream");
+    Ok(())
+}
+
+impl Transaction<'_> {
+    /// Runs the transaction and returns the sequence of each write.
+    async fn execute_request(
+        &mut self,
+        client: &HranaClient,
+        kind: RequestKind,
+    ) -> Result<Vec<usize>> {
+        let tenant = &self.recorder.tenant;
+        let mut stream = client.open_stream(tenant);
+        let result = match kind {
+            RequestKind::AutocommitRead => {
+                self.execute_read(async |select| client.execute(tenant, select).await)
+                    .await?;
+                Ok(Vec::new())
+            }
+            RequestKind::AutocommitWrite => {
+                self.is_commit_sent = true;
+                let result = client.execute(tenant, self.build_write()).await?;
+                Ok(vec![decode_sequence(&result.rows)?])
+            }
+            RequestKind::Batch | RequestKind::FailingBatch => {
+                let mut statements: Vec<_> = (0..self.rng.usize(2..12))
+                    .map(|_| self.build_write())
+                    .collect();
+                self.is_commit_sent = kind == RequestKind::Batch;
+                statements.extend((!self.is_commit_sent).then(build_invalid_write));
+                let results = client.execute_transaction(tenant, &statements).await?;
+                results
+                    .iter()
+                    .map(|result| decode_sequence(&result.rows))
+                    .collect()
+            }
+            RequestKind::InteractiveRead
+            | RequestKind::InteractiveWrite
+            | RequestKind::InteractiveRollback => self.execute_interactive(&mut stream, kind).await,
+            RequestKind::InteractiveDespiteErrors => {
+                self.execute_interactive_despite_errors(&mut stream).await
+            }
+            RequestKind::PipelineDespiteErrors => {
+                self.execute_pipeline_despite_errors(&mut stream).await
+            }
+            RequestKind::CursorWrite => self.execute_cursor_write(&mut stream).await,
+        };
+        if stream.is_open() {
+            tokio::spawn(stream.close());
+        }
+        result
+    }
+
+    async fn execute_interactive(
+        &mut self,
+        stream: &mut HranaStream,
+        kind: RequestKind,
+    ) -> Result<Vec<usize>> {
+        let is_read_only = kind == RequestKind::InteractiveRead;
+        stream
+            .execute(if is_read_only {
+                "BEGIN"
+            } else {
+                self.choose_begin()
+            })
+            .await?;
+        self.execute_read(async |select| stream.execute(select).await)
+            .await?;
+        let mut sequences = Vec::new();
+        for _ in 0..2 {
+            if is_read_only {
+                tokio::time::sleep(Duration::from_millis(self.rng.u64(..MAX_THINK_TIME_MS))).await;
+                self.execute_read(async |select| stream.execute(select).await)
+                    .await?;
+            } else {
+                sequences.push(decode_sequence(
+                    &stream.execute(self.build_write()).await?.rows,
+                )?);
+            }
+        }
+        self.end_transaction(stream, kind != RequestKind::InteractiveRollback)
+            .await?;
+        Ok(sequences)
+    }
+
+    /// Goes on after any error that says that the statement was not applied, as a client does that
+    /// sends its statements without awaiting each.
+    async fn execute_interactive_despite_errors(
+        &mut self,
+        stream: &mut HranaStream,
+    ) -> Result<Vec<usize>> {
+        stream.execute(self.choose_begin()).await?;
+        let read_result = self
+            .execute_read(async |select| stream.execute(select).await)
+            .await;
+        let (mut sequences, mut last_error) = (Vec::new(), read_result.err());
+        for _ in 0..WRITE_COUNT_DESPITE_ERRORS {
+            check_stream(stream, last_error.take())?;
+            if self.rng.usize(..8) == 0 {
+                let error = stream.execute(build_invalid_write()).await.err();
+                check_stream(stream, error.map(Into::into))?;
+            }
+            match stream.execute(self.build_write()).await {
+                Ok(result) => sequences.push(decode_sequence(&result.rows)?),
+                Err(error) => {
+                    let write = self.writes.pop().context("the write was not recorded")?;
+                    self.separate_writes
+                        .push((write, Outcome::from_error(&error, false)));
+                    last_error = Some(error.into());
+                }
+            }
+        }
+        check_stream(stream, last_error)?;
+        let commits = self.rng.bool();
+        self.end_transaction(stream, commits).await?;
+        Ok(sequences)
+    }
+
+    /// Sends a whole transaction in one request, with no conditions between its statements.
+    async fn execute_pipeline_despite_errors(
+        &mut self,
+        stream: &mut HranaStream,
+    ) -> Result<Vec<usize>> {
+        // A deferred `BEGIN` takes no lock and reads no page, so it cannot leave the rest in autocommit mode.
+        let mut statements = vec!["BEGIN".into()];
+        statements.extend((0..WRITE_COUNT_DESPITE_ERRORS).map(|_| self.build_write()));
+        statements.extend(self.rng.bool().then(build_invalid_write));
+        self.is_commit_sent = self.rng.bool();
+        statements.push(
+            if self.is_commit_sent {
+                "COMMIT"
+            } else {
+                "ROLLBACK"
+            }
+            .into(),
+        );
+        let writes = std::mem::take(&mut self.writes);
+        let mut results = stream
+            .execute_each(&statements)
+            .await
+            .inspect_err(|error| {
+                // Any of the statements may have failed, so each write has an outcome of its own.
+                let outcome = Outcome::from_error(error, self.is_commit_sent);
+                self.separate_writes
+                    .extend(writes.iter().map(|&write| (write, outcome.clone())));
+            })?;
+        let end_result = results.pop().context("the pipeline has no result")?;
+        let mut sequences = Vec::new();
+        for (write, result) in writes.into_iter().zip(&results[1..]) {
+            match result {
+                Ok(result) => {
+                    self.writes.push(write);
+                    sequences.push(decode_sequence(&result.rows)?);
+                }
+                Err(error) => self
+                    .separate_writes
+                    .push((write, Outcome::from_error(error, self.is_commit_sent))),
+            }
+        }
+        end_result?;
+        ensure!(self.is_commit_sent, ROLLBACK_MESSAGE);
+        Ok(sequences)
+    }
+
+    /// Writes in autocommit mode. Half of the cursors then return more than a server buffers in memory.
+    async fn execute_cursor_write(&mut self, stream: &mut HranaStream) -> Result<Vec<usize>> {
+        let mut statements = vec![self.build_write()];
+        statements.extend(self.rng.bool().then(|| SELECT_PADDING.into()));
+        self.is_commit_sent = true;
+        let rows = stream.execute_cursor(&statements).await?.remove(0)?;
+        Ok(vec![decode_sequence(&rows)?])
+    }
+
+    fn choose_begin(&mut self) -> &'static str {
+        ["BEGIN", "BEGIN IMMEDIATE"][self.rng.usize(..2)]
+    }
+
+    async fn end_transaction(&mut self, stream: &mut HranaStream, commits: bool) -> Result<()> {
+        self.is_commit_sent = commits;
+        stream
+            .execute(if commits { "COMMIT" } else { "ROLLBACK" })
+            .await?;
+        ensure!(commits, ROLLBACK_MESSAGE);
+        Ok(())
+    }
+
+    async fn execute_read(
+        &mut self,
+        execute: impl AsyncFnOnce(Statement) -> Result<StatementResult, HranaError>,
+    ) -> Result<()> {
+        let (access_path, length) = match self.rng.usize(..40) {
+            0 => (AccessPath::Key, 200),
+            1..4 => (AccessPath::Lookup, 20),
+            4..16 => (AccessPath::Lookup, 1),
+            _ => (AccessPath::Key, 1),
+        };
+        let start = self.choose_key();
+        let range = start..(start + length).min(self.recorder.row_count);
+        let result = execute(Statement::new(
+            access_path.build_select(self.rng.bool()),
+            [range.start.into(), range.end.into()],
+        ))
+        .await?;
+        self.reads.push(decode_read(
+            access_path,
+            range,
+            self.recorder.read_clock(),
+            &result.rows,
+        ));
+        Ok(())
+    }
+
+    fn build_write(&mut self) -> Statement {
+        let write = Write {
+            id: self.recorder.allocate_write_id(),
+            key: self.choose_key(),
+        };
+        self.writes.push(write);
+        Statement::new(schema::INSERT_EVENT, [write.id.into(), write.key.into()])
+    }
+
+    /// Returns one of a few hot keys, or a uniform key whose page is likely to be missing.
+    fn choose_key(&mut self) -> i64 {
+        let row_count = self.recorder.row_count;
+        if self.rng.usize(..3) == 0 {
+            self.rng.i64(0..row_count)
+        } else {
+            self.rng.i64(0..HOT_KEY_COUNT) * row_count / HOT_KEY_COUNT
+        }
+    }
+}
