@@ -30,7 +30,7 @@ fn print_balance(fleet: &Fleet, stage: &str, rebalancing: Rebalancing) {
     for (name, Spread { min, max }) in spreads {
         print!(" | {name} {min:.2}-{max:.2}");
     }
-    println!();
+    println!(" | group peers {}", fleet.count_max_group_peers());
 }
 
 fn print_rebalancing(fleet: &mut Fleet) {

@@ -23,6 +23,7 @@ use crate::{
     message::{Attempt, Reply, Request, Route, TenantRequest},
     owner::Owner,
     replica::Replica,
+    wire::{Message, Response},
 };
 
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -209,9 +210,10 @@ impl Node {
             let others = members
                 .iter()
                 .filter(|other| *other != member)
-                .map(|other| self.peers.call_live(other, Request::Ping));
+                .map(|other| self.peers.send_live(other, Message::Ping));
             let replies = join_all(others).await;
-            let is_up = |reply: &Reply| matches!(reply, Reply::Load(load) if !load.is_draining);
+            let is_up =
+                |reply: &Response| matches!(reply, Response::Load(load) if !load.is_draining);
             if replies.iter().flatten().any(is_up) {
                 return true;
             }
@@ -233,7 +235,7 @@ impl Node {
         {
             return Ok(());
         }
-        if let Some(successor) = self.find_standby(replica, true).await {
+        if let Some(successor) = self.find_standby(replica).await {
             return owner.hand_over(self, replica, &successor).await;
         }
         let _quiescence = owner.quiesce().await?;

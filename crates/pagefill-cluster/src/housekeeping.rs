@@ -1,40 +1,49 @@
-//! A server's own housekeeping: its load, moves off it when it is overloaded, and unused files.
+//! A server's own housekeeping: its load and its unused files.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use futures::future::join_all;
 use pagefill_format::TenantName;
 use pagefill_storage::run_blocking;
-use tokio::time::{sleep, sleep_until};
+use pagefill_volume::BackgroundLimits;
+use tokio::time::{Instant, sleep_until};
 
-use crate::{
-    Node,
-    peers::FAILURE_SILENCE,
-    placement::{Load, choose_move},
-    replica::Replica,
-};
+use crate::{Node, placement::Load, replica::Replica};
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(500);
 const RATE_INTERVAL: Duration = Duration::from_secs(30);
-const SAMPLED_PEER_COUNT: usize = 12;
-/// Also how long the files of an earlier run wait to be used again.
+/// A server whose workers have not measured its load for this long is stalled, and fails its pings.
+const MAX_LOAD_AGE: Duration = Duration::from_secs(10);
+/// A standby keeps at most this fraction of its tenant.
+const STANDBY_SIZE_DIVISOR: u64 = 50;
+/// Also how long the files of an earlier run wait to be used again, unless a fill needs their space.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Replica {
-    fn get_owned_load(&self) -> Load {
+    fn count_present_bytes(&self) -> u64 {
+        (self.volume.page_size).to_byte_count(self.volume.count_present_pages())
+    }
+
+    pub fn measure_owned_load(&self) -> Load {
+        let (volume, owned_bytes) = (&self.volume, self.get_size());
         Load {
             owned_count: 1,
-            owned_bytes: self.get_size(),
+            owned_bytes,
             requests_per_second: self.requests_per_second.load(Relaxed),
+            missing_bytes: match volume.has_disk_error() {
+                true => owned_bytes,
+                false => volume.page_size.to_byte_count(volume.count_missing_pages()),
+            },
             ..Load::default()
         }
     }
 }
 
 impl Node {
+    /// Returns the tenants that this server has now.
     pub(crate) fn measure_load(&self) -> Load {
         let mut load = Load {
             is_draining: self.is_draining(),
@@ -42,10 +51,7 @@ impl Node {
         };
         for replica in self.list_replicas() {
             if replica.get_owner().is_some() {
-                let tenant = replica.get_owned_load();
-                load.owned_count += 1;
-                load.owned_bytes += tenant.owned_bytes;
-                load.requests_per_second += tenant.requests_per_second;
+                load.add_tenant(replica.measure_owned_load());
             } else if replica.is_current_standby(&self.identity) {
                 load.standby_count += 1;
                 load.standby_bytes += replica.get_size();
@@ -54,13 +60,63 @@ impl Node {
         load
     }
 
-    /// Keeps the load that pings report up to date, so that a ping takes no tenant's lock.
+    /// Measures the load as it will be after the planned moves, and makes pings report it.
+    pub(crate) fn update_load(&self) -> Load {
+        let mut incoming = self.incoming_tenants.lock().clone();
+        let mut load = Load {
+            is_draining: self.is_draining(),
+            has_store_access: self.leases.has_long_lease(),
+            available_bytes: BackgroundLimits::measure_fill_space(&self.options.data_dir),
+            ..Load::default()
+        };
+        let mut has_disk_error = false;
+        for replica in self.list_replicas() {
+            let (owner, size) = (replica.get_owner(), replica.get_size());
+            let is_incoming = incoming.remove(&replica.tenant).is_some();
+            has_disk_error |= replica.volume.has_disk_error();
+            if is_incoming
+                || owner.is_some_and(|owner| owner.replication.planned_move.lock().is_none())
+            {
+                load.add_tenant(replica.measure_owned_load());
+                continue;
+            }
+            load.available_bytes +=
+                (replica.count_present_bytes()).saturating_sub(size / STANDBY_SIZE_DIVISOR);
+            if replica.is_current_standby(&self.identity) {
+                load.standby_count += 1;
+                load.standby_bytes += size;
+            }
+        }
+        for (tenant, _) in incoming.into_values() {
+            load.add_tenant(Load {
+                missing_bytes: tenant.owned_bytes,
+                ..tenant
+            });
+        }
+        if has_disk_error {
+            load.available_bytes = 0;
+        }
+        *self.load.lock() = (load, Some(Instant::now()));
+        load
+    }
+
+    /// Returns the answer to a ping, or `None` if this server is stalled. It takes no tenant's lock.
+    pub(crate) fn report_load(&self) -> Option<Load> {
+        let (load, measured_at) = *self.load.lock();
+        let is_running = measured_at.is_none_or(|time| time.elapsed() <= MAX_LOAD_AGE);
+        is_running.then(|| Load {
+            is_draining: self.is_draining(),
+            has_store_access: self.leases.has_long_lease(),
+            ..load
+        })
+    }
+
     pub(crate) async fn run_load_measurement(self: Arc<Self>) {
         loop {
             for _ in 0..RATE_INTERVAL.as_millis() / LOAD_INTERVAL.as_millis() {
                 sleep_until(self.get_next_tick(LOAD_INTERVAL)).await;
                 let load = self.measure_load();
-                *self.load.lock() = (load, Some(tokio::time::Instant::now()));
+                self.update_load();
                 metrics::gauge!("pagefill_owned_tenants").set(load.owned_count as f64);
                 metrics::gauge!("pagefill_standby_tenants").set(load.standby_count as f64);
                 let owned = self
@@ -81,48 +137,6 @@ impl Node {
                 if request_count == 0 {
                     run_blocking(move || replica.database.drop_idle_connections()).await;
                 }
-            }
-        }
-    }
-
-    /// Moves one tenant at a time, and only once all files here are complete, so it never adds to a recovery.
-    pub(crate) async fn run_rebalancing(self: Arc<Self>) {
-        while !self.options.rebalance_interval.is_zero() {
-            sleep(
-                self.options
-                    .rebalance_interval
-                    .mul_f64(1.0 + fastrand::f64()),
-            )
-            .await;
-            let owned = self.list_owners();
-            if owned.iter().any(|(replica, owner)| {
-                !replica.volume.is_complete() || owner.replication.planned_move.lock().is_some()
-            }) {
-                continue;
-            }
-            let peers = self.sample_peers(SAMPLED_PEER_COUNT);
-            let probes = join_all(
-                peers
-                    .iter()
-                    .map(|peer| self.peers.probe(peer, FAILURE_SILENCE)),
-            )
-            .await;
-            let (peers, peer_loads): (Vec<_>, Vec<_>) = peers
-                .into_iter()
-                .zip(probes)
-                .filter_map(|(peer, load)| Some((peer, load?)))
-                .unzip();
-            let tenant_loads: Vec<_> = owned
-                .iter()
-                .map(|(replica, _)| replica.get_owned_load())
-                .collect();
-            if let Some((tenant_index, peer_index)) =
-                choose_move(self.measure_load(), &tenant_loads, &peer_loads)
-            {
-                let (replica, owner) = &owned[tenant_index];
-                let (tenant, target) = (&replica.tenant, &peers[peer_index].id);
-                tracing::info!(%tenant, target, "moving a tenant to balance load");
-                owner.replication.plan_move(peers[peer_index].clone(), 0);
             }
         }
     }
@@ -148,8 +162,13 @@ impl Node {
     }
 
     pub(crate) async fn run_cleanup(self: Arc<Self>) {
+        let mut due_at = Instant::now() + CLEANUP_INTERVAL;
         loop {
-            sleep(CLEANUP_INTERVAL.mul_f64(1.0 + fastrand::f64() / 2.0)).await;
+            sleep_until(self.get_next_tick(DISK_CHECK_INTERVAL)).await;
+            if Instant::now() < due_at && !self.load.lock().0.lacks_disk_space() {
+                continue;
+            }
+            due_at = Instant::now() + CLEANUP_INTERVAL;
             if let Err(error) = self.delete_unused_directories().await {
                 tracing::warn!(%error, "cannot delete an unused tenant directory");
             }

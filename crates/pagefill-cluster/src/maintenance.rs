@@ -51,7 +51,12 @@ impl Owner {
             return true;
         };
         match node.peers.probe(predecessor, FAILURE_SILENCE).await {
-            Some(load) if !load.is_draining && self.replication.planned_move.lock().is_none() => {
+            // A tenant that moved for lack of disk space stays.
+            Some(load)
+                if load.accepts_tenants()
+                    && load.get_spare_bytes() >= replica.get_size()
+                    && self.replication.planned_move.lock().is_none() =>
+            {
                 let reply = node
                     .peers
                     .call_live(

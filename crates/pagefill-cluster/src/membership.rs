@@ -1,164 +1,187 @@
-//! Servers find each other in the bucket. A record is encoded in its key, so one listing reads them all.
+//! Who is in the cluster, according to the records in the bucket. It performs no I/O and reads no clock.
 
-use std::{sync::Arc, time::Duration};
-
-use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use futures::future::join_all;
-use pagefill_format::NodeIdentity;
-use pagefill_store::{Priority, StoreError};
-
-use crate::{
-    Node,
-    message::Request,
-    peers::{FAILURE_SILENCE, encode_message},
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
 };
 
-const PREFIX: &str = "nodes/";
-const FORMAT_VERSION: &str = "1";
-const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-/// A joining or leaving server tells this many members at once. The rest find out from the bucket.
-const NOTIFIED_MEMBER_COUNT: usize = 32;
-const MEMBER_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use pagefill_format::NodeIdentity;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
-fn format_key(identity: &NodeIdentity) -> String {
-    format!(
-        "{PREFIX}{},{FORMAT_VERSION},{}",
-        identity.id,
-        BASE64_URL_SAFE_NO_PAD.encode(encode_message(identity))
-    )
+use crate::{VersionRange, wire::encode_message};
+
+pub(crate) const RECORD_PREFIX: &str = "nodes/";
+/// A server that has deleted its record still routes requests while it shuts down.
+const STANDING_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// A server's registration. It is encoded in its key, so one listing reads them all.
+/// Fields may only be appended, as older servers ignore trailing bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MemberRecord {
+    pub identity: NodeIdentity,
+    pub versions: VersionRange,
 }
 
-fn parse_key(key: &str) -> Option<NodeIdentity> {
-    let [_, FORMAT_VERSION, encoded] = key.split(',').collect::<Vec<_>>()[..] else {
-        return None;
-    };
-    postcard::from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()
+impl MemberRecord {
+    pub fn format_key(&self) -> String {
+        let encoded = BASE64_URL_SAFE_NO_PAD.encode(encode_message(self));
+        format!("{RECORD_PREFIX}{},2,{encoded}", self.identity.id)
+    }
+
+    pub fn parse_key(key: &str) -> Option<Self> {
+        let [_, format, encoded] = key.split(',').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?;
+        match format {
+            "1" => Some(Self {
+                identity: postcard::from_bytes(&bytes).ok()?,
+                versions: VersionRange::UNNEGOTIATED,
+            }),
+            "2" => postcard::from_bytes(&bytes).ok(),
+            _ => None,
+        }
+    }
 }
 
-impl Node {
-    pub(crate) fn get_members(&self) -> Arc<[NodeIdentity]> {
-        self.members.borrow().clone()
+/// Each listed record with its key.
+pub(crate) type Listing = Vec<(String, MemberRecord)>;
+
+/// Whether a sender serves this server's bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Unknown,
+    Verified,
+    /// A listing that began after its message arrived did not have its record.
+    Foreign,
+}
+
+/// Servers are identified by incarnation.
+pub(crate) struct Membership {
+    identity: NodeIdentity,
+    listing: Listing,
+    standings: HashMap<u64, (Standing, Instant)>,
+    /// Listed servers that have left, or that serve the bucket of which this one is a copy.
+    excluded: BTreeSet<u64>,
+}
+
+impl Membership {
+    pub fn new(identity: NodeIdentity) -> Self {
+        Self {
+            identity,
+            listing: Vec::new(),
+            standings: HashMap::new(),
+            excluded: BTreeSet::new(),
+        }
     }
 
-    fn set_members(&self, mut members: Vec<NodeIdentity>) {
-        members.retain(|member| member.id != self.identity.id);
-        members.push(self.identity.clone());
-        members.sort();
-        members.dedup();
-        self.store.set_server_count(members.len());
-        self.members.send_if_modified(|current| {
-            let is_changed = **current != members;
-            if is_changed {
-                *current = members.into();
-            }
-            is_changed
-        });
+    pub fn get_listing(&self) -> &Listing {
+        &self.listing
     }
 
-    /// Applies a server's own announcement.
-    pub(crate) fn update_member(&self, identity: NodeIdentity, is_member: bool) {
-        let mut members = self.get_members().to_vec();
-        members.retain(|member| {
-            if is_member {
-                member.id != identity.id
-            } else {
-                *member != identity
-            }
-        });
-        members.extend(is_member.then_some(identity));
-        self.set_members(members);
-    }
-
-    /// Adopts the members that the bucket lists, and returns them.
-    async fn read_members(&self) -> Result<Vec<NodeIdentity>, StoreError> {
-        let known = self.get_members();
-        let entries = self.store.list(PREFIX, Priority::Commit).await?;
-        let listed: Vec<_> = entries
-            .iter()
-            .filter_map(|entry| parse_key(&entry.key))
+    pub fn apply_listing(&mut self, listing: Listing, now: Instant) {
+        let listed: BTreeSet<_> = (listing.iter())
+            .map(|(_, record)| record.identity.incarnation)
             .collect();
-        // A server that announced itself during the listing may be missing from it.
-        let joined = self
-            .get_members()
-            .to_vec()
-            .into_iter()
-            .filter(|member| known.binary_search(member).is_err());
-        self.set_members(joined.chain(listed.clone()).collect());
-        Ok(listed)
+        self.excluded.retain(|member| listed.contains(member));
+        self.standings
+            .retain(|_, (_, time)| now - *time < STANDING_TIMEOUT);
+        let verify = |member| (member, (Standing::Verified, now));
+        self.standings.extend(listed.into_iter().map(verify));
+        self.listing = listing;
     }
 
-    /// Returns up to `count` other members, in random order.
-    pub(crate) fn sample_peers(&self, count: usize) -> Vec<NodeIdentity> {
-        let mut peers = self.get_members().to_vec();
-        peers.retain(|member| *member != self.identity);
-        fastrand::shuffle(&mut peers);
-        peers.truncate(count);
-        peers
+    pub fn get_standing(&self, sender: u64) -> Standing {
+        (self.standings.get(&sender)).map_or(Standing::Unknown, |(standing, _)| *standing)
     }
 
-    async fn notify_members(&self, request: Request) {
-        let peers = self.sample_peers(NOTIFIED_MEMBER_COUNT);
-        join_all(peers.iter().map(|peer| {
-            tokio::time::timeout(FAILURE_SILENCE, self.peers.call(peer, request.clone()))
-        }))
-        .await;
+    /// Decides the standing of a sender whose message arrived before the last listing began.
+    pub fn decide_standing(&mut self, sender: u64, now: Instant) -> Standing {
+        let entry = self.standings.entry(sender);
+        entry.or_insert((Standing::Foreign, now)).0
     }
 
-    /// Registers this server, in place of its earlier incarnations.
-    pub(crate) async fn join_cluster(&self) -> Result<(), StoreError> {
-        self.store
-            .put(
-                &format_key(&self.identity),
-                Default::default(),
-                Priority::Commit,
-            )
-            .await?;
-        let members = self.read_members().await?;
-        let earlier = members
-            .iter()
-            .filter(|member| member.id == self.identity.id && **member != self.identity);
-        self.store
-            .delete(
-                &earlier.map(format_key).collect::<Vec<_>>(),
-                Priority::Commit,
-            )
-            .await?;
-        self.notify_members(Request::Join(self.identity.clone()))
-            .await;
-        Ok(())
+    pub fn is_excluded(&self, member: u64) -> bool {
+        self.excluded.contains(&member)
     }
 
-    pub(crate) async fn leave_cluster(&self) -> Result<(), StoreError> {
-        self.notify_members(Request::Leave(self.identity.clone()))
-            .await;
-        self.store
-            .delete(&[format_key(&self.identity)], Priority::Commit)
-            .await
-    }
-
-    async fn refresh_members(&self) -> Result<(), StoreError> {
-        if !self.read_members().await?.contains(&self.identity) && !self.is_draining() {
-            return self.join_cluster().await;
+    /// Returns whether that changed anything.
+    pub fn set_excluded(&mut self, member: u64, is_excluded: bool) -> bool {
+        match is_excluded {
+            true => self.excluded.insert(member),
+            false => self.excluded.remove(&member),
         }
-        self.peers.forget_idle_peers(4 * MEMBER_EXPIRY_TIMEOUT);
-        // One member a round, since to a server that is cut off from its peers all of them seem
-        // down. One that is alive after all registers again.
-        let is_expired =
-            |peer: &NodeIdentity| self.peers.get_failure_duration(peer) > MEMBER_EXPIRY_TIMEOUT;
-        if let Some(peer) = self.sample_peers(usize::MAX).into_iter().find(is_expired) {
-            self.store
-                .delete(&[format_key(&peer)], Priority::Upkeep)
-                .await?;
-        }
-        Ok(())
     }
 
-    pub(crate) async fn run_membership(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(REFRESH_INTERVAL.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
-            if let Err(error) = self.refresh_members().await {
-                tracing::warn!(%error, "cannot read the membership");
-            }
+    /// Returns the members in order, this server included.
+    pub fn list_members(&self) -> Vec<NodeIdentity> {
+        let mut members: Vec<_> = (self.listing.iter())
+            .filter(|(_, record)| record.versions != VersionRange::UNNEGOTIATED)
+            .map(|(_, record)| &record.identity)
+            .filter(|member| member.id != self.identity.id && !self.is_excluded(member.incarnation))
+            .chain([&self.identity])
+            .cloned()
+            .collect();
+        members.sort();
+        members
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_identity(id: &str, incarnation: u64) -> NodeIdentity {
+        NodeIdentity {
+            id: id.to_owned(),
+            incarnation,
+            rack: "r".to_owned(),
+            address: "h:1".to_owned(),
+        }
+    }
+
+    fn create_listing(identities: &[&NodeIdentity]) -> Listing {
+        let create_entry = |identity: &&NodeIdentity| {
+            let (identity, versions) = ((*identity).clone(), VersionRange::default());
+            let key = MemberRecord { identity, versions }.format_key();
+            (key.clone(), MemberRecord::parse_key(&key).unwrap())
+        };
+        identities.iter().map(create_entry).collect()
+    }
+
+    #[test]
+    fn keys_of_both_formats_are_parsed() {
+        let identity = create_identity("a", 1);
+        for (key, min, max) in [
+            ("nodes/a,1,AWEBAXIDaDox", 1, 1),
+            ("nodes/a,2,AWEBAXIDaDoxAgM", 2, 3),
+            ("nodes/a,2,AWEBAXIDaDoxAgME", 2, 3),
+        ] {
+            let (identity, versions) = (identity.clone(), VersionRange { min, max });
+            let expected = MemberRecord { identity, versions };
+            assert_eq!(MemberRecord::parse_key(key), Some(expected), "{key}");
+        }
+    }
+
+    #[test]
+    fn sender_is_foreign_until_listed_and_stays_verified_after_leaving() {
+        let (own, peer) = (create_identity("a", 1), create_identity("b", 2));
+        let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
+        assert_eq!(membership.get_standing(2), Standing::Unknown);
+        assert_eq!(membership.decide_standing(2, now), Standing::Foreign);
+
+        membership.apply_listing(create_listing(&[&own, &peer]), now);
+        assert_eq!(membership.decide_standing(2, now), Standing::Verified);
+        assert_eq!(membership.list_members(), [own.clone(), peer.clone()]);
+
+        // A listing that was in flight when the peer left must not bring it back.
+        membership.set_excluded(2, true);
+        for listed in [&[&own, &peer][..], &[&own]] {
+            membership.apply_listing(create_listing(listed), now);
+            assert_eq!(membership.list_members(), std::slice::from_ref(&own));
+            assert_eq!(membership.get_standing(2), Standing::Verified);
         }
     }
 }

@@ -141,9 +141,6 @@ pub(crate) enum TenantRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    Ping,
-    Join(NodeIdentity),
-    Leave(NodeIdentity),
     /// Asks for a request to be passed to a server that the sender cannot reach.
     Relay(NodeIdentity, TenantName, Box<TenantRequest>),
     DescribeNode,
@@ -163,7 +160,6 @@ impl TenantRequest {
 impl Request {
     pub fn get_lane(&self) -> Lane {
         match self {
-            Self::Ping => Lane::Control,
             Self::Tenant(_, request) if matches!(**request, TenantRequest::GrantLease { .. }) => {
                 Lane::Control
             }
@@ -177,8 +173,6 @@ pub(crate) enum Reply {
     Done,
     /// The receiver does not do this: it is draining, does not own the tenant, or grants no lease.
     Refused,
-    /// The receiver is a later incarnation than the one addressed.
-    WrongIncarnation,
     Failed(RequestError),
     /// The JSON encoding of a pipeline response.
     Response {
@@ -191,7 +185,6 @@ pub(crate) enum Reply {
     Interrupted,
     /// The read left stream state, which only an owner keeps.
     NeedsOwner,
-    Load(Load),
     Standby(StandbyReport),
     PageCount(u64),
     Tenants(Vec<TenantStatus>),

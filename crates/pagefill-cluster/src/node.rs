@@ -1,46 +1,46 @@
 //! The server: its shared state, its life cycle, and the dispatch of peer requests.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     fs::File,
     panic::AssertUnwindSafe,
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicU32},
     time::Duration,
 };
 
-use bytes::Bytes;
-use futures::{FutureExt, future::join_all};
+use futures::{FutureExt, TryFutureExt, future::join_all};
 use pagefill_format::{ClusterSettings, NodeIdentity, TenantName};
 use pagefill_storage::{StorageError, run_blocking};
 use pagefill_store::{Priority, Store, StoreError};
 use pagefill_volume::{BackgroundLimits, ResourceBudget, Volume};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Semaphore, SetOnce, watch},
     task::JoinHandle,
     time::Instant,
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ErrorKind, Failover, NodeOptions, RequestError, Transport,
+    ErrorKind, Failover, NodeOptions, RequestError, Transport, VersionError,
     leases::LeaseTable,
     message::{Reply, Request, TenantRequest},
     owner::Owner,
-    peers::{Peers, encode_message},
+    peers::Peers,
     placement::Load,
+    rebalancing::IncomingTenants,
+    registry::Registry,
     replica::Replica,
     routes::RouteTable,
     takeover::TakeoverCause,
     tcp::{TcpTransport, bind_listener},
+    wire::Message,
 };
 
 const MAX_REQUEST_COUNT: usize = 8192;
 /// A query that waits for a page occupies a thread. The runtime needs this many blocking threads, and some more.
 const MAX_SQL_THREAD_COUNT: usize = 768;
-/// A server whose workers have not measured its load for this long is stalled, and fails its pings.
-const MAX_LOAD_AGE: Duration = Duration::from_secs(10);
 const MAX_LARGE_COMPACTION_COUNT: usize = 2;
 /// After the handovers, peers have this long to learn the new routes from this server.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(200);
@@ -53,6 +53,19 @@ pub enum StartError {
     PeerListener {
         address: std::net::SocketAddr,
         cause: String,
+    },
+    #[error("--node-id {node_id} is in use by the running server at {address}")]
+    DuplicateNodeId { node_id: String, address: String },
+    #[error(
+        "servers {node_ids:?} are running an earlier release (protocol version 1) on this bucket, and cannot share a cluster with this one; stop all of them first"
+    )]
+    Version1Running { node_ids: BTreeSet<String> },
+    #[error(transparent)]
+    Version(#[from] VersionError),
+    #[error("object {key} is malformed: {cause}")]
+    MalformedObject {
+        key: &'static str,
+        cause: serde_json::Error,
     },
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -73,12 +86,17 @@ pub struct Node {
     pub(crate) directory_locks: Mutex<BTreeMap<TenantName, Weak<tokio::sync::Mutex<()>>>>,
     /// What pings report, and when it was measured.
     pub(crate) load: Mutex<(Load, Option<Instant>)>,
+    pub(crate) incoming_tenants: Mutex<IncomingTenants>,
+    pub(crate) write_version: AtomicU32,
+    /// Why this server had to leave the cluster.
+    pub(crate) eviction: SetOnce<Arc<StartError>>,
     /// The number of failovers to this server, and the latest of them.
     pub(crate) failovers: Mutex<(u64, VecDeque<Failover>)>,
     pub(crate) admission: Arc<Semaphore>,
     pub(crate) threads: Semaphore,
     pub(crate) large_compactions: Semaphore,
     pub(crate) background_limits: Arc<BackgroundLimits>,
+    pub(crate) joined: CancellationToken,
     pub(crate) draining: CancellationToken,
     pub(crate) stopping: CancellationToken,
     started_at: Instant,
@@ -158,9 +176,16 @@ impl Node {
             page_memory_bytes: options.page_memory.as_u64(),
             ..ResourceBudget::default()
         }));
+        let registry = Arc::new(Registry::new(store.clone(), identity.clone()));
         Ok(Arc::new_cyclic(|node| Self {
-            peers: Peers::new(identity.clone(), node.clone(), transport),
-            members: watch::Sender::new([identity.clone()].into()),
+            members: registry.members.clone(),
+            peers: Peers::new(
+                identity.clone(),
+                options.versions,
+                node.clone(),
+                transport,
+                registry,
+            ),
             identity,
             options,
             store,
@@ -170,11 +195,15 @@ impl Node {
             replicas: Mutex::default(),
             directory_locks: Mutex::default(),
             load: Mutex::default(),
+            incoming_tenants: Mutex::default(),
+            write_version: AtomicU32::default(),
+            eviction: SetOnce::new(),
             failovers: Mutex::default(),
             admission: Semaphore::new(MAX_REQUEST_COUNT).into(),
             threads: Semaphore::new(MAX_SQL_THREAD_COUNT),
             large_compactions: Semaphore::new(MAX_LARGE_COMPACTION_COUNT),
             background_limits,
+            joined: CancellationToken::new(),
             draining: CancellationToken::new(),
             stopping: CancellationToken::new(),
             started_at: Instant::now(),
@@ -190,8 +219,17 @@ impl Node {
             self.store.warm_connections(),
         );
         check?;
-        self.join_settings().await?;
-        tokio::try_join!(biased; self.renew_long_lease(), self.join_cluster())?;
+        let register = async {
+            tokio::try_join!(biased; self.register(), self.renew_long_lease().err_into())?;
+            Ok(self.join_settings().await?)
+        };
+        if let Err(error) = register.await {
+            self.deregister().await;
+            self.stopping.cancel();
+            return Err(error);
+        }
+        self.update_load();
+        self.joined.cancel();
         self.spawn(self.clone().run_long_lease());
         self.spawn(self.clone().run_membership());
         self.spawn(self.clone().run_route_sweeps());
@@ -200,6 +238,7 @@ impl Node {
         self.spawn(self.clone().run_cleanup());
         self.spawn(self.clone().run_sweeps());
         self.spawn(self.clone().run_settings_refresh());
+        self.notify_members(Message::Join).await;
         Ok(())
     }
 
@@ -208,9 +247,7 @@ impl Node {
         if let Err(error) = self.drain().await {
             tracing::warn!(%error, "not every tenant was handed over; the rest fail over");
         }
-        if let Err(error) = self.leave_cluster().await {
-            tracing::warn!(%error, "cannot remove this server's membership record");
-        }
+        self.deregister().await;
         tokio::time::sleep(SHUTDOWN_DELAY).await;
         join_all(
             self.list_replicas()
@@ -268,23 +305,6 @@ impl Node {
             .collect()
     }
 
-    /// Answers a message from another server's `Transport::call`.
-    pub async fn handle_message(self: &Arc<Self>, message: Bytes) -> Bytes {
-        encode_message(&match postcard::from_bytes::<(u64, Request)>(&message) {
-            Ok((incarnation, _)) if incarnation != self.identity.incarnation => {
-                Reply::WrongIncarnation
-            }
-            Ok((_, request)) => self
-                .clone()
-                .spawn_handler(request)
-                .await
-                .unwrap_or(Reply::Interrupted),
-            Err(error) => Reply::Failed(
-                ErrorKind::Internal.with_message(format!("a peer message is malformed: {error}")),
-            ),
-        })
-    }
-
     /// A handler is a task of its own, so that no caller can cancel it halfway.
     pub(crate) fn spawn_handler(self: Arc<Self>, request: Request) -> JoinHandle<Reply> {
         tokio::spawn(async move {
@@ -304,20 +324,6 @@ impl Node {
 
     async fn handle_request(self: &Arc<Self>, request: Request) -> Result<Reply, RequestError> {
         match request {
-            Request::Ping => {
-                let (load, measured_at) = *self.load.lock();
-                let is_stalled = measured_at.is_some_and(|time| time.elapsed() > MAX_LOAD_AGE);
-                return Ok(if is_stalled {
-                    Reply::Refused
-                } else {
-                    Reply::Load(Load {
-                        is_draining: self.is_draining(),
-                        ..load
-                    })
-                });
-            }
-            Request::Join(identity) => self.update_member(identity, true),
-            Request::Leave(identity) => self.update_member(identity, false),
             Request::Drain => self.drain().await?,
             Request::Relay(peer, tenant, request) => {
                 return Ok(self.peers.relay(&peer, request.address(&tenant)).await);

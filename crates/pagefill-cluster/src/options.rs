@@ -6,6 +6,8 @@ use pagefill_hrana::Limits;
 use pagefill_sqlite::DatabaseOptions;
 use pagefill_store::Tuning;
 
+use crate::VersionRange;
+
 /// A speed mechanism that can be turned off to measure what it gains. None affects correctness.
 /// `journal/round-trips.md` has the gain of each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -79,11 +81,11 @@ pub struct NodeOptions {
     )]
     pub snapshot_interval: Duration,
 
-    /// Time between moves of a tenant off an overloaded server; 0s turns them off
+    /// Time between checks of whether this server has less than its share of tenants; 0s turns them off
     #[arg(
         long,
         env = "PAGEFILL_REBALANCE_INTERVAL",
-        default_value = "2m",
+        default_value = "30s",
         value_name = "DURATION",
         value_parser = humantime::parse_duration
     )]
@@ -128,6 +130,10 @@ pub struct NodeOptions {
 
     #[command(flatten)]
     pub limits: Limits,
+
+    /// Tests of rolling upgrades set this, to run as an earlier or later release.
+    #[arg(skip)]
+    pub versions: VersionRange,
 }
 
 /// Parses HOST:PORT.

@@ -1,47 +1,44 @@
-//! Calls to other servers, and failure detection.
+//! Calls to other servers, and the pings that feed the `FailureDetector`.
 //!
-//! Detection is on demand: a peer is pinged only while something waits on it, so an idle cluster
-//! is nearly silent and a busy one notices a failure within a few milliseconds.
+//! Detection is on demand: a peer is pinged often only while something waits on it, so an idle
+//! cluster is nearly silent and a busy one notices a failure within a few milliseconds.
 
 use std::{
     collections::HashMap,
+    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select};
 use pagefill_format::NodeIdentity;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
+pub(crate) use crate::failure_detector::FAILURE_SILENCE;
 use crate::{
-    ErrorKind, Node,
+    ErrorKind, Node, RequestError, VersionRange,
+    failure_detector::{FailureDetector, PeerHealth},
     message::{Reply, Request},
-    placement::Load,
+    placement::{Candidate, Load, are_partners},
+    registry::Registry,
+    wire::{Header, Message, Rejection, Response, encode_message},
 };
 
 /// A reply that takes longer than this, and than a small part of the threshold, starts the pings.
 const FIRST_PING_DELAY: Duration = Duration::from_millis(1);
 /// The time between pings of a peer that something waits on, once it has answered one.
 const PING_INTERVAL: Duration = Duration::from_millis(20);
+/// The time between pings of a peer that is down, or whose rack may be.
 const DOWN_PING_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_SILENCE_TICK: Duration = Duration::from_millis(3);
 /// After this the peer's connections are closed, so that no call waits out TCP's retransmission backoff.
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// Silence after which a peer is avoided.
-pub(crate) const FAILURE_SILENCE: Duration = Duration::from_millis(400);
-
-/// On a quiet network, the silence after which an owner is replaced for the sake of a write.
-const MIN_TAKEOVER_SILENCE: Duration = Duration::from_millis(45);
-const MIN_SUSPICION_SILENCE: Duration = Duration::from_millis(4);
-const MAX_SUSPICION_SILENCE: Duration = Duration::from_millis(12);
-const MAX_JITTER: Duration = Duration::from_millis(250);
-const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
+pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Each lane has its own connection, so that pings and leases never queue behind large messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,67 +62,122 @@ pub trait Transport: Send + Sync {
     fn disconnect(&self, address: &str);
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Health {
-    /// How long the peer has left a ping unanswered. `Duration::MAX` once a ping has failed.
-    silence: Duration,
-    is_pinging: bool,
-    finished_ping_count: u64,
-    last_ping_start: Option<Instant>,
-    failing_since: Option<Instant>,
-    load: Load,
+#[derive(Default)]
+struct Detection {
+    detector: FailureDetector,
+    /// Copies of the detector's state, for the peers that something waits on.
+    watches: HashMap<u64, watch::Sender<PeerHealth>>,
 }
 
 pub(crate) struct Peers {
     identity: NodeIdentity,
+    versions: VersionRange,
     node: Weak<Node>,
     transport: Arc<dyn Transport>,
-    health: Mutex<HashMap<u64, watch::Sender<Health>>>,
-    /// The slowest recent ping that was answered, and when.
-    slowest_ping: Mutex<(Duration, Instant)>,
-    /// The moving mean of the round trips of answered pings.
-    mean_round_trip: Mutex<Duration>,
-}
-
-pub(crate) fn encode_message(message: &impl serde::Serialize) -> Bytes {
-    postcard::to_stdvec(message)
-        .expect("serializing to memory cannot fail")
-        .into()
+    pub registry: Arc<Registry>,
+    detection: Mutex<Detection>,
+    /// The protocol version of each incarnation that does not support this server's highest.
+    lower_versions: Mutex<HashMap<u64, u32>>,
 }
 
 impl Peers {
     pub fn new(
         identity: NodeIdentity,
+        versions: VersionRange,
         node: Weak<Node>,
         transport: Arc<dyn Transport>,
+        registry: Arc<Registry>,
     ) -> Arc<Self> {
         Arc::new(Self {
             identity,
+            versions,
             node,
             transport,
-            health: Mutex::default(),
-            slowest_ping: (Duration::ZERO, Instant::now()).into(),
-            mean_round_trip: Mutex::default(),
+            registry,
+            detection: Mutex::default(),
+            lower_versions: Mutex::default(),
         })
+    }
+
+    /// Sends `message` to another server, in the highest version that both support.
+    pub async fn exchange(
+        &self,
+        peer: &NodeIdentity,
+        message: &Message,
+        lane: Lane,
+    ) -> Result<Result<Response, Rejection>, CallError> {
+        let lower_version = self.lower_versions.lock().get(&peer.incarnation).copied();
+        let mut header = Header {
+            receiver_incarnation: peer.incarnation,
+            sender_incarnation: self.identity.incarnation,
+            version: lower_version.unwrap_or(self.versions.max),
+        };
+        loop {
+            let bytes = encode_message(&(header, message));
+            let bytes = self.transport.call(&peer.address, lane, bytes).await?;
+            let result = postcard::from_bytes(&bytes).map_err(|_| CallError::Lost)?;
+            match result {
+                Err(Rejection::UnsupportedVersion(supported))
+                    if let Some(version) = self.versions.negotiate(supported)
+                        && version < header.version =>
+                {
+                    header.version = version;
+                    self.lower_versions.lock().insert(peer.incarnation, version);
+                    continue;
+                }
+                Err(Rejection::OtherBucket) => {
+                    self.registry.set_excluded(peer.incarnation, true);
+                    self.update_health(peer, |detector, now| {
+                        detector.record_silence(peer.incarnation, Duration::MAX, now)
+                    });
+                }
+                _ => {}
+            }
+            return Ok(result);
+        }
+    }
+
+    /// Sends `message` to `peer`, which may be this server.
+    pub async fn send(&self, peer: &NodeIdentity, message: Message) -> Result<Response, CallError> {
+        let result = if *peer == self.identity {
+            let node = self.node.upgrade().ok_or(CallError::NotSent)?;
+            node.dispatch_message(peer.incarnation, message).await
+        } else {
+            let lane = match &message {
+                Message::Request(request) => request.get_lane(),
+                _ => Lane::Data,
+            };
+            self.exchange(peer, &message, lane).await?
+        };
+        result.map_err(|_| CallError::NotSent)
+    }
+
+    /// Like `send`, but gives up when the peer fails.
+    pub async fn send_live(
+        self: &Arc<Self>,
+        peer: &NodeIdentity,
+        message: Message,
+    ) -> Result<Response, RequestError> {
+        let response = tokio::select! {
+            biased;
+            response = self.send(peer, message) => response.ok(),
+            () = self.wait_for_failure(peer, 2 * FAILURE_SILENCE) => None,
+        };
+        match response {
+            Some(Response::Reply(Reply::Failed(error))) => Err(error),
+            Some(response) => Ok(response),
+            None => {
+                Err(ErrorKind::Unavailable
+                    .with_message(format!("server {} does not answer", peer.id)))
+            }
+        }
     }
 
     /// Calls `peer`, which may be this server. The peer finishes the request even if the call is dropped.
     pub async fn call(&self, peer: &NodeIdentity, request: Request) -> Result<Reply, CallError> {
-        if *peer == self.identity {
-            let node = self.node.upgrade().ok_or(CallError::NotSent)?;
-            return node
-                .spawn_handler(request)
-                .await
-                .map_err(|_| CallError::Lost);
-        }
-        let (lane, message) = (
-            request.get_lane(),
-            encode_message(&(peer.incarnation, request)),
-        );
-        match postcard::from_bytes(&self.transport.call(&peer.address, lane, message).await?) {
-            Ok(Reply::WrongIncarnation) => Err(CallError::NotSent),
-            Ok(reply) => Ok(reply),
-            Err(_) => Err(CallError::Lost),
+        match self.send(peer, Message::Request(request)).await? {
+            Response::Reply(reply) => Ok(reply),
+            _ => Err(CallError::Lost),
         }
     }
 
@@ -134,19 +186,11 @@ impl Peers {
         self: &Arc<Self>,
         peer: &NodeIdentity,
         request: Request,
-    ) -> Result<Reply, crate::RequestError> {
-        let reply = tokio::select! {
-            biased;
-            reply = self.call(peer, request) => reply.ok(),
-            () = self.wait_for_failure(peer, 2 * FAILURE_SILENCE) => None,
-        };
-        match reply {
-            Some(Reply::Failed(error)) => Err(error),
-            Some(reply) => Ok(reply),
-            None => {
-                Err(ErrorKind::Unavailable
-                    .with_message(format!("server {} does not answer", peer.id)))
-            }
+    ) -> Result<Reply, RequestError> {
+        match self.send_live(peer, Message::Request(request)).await? {
+            Response::Reply(reply) => Ok(reply),
+            response => Err(ErrorKind::Internal
+                .with_message(format!("unexpected response {response:?} from {}", peer.id))),
         }
     }
 
@@ -169,37 +213,53 @@ impl Peers {
         })
     }
 
-    fn get_health(&self, peer: &NodeIdentity) -> watch::Sender<Health> {
-        self.health
-            .lock()
-            .entry(peer.incarnation)
-            .or_default()
-            .clone()
+    fn get_health(&self, peer: &NodeIdentity) -> PeerHealth {
+        self.detection.lock().detector.get_health(peer.incarnation)
+    }
+
+    fn watch_health(&self, peer: &NodeIdentity) -> watch::Receiver<PeerHealth> {
+        let Detection { detector, watches } = &mut *self.detection.lock();
+        let create_watch = || watch::Sender::new(detector.get_health(peer.incarnation));
+        let watch = watches.entry(peer.incarnation).or_insert_with(create_watch);
+        watch.subscribe()
+    }
+
+    fn update_health<T>(
+        &self,
+        peer: &NodeIdentity,
+        update: impl FnOnce(&mut FailureDetector, Instant) -> T,
+    ) -> T {
+        let Detection { detector, watches } = &mut *self.detection.lock();
+        let result = update(detector, Instant::now());
+        if let Some(watch) = watches.get(&peer.incarnation) {
+            watch.send_replace(detector.get_health(peer.incarnation));
+        }
+        result
+    }
+
+    /// Returns what the last pings showed of each of `members`. It sends none.
+    pub fn list_candidates<'a>(&self, members: &'a [NodeIdentity]) -> Vec<Candidate<'a>> {
+        let detector = &self.detection.lock().detector;
+        let create_candidate = |identity: &'a NodeIdentity| {
+            let health = detector.get_health(identity.incarnation);
+            Candidate {
+                identity,
+                liveness: health.get_liveness(),
+                load: health.load,
+            }
+        };
+        members.iter().map(create_candidate).collect()
     }
 
     /// Returns the silence of `peer` as of its last ping.
     pub fn get_silence(&self, peer: &NodeIdentity) -> Duration {
-        // Nothing repeats a failed ping of this server, which would then never route to itself again.
-        if *peer == self.identity {
-            return Duration::ZERO;
-        }
-        self.health
-            .lock()
-            .get(&peer.incarnation)
-            .map_or(Duration::ZERO, |health| health.borrow().silence)
-    }
-
-    fn get_jitter(&self) -> Duration {
-        let (round_trip, time) = *self.slowest_ping.lock();
-        round_trip.mul_f64(0.5f64.powf(time.elapsed().div_duration_f64(JITTER_HALF_LIFE)))
+        self.get_health(peer).silence
     }
 
     /// Returns the silence after which a request also goes to the next server. For a read that
     /// costs only duplicate work, and a standby that is asked to take over waits for more itself.
     pub fn get_suspicion_silence(&self) -> Duration {
-        // Whole steps, so that a ping's first tick and its waiters agree although the mean moves.
-        let step_count = (3 * *self.mean_round_trip.lock()).div_duration_f64(MIN_SUSPICION_SILENCE);
-        (MIN_SUSPICION_SILENCE * (step_count as u32 + 1)).min(MAX_SUSPICION_SILENCE)
+        self.detection.lock().detector.get_suspicion_timeout()
     }
 
     pub async fn wait_for_suspicion(self: &Arc<Self>, peer: &NodeIdentity) {
@@ -209,61 +269,83 @@ impl Peers {
 
     /// Returns the addition to a silence threshold. It grows when live peers have been slow to answer.
     pub fn get_jitter_margin(&self) -> Duration {
-        3 * self.get_jitter()
+        (self.detection.lock().detector).get_jitter_margin(Instant::now())
     }
 
     /// Returns the silence that justifies a takeover.
     pub fn get_takeover_silence(&self) -> Duration {
-        MIN_TAKEOVER_SILENCE + self.get_jitter_margin()
+        (self.detection.lock().detector).get_takeover_timeout(Instant::now())
     }
 
     /// Returns for how long every ping of `peer` has failed.
     pub fn get_failure_duration(&self, peer: &NodeIdentity) -> Duration {
-        self.get_health(peer)
-            .borrow()
-            .failing_since
-            .map_or(Duration::ZERO, |since| since.elapsed())
+        (self.get_health(peer).failing_since).map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Forgets the peers that nothing has pinged for `age`.
     pub fn forget_idle_peers(&self, age: Duration) {
-        let is_recent = |health: &Health| {
-            health.is_pinging
-                || health
-                    .last_ping_start
-                    .is_none_or(|start| start.elapsed() < age)
-        };
-        self.health
-            .lock()
-            .retain(|_, health| health.receiver_count() > 0 || is_recent(&health.borrow()));
+        let Detection { detector, watches } = &mut *self.detection.lock();
+        watches.retain(|_, watch| watch.receiver_count() > 0);
+        detector.forget_idle_peers(age, Instant::now());
+        (self.lower_versions.lock()).retain(|peer, _| detector.get_health(*peer).load.is_some());
     }
 
     /// Starts a ping unless one is in flight, or one started less than `max_age` ago.
     pub fn start_ping(self: &Arc<Self>, peer: &NodeIdentity, max_age: Duration) {
-        let health = self.get_health(peer);
-        let mut is_due = false;
-        health.send_if_modified(|health| {
-            is_due = !health.is_pinging
-                && (health.last_ping_start).is_none_or(|start| start.elapsed() >= max_age);
-            if is_due {
-                (health.is_pinging, health.last_ping_start) = (true, Some(Instant::now()));
-            }
-            false
-        });
-        if is_due {
-            tokio::spawn(self.clone().run_ping(peer.clone(), health));
+        // Nothing would repeat a failed ping of this server, which would then never route to itself again.
+        if *peer != self.identity
+            && (self.detection.lock().detector).begin_ping(
+                peer.incarnation,
+                max_age,
+                Instant::now(),
+            )
+        {
+            tokio::spawn(self.clone().run_ping(peer.clone()));
         }
     }
 
-    async fn run_ping(self: Arc<Self>, peer: NodeIdentity, health: watch::Sender<Health>) {
-        let started_at = Instant::now();
-        let ping = async {
-            match self.call(&peer, Request::Ping).await {
-                // A connection can be lost while the peer lives; a new one tells.
-                Err(CallError::Lost) => self.call(&peer, Request::Ping).await,
-                result => result,
-            }
+    /// Pings on the control lane, and also on the data lane if that fails or is overdue.
+    ///
+    /// One lost packet stalls a connection for TCP's 200 ms, and the control thread of either
+    /// server may wait for a core. Neither is a failure of the peer.
+    async fn send_hedged_ping(&self, peer: &NodeIdentity) -> Option<Load> {
+        let ping = |lane| self.exchange(peer, &Message::Ping, lane);
+        let mut control = pin!(ping(Lane::Control));
+        let result = match timeout(self.get_suspicion_silence(), &mut control).await {
+            Ok(Ok(result)) => Ok(result),
+            // A connection can be lost while the peer lives; a new one tells.
+            Ok(Err(_)) => ping(Lane::Control).await,
+            Err(_) => match select(control, pin!(ping(Lane::Data))).await {
+                Either::Left((Ok(result), _)) | Either::Right((Ok(result), _)) => Ok(result),
+                Either::Left((_, other)) | Either::Right((_, other)) => match other.await {
+                    Err(CallError::Lost) => ping(Lane::Control).await,
+                    result => result,
+                },
+            },
         };
+        match result {
+            Ok(Ok(Response::Load(load))) => Some(load),
+            _ => None,
+        }
+    }
+
+    fn record_silence(self: &Arc<Self>, peer: &NodeIdentity, silence: Duration) {
+        if !self.update_health(peer, |detector, now| {
+            detector.record_silence(peer.incarnation, silence, now)
+        }) {
+            return;
+        }
+        self.registry.store.yield_background();
+        // If the whole rack is down, a failover must not name its other servers for the new group.
+        let members = self.registry.members.borrow().clone();
+        for member in members.iter().filter(|member| member.rack == peer.rack) {
+            if are_partners(&self.identity, member, members.len()) {
+                self.start_ping(member, DOWN_PING_INTERVAL);
+            }
+        }
+    }
+
+    async fn run_ping(self: Arc<Self>, peer: NodeIdentity) {
         // Silence is counted in ticks, so that a pause of this process does not count against the peer.
         let mut silence = Duration::ZERO;
         let count_silence = async {
@@ -274,38 +356,27 @@ impl Peers {
                 sleep(tick - Duration::from_millis(1)).await;
                 silence += tick;
                 tick = MIN_SILENCE_TICK.max(silence / 8);
-                health.send_modify(|health| health.silence = health.silence.max(silence));
+                self.record_silence(&peer, silence);
             }
             self.transport.disconnect(&peer.address);
         };
-
-        let reply =
-            tokio::select! { biased; reply = ping => reply.ok(), () = count_silence => None };
-        if reply.is_some() {
-            self.record_round_trip(started_at.elapsed(), silence);
+        let load = tokio::select! {
+            biased;
+            load = self.send_hedged_ping(&peer) => load,
+            () = count_silence => None,
+        };
+        match load {
+            // A peer that was taken for one of another bucket has found this server's record after all.
+            Some(load) if !load.is_draining => self.registry.set_excluded(peer.incarnation, false),
+            Some(_) => {}
+            None => self.record_silence(&peer, Duration::MAX),
         }
-        health.send_modify(|health| {
-            health.is_pinging = false;
-            health.finished_ping_count += 1;
-            match reply {
-                Some(Reply::Load(load)) => {
-                    (health.silence, health.failing_since, health.load) =
-                        (Duration::ZERO, None, load)
-                }
-                _ => {
-                    (health.silence, health.failing_since) =
-                        (Duration::MAX, health.failing_since.or(Some(Instant::now())))
-                }
+        self.update_health(&peer, |detector, now| {
+            if let Some(load) = load {
+                detector.record_reply(peer.incarnation, load, silence, now);
             }
+            detector.end_ping(peer.incarnation);
         });
-    }
-
-    fn record_round_trip(&self, round_trip: Duration, silence: Duration) {
-        let mut mean = self.mean_round_trip.lock();
-        *mean = (15 * *mean + round_trip.min(MAX_SUSPICION_SILENCE)) / 16;
-        if silence.min(MAX_JITTER) > self.get_jitter() {
-            *self.slowest_ping.lock() = (silence.min(MAX_JITTER), Instant::now());
-        }
     }
 
     /// Returns once `peer` has been silent for `threshold`, which its last ping may already show.
@@ -313,12 +384,12 @@ impl Peers {
         if *peer == self.identity {
             return std::future::pending().await;
         }
-        let mut health = self.get_health(peer).subscribe();
+        let mut health = self.watch_health(peer);
         let mut delay = FIRST_PING_DELAY.max(threshold / 16);
         loop {
             let started_at = Instant::now();
             let silence = health.wait_for(|health| health.silence >= threshold);
-            if tokio::time::timeout(delay, silence).await.is_ok() {
+            if timeout(delay, silence).await.is_ok() {
                 return self.start_ping(peer, DOWN_PING_INTERVAL);
             }
             // A ping that another waiter started meanwhile serves this one too.
@@ -339,29 +410,27 @@ impl Peers {
 
     /// Pings `peer` now. Returns its load, or `None` if the ping fails or meets `threshold` of silence.
     pub async fn probe(self: &Arc<Self>, peer: &NodeIdentity, threshold: Duration) -> Option<Load> {
-        let mut health = self.get_health(peer).subscribe();
-        let start_count = health.borrow().finished_ping_count;
+        if *peer == self.identity {
+            return self.node.upgrade()?.report_load();
+        }
+        let mut health = self.watch_health(peer);
+        let start = *health.borrow();
         self.start_ping(peer, Duration::ZERO);
-        let has_ended = |health: &Health| health.finished_ping_count > start_count;
+        let is_decided = |health: &PeerHealth| {
+            health.finished_ping_count != start.finished_ping_count
+                || (threshold..Duration::MAX).contains(&health.silence)
+        };
         let wait_for_ping = async {
-            let is_decided = |health: &Health| {
-                has_ended(health) || (threshold..Duration::MAX).contains(&health.silence)
-            };
-            health
-                .wait_for(is_decided)
-                .await
-                .ok()
-                .filter(|health| health.silence.is_zero())
-                .map(|health| health.load)
+            let health = *health.wait_for(is_decided).await.ok()?;
+            health.load.filter(|_| health.silence.is_zero())
         };
         // After a failed ping the silence no longer grows, so the threshold is timed here.
-        let was_down = self.get_silence(peer) == Duration::MAX;
-        match was_down {
-            true => tokio::time::timeout(threshold.min(MIN_TAKEOVER_SILENCE), wait_for_ping)
+        match start.silence {
+            Duration::MAX => timeout(threshold.min(self.get_takeover_silence()), wait_for_ping)
                 .await
                 .ok()
                 .flatten(),
-            false => wait_for_ping.await,
+            _ => wait_for_ping.await,
         }
     }
 }

@@ -1,46 +1,83 @@
 //! Placement decisions, as functions without I/O.
 //!
-//! No server plans for the fleet. Each ranks the members for a tenant in the same way, picks
-//! standbys by load among the first few, and sheds its own excess.
+//! No server plans for the fleet. Each picks the groups of its own tenants among its partners, and
+//! asks for tenants when it has spare disk space or less than its share.
+
+use std::collections::BTreeSet;
 
 use pagefill_format::{NodeIdentity, TenantName};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+
+use crate::Liveness;
 
 /// How many members are compared for a standby, and how many hold each tenant's route.
 pub const CHOICE_COUNT: usize = 3;
-/// A server sheds tenants while its cost exceeds the mean by this factor.
+/// A cell has from this many to twice this many servers, on average.
+const MIN_CELL_SIZE: usize = 8;
+/// A server above the mean cost by this factor gives tenants to any server below the mean.
 const OVERLOAD_RATIO: f64 = 1.2;
+/// A server below the mean cost by this factor takes tenants from any server above the mean.
+const UNDERLOAD_RATIO: f64 = 0.8;
 /// What a tenant costs regardless of its size, and what one request a second costs, in bytes.
 const TENANT_COST: u64 = 256 << 20;
 const REQUEST_RATE_COST: u64 = 32 << 20;
 
-/// What a server, or one tenant, carries.
+/// What a server, or one tenant, carries. A planned move counts as finished.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     pub is_draining: bool,
+    pub has_store_access: bool,
     pub owned_count: u64,
     pub owned_bytes: u64,
     pub requests_per_second: u64,
     pub standby_count: u64,
     /// The full size of the tenants for which the server is the standby.
     pub standby_bytes: u64,
+    /// What the fills of the owned tenants have yet to write.
+    pub missing_bytes: u64,
+    /// The disk space that fills may use, including that of files which are about to be trimmed.
+    pub available_bytes: u64,
 }
 
 impl Load {
     pub fn get_owned_cost(&self) -> u64 {
-        self.owned_bytes
-            + self.owned_count * TENANT_COST
-            + self.requests_per_second * REQUEST_RATE_COST
+        (self.owned_bytes)
+            .saturating_add(self.owned_count.saturating_mul(TENANT_COST))
+            .saturating_add(self.requests_per_second.saturating_mul(REQUEST_RATE_COST))
+    }
+
+    /// Returns the cost if the server inherited all the tenants for which it is the standby.
+    fn get_potential_cost(&self) -> u64 {
+        self.get_owned_cost() + self.standby_bytes + self.standby_count * TENANT_COST
+    }
+
+    /// Returns the disk space that is left once the fills are complete.
+    pub fn get_spare_bytes(&self) -> u64 {
+        self.available_bytes.saturating_sub(self.missing_bytes)
+    }
+
+    pub fn lacks_disk_space(&self) -> bool {
+        self.missing_bytes > self.available_bytes
+    }
+
+    pub fn accepts_tenants(&self) -> bool {
+        self.has_store_access && !self.is_draining
+    }
+
+    pub fn add_tenant(&mut self, tenant: Load) {
+        self.owned_count += tenant.owned_count;
+        self.owned_bytes += tenant.owned_bytes;
+        self.requests_per_second += tenant.requests_per_second;
+        self.missing_bytes += tenant.missing_bytes;
     }
 }
 
 /// Orders `members` for `tenant` by rendezvous hashing, with the second in another rack than the first.
 /// The first owns a tenant that has no owner, and the first `CHOICE_COUNT` know its route.
 pub fn rank_members<'a>(members: &'a [NodeIdentity], tenant: &TenantName) -> Vec<&'a NodeIdentity> {
-    let seed = xxh3_64(tenant.as_str().as_bytes());
     let mut ranked: Vec<_> = members.iter().collect();
-    ranked.sort_by_cached_key(|member| xxh3_64_with_seed(member.id.as_bytes(), seed));
+    ranked.sort_by_cached_key(|member| compute_rank(member, tenant));
     if let Some(index) = ranked
         .iter()
         .position(|member| member.rack != ranked[0].rack)
@@ -50,51 +87,168 @@ pub fn rank_members<'a>(members: &'a [NodeIdentity], tenant: &TenantName) -> Vec
     ranked
 }
 
-/// Returns the members that could be the standby of `owner`, those in other racks first.
-pub fn list_standby_candidates<'a>(
-    members: &'a [NodeIdentity],
-    tenant: &TenantName,
+fn compute_rank(member: &NodeIdentity, tenant: &TenantName) -> u64 {
+    xxh3_64_with_seed(member.id.as_bytes(), xxh3_64(tenant.as_str().as_bytes()))
+}
+
+/// Returns whether two servers share a cell. Groups are chosen within cells.
+///
+/// The fleet is divided into cells eight times, each by 16 bits of the hash of the node id. So a
+/// server has about 60 to 110 partners in a fleet of any size, and a change of membership leaves
+/// the other servers' partners as they are, unless the fleet's size crosses a power of two.
+pub fn are_partners(left: &NodeIdentity, right: &NodeIdentity, member_count: usize) -> bool {
+    let cell_bit_count = (member_count / MIN_CELL_SIZE).max(1).ilog2().min(16);
+    let difference = xxh3_128(left.id.as_bytes()) ^ xxh3_128(right.id.as_bytes());
+    (0..8).any(|division| (difference >> (16 * division)).trailing_zeros() >= cell_bit_count)
+}
+
+/// A member, and what its last ping showed.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate<'a> {
+    pub identity: &'a NodeIdentity,
+    pub liveness: Liveness,
+    /// `None` until it has answered a ping.
+    pub load: Option<Load>,
+}
+
+/// The members of a tenant's group other than its owner.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GroupPeers {
+    pub standby: Option<NodeIdentity>,
+    pub witness: Option<NodeIdentity>,
+}
+
+impl GroupPeers {
+    pub fn iter(&self) -> impl Iterator<Item = &NodeIdentity> {
+        self.standby.iter().chain(&self.witness)
+    }
+
+    /// Returns the numbers of racks and of servers in the group. More of either is better.
+    pub fn count_racks_and_servers(&self, owner: &NodeIdentity) -> (usize, usize) {
+        let members = || self.iter().chain([owner]);
+        let racks: BTreeSet<_> = members().map(|member| &member.rack).collect();
+        (racks.len(), members().count())
+    }
+}
+
+/// Fills the roles that are empty in `kept`, or whose server is dead, draining or no member.
+/// A role stays empty only if no other server is eligible.
+///
+/// The preferences, strongest first: not suspected; in a rack of its own; for the standby, with
+/// disk space to inherit the tenant; a partner of the other members; for the standby, least loaded
+/// of `CHOICE_COUNT`.
+pub fn choose_group(
     owner: &NodeIdentity,
-) -> [Vec<&'a NodeIdentity>; 2] {
-    let candidates = rank_members(members, tenant)
-        .into_iter()
-        .filter(|member| member.id != owner.id);
-    let (other_racks, same_rack) = candidates.partition(|member| member.rack != owner.rack);
-    [other_racks, same_rack]
-}
-
-/// Returns the candidate that would carry least if it inherited all the tenants that it stands by for.
-pub fn choose_standby<T>(candidates: impl IntoIterator<Item = (T, Load)>) -> Option<T> {
-    let get_cost =
-        |load: &Load| load.get_owned_cost() + load.standby_bytes + load.standby_count * TENANT_COST;
-    let candidates = candidates.into_iter().filter(|(_, load)| !load.is_draining);
-    candidates
-        .min_by_key(|(_, load)| get_cost(load))
-        .map(|(candidate, _)| candidate)
-}
-
-/// Returns the indexes of a tenant and of the sampled peer to move it to, if this server is overloaded.
-/// The move always narrows the gap between the two, so tenants do not move back and forth.
-pub fn choose_move(own: Load, tenants: &[Load], peers: &[Load]) -> Option<(usize, usize)> {
-    let peers = || {
-        peers
-            .iter()
-            .enumerate()
-            .filter(|(_, load)| !load.is_draining)
+    tenant: &TenantName,
+    tenant_bytes: u64,
+    kept: &GroupPeers,
+    candidates: &[Candidate],
+) -> GroupPeers {
+    let iter_usable = || {
+        candidates.iter().filter(|candidate| {
+            candidate.identity.id != owner.id
+                && candidate.liveness != Liveness::Dead
+                && candidate.load.is_none_or(|load| !load.is_draining)
+        })
     };
-    let mean_cost = (own.get_owned_cost()
-        + peers().map(|(_, load)| load.get_owned_cost()).sum::<u64>())
-        / (peers().count() as u64 + 1);
-    if own.get_owned_cost() as f64 <= mean_cost as f64 * OVERLOAD_RATIO {
+    let keep = |member: &Option<NodeIdentity>| {
+        let mut usable = iter_usable().map(|candidate| candidate.identity);
+        usable.find(|identity| Some(*identity) == member.as_ref())
+    };
+    let racks: BTreeSet<_> = (candidates.iter())
+        .map(|candidate| &candidate.identity.rack)
+        .collect();
+    // One rack's loss passes a server this fraction of the tenants for which it is the standby.
+    let other_rack_count = racks.len().saturating_sub(1).max(1) as u64;
+    let grade_disk_space = |load: Load| match load.get_spare_bytes().checked_sub(tenant_bytes) {
+        Some(spare_bytes) if spare_bytes >= load.standby_bytes / other_rack_count => 0,
+        Some(_) => 1,
+        None => 3,
+    };
+    let list_best = |other: Option<&NodeIdentity>, is_standby: bool| {
+        let grade = |candidate: &Candidate| {
+            let identity = candidate.identity;
+            (
+                candidate.liveness,
+                identity.rack == owner.rack,
+                other.is_some_and(|other| identity.rack == other.rack),
+                is_standby.then(|| candidate.load.map_or(2, grade_disk_space)),
+                !are_partners(identity, owner, candidates.len()),
+                other.is_some_and(|other| !are_partners(identity, other, candidates.len())),
+            )
+        };
+        let mut graded: Vec<_> = iter_usable()
+            .filter(|candidate| other.is_none_or(|other| other.id != candidate.identity.id))
+            .filter(|candidate| candidate.load.is_none_or(|load| load.has_store_access))
+            .map(|candidate| (grade(candidate), candidate))
+            .collect();
+        let best_grade = graded.iter().map(|(grade, _)| *grade).min();
+        graded.retain(|(grade, _)| Some(*grade) == best_grade);
+        graded.sort_by_cached_key(|(_, candidate)| compute_rank(candidate.identity, tenant));
+        graded.into_iter().map(|(_, candidate)| candidate)
+    };
+    let kept_witness = keep(&kept.witness).filter(|_| kept.witness != kept.standby);
+    let standby = keep(&kept.standby).or_else(|| {
+        let choices = list_best(kept_witness, true).take(CHOICE_COUNT);
+        let get_cost = |choice: &&Candidate| choice.load.unwrap_or_default().get_potential_cost();
+        choices.min_by_key(get_cost).map(|choice| choice.identity)
+    });
+    let witness = kept_witness.or_else(|| Some(list_best(standby, false).next()?.identity));
+    // A group of two has a standby, since a witness cannot answer reads.
+    GroupPeers {
+        standby: standby.or(witness).cloned(),
+        witness: standby.and(witness).cloned(),
+    }
+}
+
+/// Returns the mean cost of the servers of `loads` that accept tenants.
+pub fn compute_mean_cost(loads: impl IntoIterator<Item = Load>) -> u64 {
+    let loads = loads.into_iter().filter(Load::accepts_tenants);
+    let costs: Vec<_> = loads.map(|load| load.get_owned_cost()).collect();
+    costs.iter().sum::<u64>() / costs.len().max(1) as u64
+}
+
+/// Returns whether `source` should give `target` a tenant. With no `mean_cost`, only lack of disk space counts.
+pub fn is_move_due(source: Load, target: Load, mean_cost: Option<u64>) -> bool {
+    let is_imbalanced = |mean_cost: u64| {
+        let [source_ratio, target_ratio] =
+            [source, target].map(|load| load.get_owned_cost() as f64 / mean_cost as f64);
+        (source_ratio > OVERLOAD_RATIO && target_ratio < 1.0)
+            || (source_ratio > 1.0 && target_ratio < UNDERLOAD_RATIO)
+    };
+    target.accepts_tenants()
+        && target.get_spare_bytes() > 0
+        && (source.lacks_disk_space() || mean_cost.is_some_and(is_imbalanced))
+}
+
+/// Returns the index among `tenants` of the one that `source` gives to `target`.
+///
+/// The tenant fits on the target's disk. A move for balance also narrows the gap between the two
+/// servers, so tenants do not move back and forth.
+pub fn choose_move(
+    source: Load,
+    tenants: &[Load],
+    target: Load,
+    mean_cost: Option<u64>,
+) -> Option<usize> {
+    if !is_move_due(source, target, mean_cost) {
         return None;
     }
-    let (peer_index, peer) = peers().min_by_key(|(_, load)| load.get_owned_cost())?;
-    let max_cost = own.get_owned_cost().saturating_sub(peer.get_owned_cost()) / 2;
-    let movable = tenants
-        .iter()
-        .enumerate()
-        .filter(|(_, load)| load.get_owned_cost() <= max_cost);
-    movable
-        .max_by_key(|(_, load)| load.get_owned_cost())
-        .map(|(tenant_index, _)| (tenant_index, peer_index))
+    let tenants = tenants.iter().enumerate();
+    let fitting = tenants.filter(|(_, tenant)| tenant.owned_bytes <= target.get_spare_bytes());
+    let chosen = if source.lacks_disk_space() {
+        // A complete tenant moves only to free space for incomplete ones that fit nowhere else.
+        fitting.max_by_key(|(_, tenant)| (tenant.missing_bytes, tenant.owned_bytes))
+    } else {
+        let gap = (source.get_owned_cost()).saturating_sub(target.get_owned_cost());
+        // The target keeps a fifth of its space for growth and for tenants that it inherits.
+        let leaves_space = |tenant: &Load| {
+            target.get_spare_bytes() - tenant.owned_bytes
+                >= target.owned_bytes.saturating_add(tenant.owned_bytes) / 4
+        };
+        fitting
+            .filter(|(_, tenant)| tenant.get_owned_cost() <= gap / 2 && leaves_space(tenant))
+            .max_by_key(|(_, tenant)| (tenant.missing_bytes, tenant.get_owned_cost()))
+    };
+    chosen.map(|(index, _)| index)
 }

@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::join_all;
 use pagefill_format::{NodeIdentity, Position};
 use pagefill_storage::run_blocking;
 use pagefill_volume::HotPageBatch;
@@ -17,8 +16,7 @@ use crate::{
     Mechanism, Node,
     message::{Reply, StandbyReport, TenantRequest, Update},
     owner::Owner,
-    peers::FAILURE_SILENCE,
-    placement::{CHOICE_COUNT, choose_standby, list_standby_candidates},
+    placement::GroupPeers,
     replica::Replica,
 };
 
@@ -32,7 +30,6 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The standby hears from its owner at least this often.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 const STANDBY_FAILURE_SILENCE: Duration = Duration::from_secs(2);
-const CANDIDATE_SILENCE: Duration = Duration::from_millis(100);
 
 /// A standby that lags by more than this reads the records from the bucket.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -78,36 +75,10 @@ impl Replication {
 }
 
 impl Node {
-    /// Returns a live server for the standby: the least loaded of a few in other racks, or else one in this rack.
-    pub(crate) async fn find_standby(
-        &self,
-        replica: &Replica,
-        accepts_same_rack: bool,
-    ) -> Option<NodeIdentity> {
-        let members = self.get_members();
-        let tiers = list_standby_candidates(&members, &replica.tenant, &self.identity);
-        for mut candidates in tiers.into_iter().take(1 + usize::from(accepts_same_rack)) {
-            candidates.sort_by_cached_key(|candidate| {
-                self.peers.get_silence(candidate) >= FAILURE_SILENCE
-            });
-            for candidates in candidates.chunks(CHOICE_COUNT).take(CHOICE_COUNT) {
-                let probe = async |candidate: &&NodeIdentity| {
-                    Some((
-                        (*candidate).clone(),
-                        self.peers.probe(candidate, CANDIDATE_SILENCE).await?,
-                    ))
-                };
-                if let Some(standby) = choose_standby(
-                    join_all(candidates.iter().map(probe))
-                        .await
-                        .into_iter()
-                        .flatten(),
-                ) {
-                    return Some(standby);
-                }
-            }
-        }
-        None
+    /// Returns a live server for the standby.
+    pub(crate) async fn find_standby(&self, replica: &Replica) -> Option<NodeIdentity> {
+        let (tenant, kept) = (&replica.tenant, GroupPeers::default());
+        (self.find_group(tenant, replica.get_size(), &kept).await).standby
     }
 }
 
@@ -142,8 +113,23 @@ impl Owner {
         }
         match current {
             Some(current) if current.rack != node.identity.rack => Some(current),
-            Some(current) => node.find_standby(replica, false).await.or(Some(current)),
-            None => node.find_standby(replica, true).await,
+            Some(current) => {
+                let group = GroupPeers {
+                    standby: Some(current.clone()),
+                    witness: None,
+                };
+                let better = node
+                    .find_better_group(&replica.tenant, replica.get_size(), &group)
+                    .await;
+                let mut members = better.iter().flat_map(GroupPeers::iter);
+                Some(
+                    members
+                        .find(|member| member.rack != current.rack)
+                        .unwrap_or(&current)
+                        .clone(),
+                )
+            }
+            None => node.find_standby(replica).await,
         }
     }
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{ErrorKind, RequestError, peers::encode_message};
+use crate::{ErrorKind, RequestError, wire::encode_message};
 
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_STREAM_COUNT: usize = 256;

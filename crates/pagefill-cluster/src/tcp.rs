@@ -30,10 +30,10 @@ use tokio_util::{
     task::AbortOnDropHandle,
 };
 
-use crate::{CallError, Lane, Node, Transport};
+use crate::{CallError, Lane, Node, Transport, peers::PING_TIMEOUT};
 
-/// Names the version of the messages.
-const PROTOCOL: &[u8] = b"pagefill/1";
+/// Names the framing and the envelope. The version of the messages is negotiated inside it.
+const PROTOCOL: &[u8] = b"pagefill/2";
 const SERVER_NAME: &str = "pagefill";
 /// The DER that precedes the seed in an Ed25519 private key (RFC 8410).
 const ED25519_KEY_PREFIX: &[u8] =
@@ -113,6 +113,9 @@ async fn run_link(
     let connect = async {
         let mut stream = TcpStream::connect(&address).await?;
         configure_stream(&stream)?;
+        // Pings also use the data lane, so their timeout would never close a stuck control connection.
+        socket2::SockRef::from(&stream)
+            .set_tcp_user_timeout((lane == Lane::Control).then_some(PING_TIMEOUT))?;
         stream.write_u8(lane as u8).await?;
         connector
             .connect(

@@ -67,8 +67,10 @@ async fn run_cluster(directory: &std::path::Path) -> [usize; 2] {
     let send_mutation = async || {
         let (id, message) = fastrand::choice(&corpus).unwrap();
         let node = &nodes[id.parse::<usize>().unwrap()];
-        // The incarnation is kept, as a message for another one is dropped unread.
-        let body = postcard::take_from_bytes::<u64>(message).unwrap().1;
+        // The header is kept, as a message between other incarnations is dropped unread.
+        let body = postcard::take_from_bytes::<(u64, u64, u32)>(message)
+            .unwrap()
+            .1;
         let mut mutated = body.to_vec();
         mutate_bytes(&mut mutated);
         let message = [&message[..message.len() - body.len()], &mutated].concat();

@@ -110,6 +110,13 @@ impl BackgroundLimits {
         volumes
     }
 
+    /// Returns how many bytes fills may still write in `directory`; 0 if its disk does not answer.
+    pub fn measure_fill_space(directory: &Path) -> u64 {
+        measure_disk_space(directory).map_or(0, |(available_bytes, reserved_bytes)| {
+            available_bytes.saturating_sub(reserved_bytes)
+        })
+    }
+
     /// Fails if writing `byte_count` bytes in `directory` would leave too little for commits and misses.
     pub fn check_disk_space(directory: &Path, byte_count: u64) -> Result<(), VolumeError> {
         let (available_bytes, reserved_bytes) = measure_disk_space(directory)?;

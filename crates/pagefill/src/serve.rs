@@ -156,7 +156,10 @@ impl ServeArgs {
         );
         let server = tokio::spawn(listener.serve(router, state.clone()));
 
-        signals.receive().await;
+        let eviction = tokio::select! {
+            () = signals.receive() => None,
+            cause = node.wait_for_eviction() => Some(cause),
+        };
         tracing::info!("shutting down");
         // The listener outlives the handover, during which requests go to the new owners.
         let shut_down = async {
@@ -173,7 +176,7 @@ impl ServeArgs {
             }
         }
         tracing::info!("shut down");
-        Ok(())
+        eviction.map_or(Ok(()), |cause| Err(cause.into()))
     }
 }
 

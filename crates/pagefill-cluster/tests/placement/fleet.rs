@@ -1,14 +1,18 @@
 //! A fleet without I/O, which makes the servers' placement decisions with the servers' functions.
 
-use pagefill_cluster::placement::{
-    CHOICE_COUNT, Load, choose_move, choose_standby, list_standby_candidates, rank_members,
+use pagefill_cluster::{
+    Liveness,
+    placement::{
+        Candidate, GroupPeers, Load, choose_group, choose_move, compute_mean_cost, is_move_due,
+        rank_members,
+    },
 };
 use pagefill_format::{NodeIdentity, TenantName};
 
 pub const SERVER_COUNT: usize = 600;
 pub const RACK_COUNT: usize = 21;
 pub const TENANT_COUNT: usize = 40_000;
-const SAMPLED_PEER_COUNT: usize = 12;
+const DISK_BYTES: u64 = 400_000_000_000;
 const MEDIAN_BYTES: f64 = 1e9;
 const LOG_SIZE_DEVIATION: f64 = 1.0;
 const BUSIEST_REQUESTS_PER_SECOND: u64 = 1000;
@@ -18,6 +22,7 @@ pub struct Tenant {
     pub load: Load,
     pub owner: usize,
     pub standby: usize,
+    pub witness: usize,
 }
 
 /// A server's index is also its incarnation, and its rack is that index modulo `RACK_COUNT`.
@@ -71,12 +76,18 @@ impl Fleet {
         let mut fleet = Self {
             tenants: Vec::new(),
             members: (0..SERVER_COUNT).map(create_identity).collect(),
-            loads: vec![Load::default(); SERVER_COUNT],
+            loads: vec![
+                Load {
+                    has_store_access: true,
+                    available_bytes: DISK_BYTES,
+                    ..Load::default()
+                };
+                SERVER_COUNT
+            ],
         };
         for index in 0..TENANT_COUNT {
             let name: TenantName = format!("tenant-{seed}-{index}").parse().unwrap();
             let owner = rank_members(&fleet.members, &name)[0].incarnation as usize;
-            let standby = fleet.find_standby(&name, owner);
             let requests_per_second = BUSIEST_REQUESTS_PER_SECOND / (index as u64 + 1);
             let load = Load {
                 owned_count: 1,
@@ -84,11 +95,13 @@ impl Fleet {
                 requests_per_second,
                 ..Load::default()
             };
+            let [standby, witness] = fleet.find_group(&name, load, owner, [None, None]);
             fleet.tenants.push(Tenant {
                 name,
                 load,
                 owner,
                 standby,
+                witness,
             });
             fleet.account(index, 1);
         }
@@ -111,29 +124,52 @@ impl Fleet {
             &mut self.loads[owner].requests_per_second,
             load.requests_per_second,
         );
+        let available_bytes = &mut self.loads[owner].available_bytes;
+        *available_bytes = available_bytes.strict_add_signed(-sign * load.owned_bytes as i64);
         add(&mut self.loads[standby].standby_count, 1);
         add(&mut self.loads[standby].standby_bytes, load.owned_bytes);
     }
 
-    fn find_standby(&self, name: &TenantName, owner: usize) -> usize {
-        let [other_racks, _] =
-            list_standby_candidates(&self.members, name, &create_identity(owner));
-        let candidates = other_racks
+    fn find_group(
+        &self,
+        name: &TenantName,
+        load: Load,
+        owner: usize,
+        kept: [Option<usize>; 2],
+    ) -> [usize; 2] {
+        let candidates: Vec<_> = self
+            .members
             .iter()
-            .take(CHOICE_COUNT)
-            .map(|member| member.incarnation as usize);
-        choose_standby(candidates.map(|index| (index, self.loads[index]))).unwrap()
+            .map(|identity| Candidate {
+                identity,
+                liveness: Liveness::Alive,
+                load: Some(self.loads[identity.incarnation as usize]),
+            })
+            .collect();
+        let [standby, witness] = kept.map(|member| member.map(create_identity));
+        let (owner, kept) = (create_identity(owner), GroupPeers { standby, witness });
+        let group = choose_group(&owner, name, load.owned_bytes, &kept, &candidates);
+        [group.standby, group.witness].map(|member| member.unwrap().incarnation as usize)
     }
 
-    /// Makes `owner` the tenant's owner, which then chooses a standby.
-    fn assign(&mut self, tenant_index: usize, owner: usize) {
+    /// Makes `owner` the tenant's owner, which then fills the roles that are not in `kept`.
+    fn assign(&mut self, tenant_index: usize, owner: usize, kept: [Option<usize>; 2]) {
         self.account(tenant_index, -1);
-        let standby = self.find_standby(&self.tenants[tenant_index].name, owner);
-        (
-            self.tenants[tenant_index].owner,
-            self.tenants[tenant_index].standby,
-        ) = (owner, standby);
+        let Tenant { name, load, .. } = &self.tenants[tenant_index];
+        let [standby, witness] = self.find_group(name, *load, owner, kept);
+        let tenant = &mut self.tenants[tenant_index];
+        (tenant.owner, tenant.standby, tenant.witness) = (owner, standby, witness);
         self.account(tenant_index, 1);
+    }
+
+    /// Returns the most servers with which one server shares groups.
+    pub fn count_max_group_peers(&self) -> usize {
+        let mut peers = vec![std::collections::BTreeSet::new(); SERVER_COUNT];
+        for tenant in &self.tenants {
+            let group = [tenant.owner, tenant.standby, tenant.witness];
+            group.iter().for_each(|member| peers[*member].extend(group));
+        }
+        peers.iter().map(|peers| peers.len()).max().unwrap() - 1
     }
 
     /// Removes a rack. Returns what each survivor took over as a standby.
@@ -147,14 +183,15 @@ impl Fleet {
                 load,
                 owner,
                 standby,
+                witness,
                 ..
             } = self.tenants[index];
             if is_lost(owner) {
                 inheritances[standby].tenant_count += 1;
                 inheritances[standby].byte_count += load.owned_bytes;
-                self.assign(index, standby);
-            } else if is_lost(standby) {
-                self.assign(index, owner);
+                self.assign(index, standby, [None, Some(witness)]);
+            } else if is_lost(standby) || is_lost(witness) {
+                self.assign(index, owner, [Some(standby), Some(witness)]);
             }
         }
         self.members
@@ -168,44 +205,48 @@ impl Fleet {
         self.members = (0..SERVER_COUNT).map(create_identity).collect();
     }
 
-    /// Lets every server plan one move, all on the loads from before the round. Returns the moves.
-    fn plan_moves(&self) -> Vec<(usize, usize)> {
-        let mut owned = vec![Vec::new(); SERVER_COUNT];
-        for (index, tenant) in self.tenants.iter().enumerate() {
-            owned[tenant.owner].push(index);
-        }
-        let servers = || {
-            self.members
-                .iter()
-                .map(|member| member.incarnation as usize)
-        };
-        let plan_move = |server: usize| {
-            let peers = fastrand::choose_multiple(
-                servers().filter(|peer| *peer != server),
-                SAMPLED_PEER_COUNT,
-            );
-            let peer_loads: Vec<_> = peers.iter().map(|peer| self.loads[*peer]).collect();
-            let tenant_loads: Vec<_> = owned[server]
-                .iter()
-                .map(|index| self.tenants[*index].load)
-                .collect();
-            let (tenant_index, peer_index) =
-                choose_move(self.loads[server], &tenant_loads, &peer_loads)?;
-            Some((owned[server][tenant_index], peers[peer_index]))
-        };
-        servers().filter_map(plan_move).collect()
+    /// Lets `target` ask a source for a tenant, both chosen on `loads`. Returns the tenant's index.
+    fn request_tenant(&self, target: usize, loads: &[Load], mean_cost: u64) -> Option<usize> {
+        let sources = self
+            .members
+            .iter()
+            .map(|member| member.incarnation as usize);
+        let is_due =
+            |source: &usize| is_move_due(loads[*source], self.loads[target], Some(mean_cost));
+        let source = fastrand::choice(sources.filter(is_due).collect::<Vec<_>>())?;
+        let (indexes, tenant_loads): (Vec<_>, Vec<_>) = (self.tenants.iter().enumerate())
+            .filter(|(_, tenant)| tenant.owner == source)
+            .map(|(index, tenant)| (index, tenant.load))
+            .unzip();
+        choose_move(
+            self.loads[source],
+            &tenant_loads,
+            self.loads[target],
+            Some(mean_cost),
+        )
+        .map(|index| indexes[index])
     }
 
+    /// In a round each server asks for one tenant. It knows its peers' loads from before the round.
     pub fn rebalance(&mut self, round_count: usize) -> Rebalancing {
         let mut report = Rebalancing {
             round_count,
             ..Rebalancing::default()
         };
+        let servers: Vec<_> = self
+            .members
+            .iter()
+            .map(|member| member.incarnation as usize)
+            .collect();
         for _ in 0..round_count {
-            for (tenant_index, target) in self.plan_moves() {
-                report.move_count += 1;
-                report.moved_bytes += self.tenants[tenant_index].load.owned_bytes;
-                self.assign(tenant_index, target);
+            let loads = self.loads.clone();
+            let mean_cost = compute_mean_cost(servers.iter().map(|server| loads[*server]));
+            for target in &servers {
+                if let Some(tenant_index) = self.request_tenant(*target, &loads, mean_cost) {
+                    report.move_count += 1;
+                    report.moved_bytes += self.tenants[tenant_index].load.owned_bytes;
+                    self.assign(tenant_index, *target, [None, None]);
+                }
             }
         }
         report

@@ -5,19 +5,23 @@ mod fleet;
 use fleet::*;
 use pagefill_cluster::placement::Load;
 
-fn assert_standbys_are_in_other_racks(fleet: &Fleet) {
+fn assert_groups_span_three_racks(fleet: &Fleet) {
+    for tenant in &fleet.tenants {
+        let [a, b, c] =
+            [tenant.owner, tenant.standby, tenant.witness].map(|server| server % RACK_COUNT);
+        assert!(a != b && b != c && a != c, "racks {a}, {b} and {c}");
+    }
+    let peer_count = fleet.count_max_group_peers();
     assert!(
-        fleet
-            .tenants
-            .iter()
-            .all(|tenant| tenant.owner % RACK_COUNT != tenant.standby % RACK_COUNT)
+        peer_count <= 110,
+        "a server shares groups with {peer_count} others"
     );
 }
 
 #[test]
 fn fleet_stays_balanced_through_the_loss_and_return_of_a_rack() {
     let mut fleet = Fleet::generate(0);
-    assert_standbys_are_in_other_racks(&fleet);
+    assert_groups_span_three_racks(&fleet);
     let total_bytes: u64 = fleet
         .tenants
         .iter()
@@ -34,13 +38,13 @@ fn fleet_stays_balanced_through_the_loss_and_return_of_a_rack() {
             .iter()
             .all(|tenant| tenant.owner % RACK_COUNT != 0 && tenant.standby % RACK_COUNT != 0)
     );
-    assert_standbys_are_in_other_racks(&fleet);
+    assert_groups_span_three_racks(&fleet);
     let heir_count = inheritances
         .iter()
         .filter(|share| share.tenant_count > 0)
         .count();
     assert!(
-        heir_count > inheritances.len() * 9 / 10,
+        heir_count > inheritances.len() * 85 / 100,
         "{heir_count} survivors took a tenant"
     );
     assert!(
@@ -65,5 +69,5 @@ fn fleet_stays_balanced_through_the_loss_and_return_of_a_rack() {
         fleet.rebalance(100).move_count < 50,
         "moves do not die down"
     );
-    assert_standbys_are_in_other_racks(&fleet);
+    assert_groups_span_three_racks(&fleet);
 }

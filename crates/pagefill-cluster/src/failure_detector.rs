@@ -1,0 +1,183 @@
+//! What a server concludes about its peers from their pings. It performs no I/O and reads no clock.
+//!
+//! A wrong conclusion costs time and never a wrong answer.
+
+use std::{collections::HashMap, time::Duration};
+
+use tokio::time::Instant;
+
+use crate::placement::Load;
+
+/// The silence after which a peer is `Dead`.
+pub(crate) const FAILURE_SILENCE: Duration = Duration::from_millis(400);
+/// On a quiet network, the silence after which an owner is replaced for the sake of a write.
+const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(45);
+const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(4);
+const MAX_SUSPICION_TIMEOUT: Duration = Duration::from_millis(12);
+const MAX_JITTER: Duration = Duration::from_millis(250);
+const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Liveness {
+    /// No ping of the peer is overdue.
+    Alive,
+    Suspect,
+    /// The last ping failed, or has been unanswered for 400 ms. A later reply revives the peer.
+    Dead,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PeerHealth {
+    /// How long the peer has left a ping unanswered. `Duration::MAX` once a ping has failed.
+    pub silence: Duration,
+    pub finished_ping_count: u64,
+    /// What the peer last reported.
+    pub load: Option<Load>,
+    pub failing_since: Option<Instant>,
+    is_pinging: bool,
+    last_ping_start: Option<Instant>,
+    /// Whether the current silence or failure has been reported as a probable outage.
+    is_reported: bool,
+}
+
+impl PeerHealth {
+    pub fn get_liveness(&self) -> Liveness {
+        match self.silence {
+            Duration::ZERO => Liveness::Alive,
+            silence if silence < FAILURE_SILENCE => Liveness::Suspect,
+            _ => Liveness::Dead,
+        }
+    }
+}
+
+/// Peers are identified by incarnation.
+#[derive(Default)]
+pub(crate) struct FailureDetector {
+    peers: HashMap<u64, PeerHealth>,
+    /// The longest recent silence that ended in a reply, and when it ended.
+    longest_silence: Option<(Duration, Instant)>,
+    /// The moving mean of the round trips of answered pings.
+    mean_round_trip: Duration,
+}
+
+impl FailureDetector {
+    pub fn get_health(&self, peer: u64) -> PeerHealth {
+        self.peers.get(&peer).copied().unwrap_or_default()
+    }
+
+    fn get_jitter(&self, now: Instant) -> Duration {
+        self.longest_silence
+            .map_or(Duration::ZERO, |(silence, time)| {
+                silence.mul_f64(0.5f64.powf((now - time).div_duration_f64(JITTER_HALF_LIFE)))
+            })
+    }
+
+    /// Returns the addition to a timeout. It grows when live peers have been slow to answer.
+    pub fn get_jitter_margin(&self, now: Instant) -> Duration {
+        3 * self.get_jitter(now)
+    }
+
+    /// Returns the silence after which a peer is `Suspect`.
+    pub fn get_suspicion_timeout(&self) -> Duration {
+        // Whole steps, so that a ping's first tick and its waiters agree although the mean moves.
+        let step_count = (3 * self.mean_round_trip).div_duration_f64(MIN_SUSPICION_TIMEOUT);
+        (MIN_SUSPICION_TIMEOUT * (step_count as u32 + 1)).min(MAX_SUSPICION_TIMEOUT)
+    }
+
+    /// Returns the silence that justifies a takeover.
+    pub fn get_takeover_timeout(&self, now: Instant) -> Duration {
+        MIN_TAKEOVER_TIMEOUT + self.get_jitter_margin(now)
+    }
+
+    /// Returns whether to send a ping: none is in flight, and none started less than `max_age` ago.
+    pub fn begin_ping(&mut self, peer: u64, max_age: Duration, now: Instant) -> bool {
+        let health = self.peers.entry(peer).or_default();
+        let is_due = !health.is_pinging
+            && (health.last_ping_start).is_none_or(|start| now - start >= max_age);
+        if is_due {
+            (health.is_pinging, health.last_ping_start) = (true, Some(now));
+        }
+        is_due
+    }
+
+    /// Records that `peer` has been silent for `silence`, or has failed if that is `Duration::MAX`.
+    /// Returns true once for each outage, when the silence exceeds what jitter explains.
+    pub fn record_silence(&mut self, peer: u64, silence: Duration, now: Instant) -> bool {
+        let is_outage = silence >= MIN_SUSPICION_TIMEOUT + self.get_jitter_margin(now);
+        let health = self.peers.entry(peer).or_default();
+        health.silence = health.silence.max(silence);
+        if silence == Duration::MAX {
+            health.failing_since.get_or_insert(now);
+        }
+        is_outage && !std::mem::replace(&mut health.is_reported, true)
+    }
+
+    /// Records the reply to the ping in flight, which met `silence`.
+    pub fn record_reply(&mut self, peer: u64, load: Load, silence: Duration, now: Instant) {
+        if silence.min(MAX_JITTER) > self.get_jitter(now) {
+            self.longest_silence = Some((silence.min(MAX_JITTER), now));
+        }
+        let health = self.peers.entry(peer).or_default();
+        let round_trip = now - health.last_ping_start.unwrap_or(now);
+        self.mean_round_trip =
+            (15 * self.mean_round_trip + round_trip.min(MAX_SUSPICION_TIMEOUT)) / 16;
+        (health.silence, health.load) = (Duration::ZERO, Some(load));
+        (health.failing_since, health.is_reported) = (None, false);
+    }
+
+    pub fn end_ping(&mut self, peer: u64) {
+        let health = self.peers.entry(peer).or_default();
+        health.is_pinging = false;
+        health.finished_ping_count += 1;
+    }
+
+    /// Forgets the peers that were last pinged more than `age` ago.
+    pub fn forget_idle_peers(&mut self, age: Duration, now: Instant) {
+        self.peers.retain(|_, health| {
+            health.is_pinging || (health.last_ping_start).is_some_and(|start| now - start < age)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: u64 = 7;
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn peer_passes_through_suspect_and_dead_and_is_reported_once() {
+        let (mut detector, now) = (FailureDetector::default(), Instant::now());
+        assert_eq!(detector.get_health(PEER).get_liveness(), Liveness::Alive);
+        assert!(detector.begin_ping(PEER, Duration::ZERO, now));
+        assert!(!detector.begin_ping(PEER, Duration::ZERO, now));
+        for (silence, expected_liveness, is_report_expected) in [
+            (4 * MILLISECOND, Liveness::Suspect, true),
+            (399 * MILLISECOND, Liveness::Suspect, false),
+            (400 * MILLISECOND, Liveness::Dead, false),
+            (Duration::MAX, Liveness::Dead, false),
+            (4 * MILLISECOND, Liveness::Dead, false),
+        ] {
+            let is_reported = detector.record_silence(PEER, silence, now);
+            assert_eq!(is_reported, is_report_expected, "{silence:?}");
+            assert_eq!(detector.get_health(PEER).get_liveness(), expected_liveness);
+        }
+        assert_eq!(detector.get_health(PEER).failing_since, Some(now));
+
+        detector.record_reply(PEER, Load::default(), Duration::ZERO, now);
+        assert_eq!(detector.get_health(PEER).get_liveness(), Liveness::Alive);
+        assert_eq!(detector.get_health(PEER).failing_since, None);
+        assert!(detector.record_silence(PEER, Duration::MAX, now));
+    }
+
+    #[test]
+    fn late_reply_raises_the_takeover_timeout_until_it_decays() {
+        let (mut detector, now) = (FailureDetector::default(), Instant::now());
+        detector.record_reply(PEER, Load::default(), 40 * MILLISECOND, now);
+        assert_eq!(detector.get_takeover_timeout(now), 165 * MILLISECOND);
+        assert!(!detector.record_silence(PEER, 100 * MILLISECOND, now));
+        let later = now + JITTER_HALF_LIFE;
+        assert_eq!(detector.get_takeover_timeout(later), 105 * MILLISECOND);
+    }
+}

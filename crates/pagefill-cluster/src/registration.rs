@@ -1,0 +1,198 @@
+//! Joining and leaving the cluster, and the checks that a server must pass to be a member.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::future::{join_all, try_join_all};
+use pagefill_format::NodeIdentity;
+use pagefill_store::{Priority, StoreError};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Lane, Node, StartError, VersionRange,
+    membership::{Listing, MemberRecord},
+    peers::FAILURE_SILENCE,
+    placement::are_partners,
+    wire::{Message, Rejection},
+};
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// A joining or leaving server tells this many members at once. The rest find out from the bucket.
+const NOTIFIED_MEMBER_COUNT: usize = 32;
+const MEMBER_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// The record of a server of another bucket is deleted after this.
+const FOREIGN_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// An earlier incarnation that is silent for this long is taken for dead.
+const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A server of version 1 empties its revocation prefix every 0.8 s.
+const VERSION_1_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+
+impl Node {
+    pub(crate) fn get_members(&self) -> Arc<[NodeIdentity]> {
+        self.members.borrow().clone()
+    }
+
+    /// Returns up to `count` other members, in random order.
+    pub(crate) fn sample_peers(&self, count: usize) -> Vec<NodeIdentity> {
+        let mut peers = self.get_members().to_vec();
+        peers.retain(|member| *member != self.identity);
+        fastrand::shuffle(&mut peers);
+        peers.truncate(count);
+        peers
+    }
+
+    fn format_record_key(&self) -> String {
+        let (identity, versions) = (self.identity.clone(), self.options.versions);
+        MemberRecord { identity, versions }.format_key()
+    }
+
+    pub(crate) async fn notify_members(&self, message: Message) {
+        let peers = self.sample_peers(NOTIFIED_MEMBER_COUNT);
+        let notify = |peer| timeout(FAILURE_SILENCE, self.peers.send(peer, message.clone()));
+        join_all(peers.iter().map(notify)).await;
+    }
+
+    /// Fails if a server of version 1 is running on this bucket, and deletes the records of the others.
+    ///
+    /// Such a server cannot be called, and its record may be a copy from another bucket. So the
+    /// test is whether it deletes an object that it would list in its own bucket.
+    async fn check_version_1_servers(&self, listing: &Listing) -> Result<(), StartError> {
+        let (mut keys, mut probes) = (Vec::new(), Vec::new());
+        for (key, MemberRecord { identity, versions }) in listing {
+            if *versions == VersionRange::UNNEGOTIATED {
+                let (theirs, own) = (identity.incarnation, self.identity.incarnation);
+                keys.push(key.clone());
+                probes.push((identity, format!("revocations/{theirs:016x}/probe-{own}")));
+            }
+        }
+        let is_deleted = async |key: &str| {
+            (self.store.put(key, Default::default(), Priority::Commit)).await?;
+            sleep(VERSION_1_PROBE_TIMEOUT).await;
+            Ok::<_, StoreError>(self.store.get(key, Priority::Commit).await?.is_none())
+        };
+        let results = try_join_all(probes.iter().map(|(_, key)| is_deleted(key))).await?;
+        let node_ids: BTreeSet<_> = (probes.iter().zip(results))
+            .filter(|(_, is_running)| *is_running)
+            .map(|((identity, _), _)| identity.id.clone())
+            .collect();
+        keys.retain(|_| node_ids.is_empty());
+        keys.extend(probes.into_iter().map(|(_, key)| key));
+        self.store.delete(&keys, Priority::Commit).await?;
+        match node_ids.is_empty() {
+            true => Ok(()),
+            false => Err(StartError::Version1Running { node_ids }),
+        }
+    }
+
+    /// Fails if another incarnation of this node id serves this bucket, and deletes the records of the others.
+    async fn check_node_id(&self, listing: &Listing) -> Result<(), StartError> {
+        let others = listing.iter().filter(|(_, record)| {
+            record.identity.id == self.identity.id
+                && record.identity != self.identity
+                && record.versions != VersionRange::UNNEGOTIATED
+        });
+        let check = async |(key, record): &(String, MemberRecord)| {
+            let other = &record.identity;
+            let result = tokio::select! {
+                biased;
+                result = self.peers.exchange(other, &Message::Join, Lane::Data) => result.ok(),
+                () = self.peers.wait_for_failure(other, DUPLICATE_TIMEOUT) => None,
+            };
+            match result {
+                None | Some(Err(Rejection::WrongIncarnation | Rejection::OtherBucket)) => {
+                    Ok(key.clone())
+                }
+                Some(_) => Err(StartError::DuplicateNodeId {
+                    node_id: other.id.clone(),
+                    address: other.address.clone(),
+                }),
+            }
+        };
+        let keys = try_join_all(others.map(check)).await?;
+        Ok(self.store.delete(&keys, Priority::Commit).await?)
+    }
+
+    /// Writes this server's record, in place of those of its earlier incarnations.
+    /// After an error the caller deletes the record.
+    pub(crate) async fn register(&self) -> Result<(), StartError> {
+        let key = self.format_record_key();
+        (self.store.put(&key, Default::default(), Priority::Commit)).await?;
+        // The record precedes these reads, so of two conflicting servers at least one sees the other.
+        let listing = self.peers.registry.read_records().await?;
+        self.check_version_1_servers(&listing).await?;
+        tokio::try_join!(biased; self.join_write_version(), self.check_node_id(&listing))?;
+        Ok(())
+    }
+
+    pub(crate) async fn deregister(&self) {
+        self.draining.cancel();
+        self.notify_members(Message::Leave).await;
+        let keys = [self.format_record_key()];
+        if let Err(error) = self.store.delete(&keys, Priority::Commit).await {
+            tracing::warn!(%error, "cannot remove this server's membership record");
+        }
+    }
+
+    /// Deletes the records of servers of other buckets, and that of one dead server.
+    async fn expire_records(&self, mut listing: Listing) -> Result<(), StoreError> {
+        fastrand::shuffle(&mut listing);
+        let (mut keys, mut dead_key) = (Vec::new(), None);
+        for (key, MemberRecord { identity, versions }) in listing {
+            let failure_duration = self.peers.get_failure_duration(&identity);
+            if versions == VersionRange::UNNEGOTIATED {
+                tracing::error!(
+                    node_id = identity.id,
+                    "a server of protocol version 1 has registered in this bucket and cannot take part; stop it and upgrade it"
+                );
+                // It registers again for as long as it runs.
+                keys.push(key);
+            } else if self.peers.registry.is_excluded(identity.incarnation) {
+                self.peers.start_ping(&identity, Duration::ZERO);
+                keys.extend((failure_duration > FOREIGN_EXPIRY_TIMEOUT).then_some(key));
+            } else if failure_duration > MEMBER_EXPIRY_TIMEOUT {
+                // One a round, since to a server that is cut off from its peers all of them seem
+                // down. One that is alive after all registers again.
+                dead_key = Some(key);
+            }
+        }
+        keys.extend(dead_key);
+        self.store.delete(&keys, Priority::Commit).await
+    }
+
+    async fn refresh_membership(&self) -> Result<(), StartError> {
+        let members = self.get_members();
+        for member in members.iter() {
+            if are_partners(&self.identity, member, members.len()) {
+                self.peers.start_ping(member, REFRESH_INTERVAL / 2);
+            }
+        }
+        self.peers.forget_idle_peers(4 * MEMBER_EXPIRY_TIMEOUT);
+        let listing = self.peers.registry.read_records().await?;
+        if (listing.iter()).any(|(_, record)| record.identity == self.identity) {
+            self.raise_write_version(&listing).await?;
+            self.expire_records(listing).await?;
+        } else if !self.is_draining() {
+            self.register().await?;
+            self.notify_members(Message::Join).await;
+        }
+        Ok(())
+    }
+
+    /// Returns once this server can no longer be a member. It must then shut down.
+    pub async fn wait_for_eviction(&self) -> Arc<StartError> {
+        self.eviction.wait().await.clone()
+    }
+
+    pub(crate) async fn run_membership(self: Arc<Self>) {
+        loop {
+            sleep(REFRESH_INTERVAL.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
+            match self.refresh_membership().await {
+                Ok(()) => {}
+                Err(error @ (StartError::DuplicateNodeId { .. } | StartError::Version(_))) => {
+                    self.deregister().await;
+                    return drop(self.eviction.set(error.into()));
+                }
+                Err(error) => tracing::warn!(%error, "cannot refresh the membership"),
+            }
+        }
+    }
+}

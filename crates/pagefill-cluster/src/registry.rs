@@ -1,0 +1,102 @@
+//! Keeps a `Membership` current with the bucket.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefill_format::NodeIdentity;
+use pagefill_store::{Priority, Store, StoreError};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+
+use crate::{
+    membership::{Listing, MemberRecord, Membership, RECORD_PREFIX, Standing},
+    wire::Rejection,
+};
+
+/// How long a request waits for the bucket to show whether its sender is a member.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) struct Registry {
+    pub store: Store,
+    pub members: watch::Sender<Arc<[NodeIdentity]>>,
+    membership: Mutex<Membership>,
+    /// When the last successful listing began. It is locked during a listing.
+    listed_at: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl Registry {
+    pub fn new(store: Store, identity: NodeIdentity) -> Self {
+        Self {
+            store,
+            members: watch::Sender::new([identity.clone()].into()),
+            membership: Membership::new(identity).into(),
+            listed_at: Default::default(),
+        }
+    }
+
+    fn publish_members(&self, membership: &Membership) {
+        let members = membership.list_members();
+        self.store.set_server_count(members.len());
+        self.members.send_if_modified(|current| {
+            let is_changed = **current != members;
+            if is_changed {
+                *current = members.into();
+            }
+            is_changed
+        });
+    }
+
+    /// Returns the records as of a listing that began after this call. Concurrent calls share one.
+    pub async fn read_records(&self) -> Result<Listing, StoreError> {
+        let called_at = Instant::now();
+        let mut listed_at = self.listed_at.lock().await;
+        if listed_at.is_none_or(|time| time <= called_at) {
+            let started_at = Instant::now();
+            let entries = self.store.list(RECORD_PREFIX, Priority::Commit).await?;
+            let listing = entries.into_iter().filter_map(|entry| {
+                MemberRecord::parse_key(&entry.key).map(|record| (entry.key, record))
+            });
+            let mut membership = self.membership.lock();
+            membership.apply_listing(listing.collect(), Instant::now());
+            self.publish_members(&membership);
+            *listed_at = Some(started_at);
+        }
+        Ok(self.membership.lock().get_listing().clone())
+    }
+
+    pub fn get_standing(&self, sender: u64) -> Standing {
+        self.membership.lock().get_standing(sender)
+    }
+
+    /// Fails unless the bucket has the record of `sender`.
+    pub async fn verify_sender(&self, sender: u64) -> Result<(), Rejection> {
+        let Ok(Ok(_)) = timeout(VERIFICATION_TIMEOUT, self.read_records()).await else {
+            return Err(Rejection::Unverified);
+        };
+        let mut membership = self.membership.lock();
+        let was_unknown = membership.get_standing(sender) == Standing::Unknown;
+        let standing = membership.decide_standing(sender, Instant::now());
+        if was_unknown {
+            tracing::warn!(
+                incarnation = sender,
+                "refusing a peer that has the cluster key but no record in this bucket; it serves another bucket, such as a copy"
+            );
+        }
+        (standing == Standing::Verified)
+            .then_some(())
+            .ok_or(Rejection::OtherBucket)
+    }
+
+    pub fn is_excluded(&self, member: u64) -> bool {
+        self.membership.lock().is_excluded(member)
+    }
+
+    pub fn set_excluded(&self, member: u64, is_excluded: bool) {
+        let mut membership = self.membership.lock();
+        if membership.set_excluded(member, is_excluded) {
+            self.publish_members(&membership);
+        }
+    }
+}
