@@ -38,11 +38,15 @@ pub async fn run_with_limit<I: IntoIterator, T, F: Future<Output = Result<T>>>(
     items: I,
     operation: impl FnMut(I::Item) -> F,
 ) -> Result<Vec<T>> {
-    stream::iter(items)
-        .map(operation)
-        .buffered(limit)
+    // Unordered, so that one slow operation does not hold back the start of the others.
+    let operations = items.into_iter().map(operation).enumerate();
+    let mut results: Vec<_> = stream::iter(operations)
+        .map(async |(index, operation)| anyhow::Ok((index, operation.await?)))
+        .buffer_unordered(limit)
         .try_collect()
-        .await
+        .await?;
+    results.sort_unstable_by_key(|entry| entry.0);
+    Ok(results.into_iter().map(|entry| entry.1).collect())
 }
 
 /// Repeats an untimed, idempotent step, so that one refusal does not end a long preparation.

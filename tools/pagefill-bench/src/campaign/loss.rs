@@ -429,8 +429,11 @@ impl Measurement<'_> {
                 );
             }
         }
-        sleep_until(self.get_end_time()).await;
-        survivors.run_action(&incomplete, "fill/pause").await?;
+        let mut losses = self.client.arguments.losses.iter();
+        if losses.any(|loss| loss.start >= self.loss.end) {
+            sleep_until(self.get_end_time()).await;
+            survivors.run_action(&incomplete, "fill/pause").await?;
+        }
         Ok(report)
     }
 }
