@@ -43,6 +43,12 @@ impl Session {
         })
     }
 
+    /// Replaces `PRAGMA data_version`, whose values mean nothing across pooled connections.
+    /// `get_version` identifies the state that the connection has last read.
+    pub fn set_data_version_source(&mut self, get_version: Box<dyn Fn() -> u64 + Send>) {
+        self.executor.get_data_version = Some(get_version);
+    }
+
     /// Executes every request, also after one has failed.
     pub fn execute(&mut self, requests: &[StreamRequest], access: Access) -> Vec<StreamResult> {
         self.executor.access = access;

@@ -39,6 +39,7 @@ pub(crate) struct Executor {
     pub counter_offsets: Arc<Mutex<CounterOffsets>>,
     pub limits: Limits,
     pub access: Access,
+    pub get_data_version: Option<Box<dyn Fn() -> u64 + Send>>,
     pub transaction: TransactionState,
     pub request: RequestState,
     /// Whether the last statement failed with [`FileFailure::StaleSnapshot`].
@@ -63,6 +64,7 @@ impl Executor {
             sandbox,
             limits,
             access: Access::ReadOnly,
+            get_data_version: None,
             transaction: TransactionState::default(),
             request: RequestState::default(),
             is_snapshot_stale: Cell::new(false),
@@ -145,7 +147,14 @@ impl Executor {
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<(), Error> {
-        if sql.len() > MAX_CACHED_SQL_BYTES || matches!(kind, StatementKind::Pragma { .. }) {
+        if let (StatementKind::Pragma { name, .. }, Some(get_version)) =
+            (kind, &self.get_data_version)
+            && name.eq_ignore_ascii_case("data_version")
+        {
+            self.refresh_schema()?;
+            let sql = format!("SELECT {} AS data_version", get_version());
+            self.step_statement(&mut self.connection.prepare(&sql)?, &sql, stmt, sink)
+        } else if sql.len() > MAX_CACHED_SQL_BYTES || matches!(kind, StatementKind::Pragma { .. }) {
             let mut statement = self.prepare_with_retry(|| self.connection.prepare(sql))?;
             self.step_statement(&mut statement, sql, stmt, sink)
         } else {

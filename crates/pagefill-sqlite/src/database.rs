@@ -76,6 +76,8 @@ pub struct Execution {
     /// Consecutive changes, which the caller must submit to the log before it drops `write_guard`.
     pub changes: Vec<Arc<Change>>,
     pub write_guard: Option<WriteGuard>,
+    /// The newest commit that changed anything the request or its open transaction used. Where
+    /// that commit is already in the bucket, this may be any txid that is.
     pub dependency_txid: Txid,
     /// The volume or its owner changed under the request, so its results are not to be used.
     pub is_expired: bool,
@@ -150,7 +152,12 @@ impl Database {
             Session::new(connection, self.options.limits.clone(), take_failure)
         });
         match session {
-            Ok(session) => Ok(Connection { session, file }),
+            Ok(mut session) => {
+                let shared = file.clone();
+                let get_version = move || shared.lock().dependency.reveal_snapshot_txid().get();
+                session.set_data_version_source(Box::new(get_version));
+                Ok(Connection { session, file })
+            }
             Err(error) => Err(file
                 .lock()
                 .last_error
@@ -195,7 +202,7 @@ impl Database {
             file.misses = self.create_miss_resolver(Some(workload.clone()));
             file.write_access = write_access;
             file.write_guard = file.write_guard.take().or(write_guard);
-            file.take_failure();
+            file.start_request();
         }
         let results = connection.session.execute(&workload.requests, access);
         let depends_on_allocation = connection.session.depends_on_allocation();
@@ -208,12 +215,7 @@ impl Database {
             } else {
                 file.write_guard.take()
             },
-            // Every commit changes the counters in the header, which few statements can reveal.
-            dependency_txid: file.dependency_txid.max(if depends_on_allocation {
-                file.snapshot_txid
-            } else {
-                Txid::ZERO
-            }),
+            dependency_txid: file.dependency.finish_request(depends_on_allocation),
             is_expired: file.is_expired,
             misses: std::mem::replace(&mut file.misses, self.create_miss_resolver(None)).statistics,
         }

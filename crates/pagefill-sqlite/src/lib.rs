@@ -5,6 +5,7 @@
 //! volume as one change. So readers never block the writer, and there is no WAL to capture.
 
 mod database;
+mod dependency;
 mod heap;
 mod live_file;
 mod miss;

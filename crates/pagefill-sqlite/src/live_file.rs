@@ -2,16 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefill_format::{PageNumber, Txid};
+use pagefill_format::PageNumber;
 use pagefill_hrana::FileFailure;
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Volume, VolumeError};
 
 use crate::{
     FileError, WriteAccess, WriteGuard,
+    dependency::Dependency,
     miss::MissResolver,
     transaction::{Transaction, require_transaction},
-    vfs::DatabaseFile,
+    vfs::{DatabaseFile, invalidate_page_cache},
 };
 
 pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
@@ -32,9 +33,9 @@ pub(crate) struct LiveFile {
     pub write_guard: Option<WriteGuard>,
     changes: Vec<Arc<Change>>,
     change_page_count: u64,
-    /// The newest txid whose effects this connection has seen, in its caches or otherwise.
-    pub dependency_txid: Txid,
-    pub snapshot_txid: Txid,
+    pub dependency: Dependency,
+    /// Whether SQLite may use the pages that it cached before the current transaction.
+    keeps_page_cache: bool,
     pub last_error: Option<FileError>,
     /// Set from a failed read until the session has taken `last_error`, which is then its cause.
     has_failed_read: bool,
@@ -56,12 +57,17 @@ impl LiveFile {
             write_guard: None,
             changes: Vec::new(),
             change_page_count: 0,
-            dependency_txid: Txid::ZERO,
-            snapshot_txid: Txid::ZERO,
+            dependency: Dependency::default(),
+            keeps_page_cache: false,
             last_error: None,
             has_failed_read: false,
             is_expired: false,
         }
+    }
+
+    pub fn start_request(&mut self) {
+        self.take_failure();
+        self.dependency.start_request(self.transaction.is_some());
     }
 
     pub fn take_changes(&mut self) -> Vec<Arc<Change>> {
@@ -92,7 +98,7 @@ impl DatabaseFile for LiveFile {
         if transaction.snapshot.generation != self.generation {
             return Err(VolumeError::SnapshotExpired.into());
         }
-        self.snapshot_txid = transaction.snapshot.txid;
+        self.keeps_page_cache = self.dependency.start_transaction(&transaction.snapshot);
         self.transaction = Some(transaction);
         Ok(())
     }
@@ -111,8 +117,10 @@ impl DatabaseFile for LiveFile {
                 .snapshot
                 .is_newest()
         {
+            self.dependency.conflict_txid = self.volume.begin_snapshot().txid;
             return Err(FileError::StaleSnapshot);
         }
+        self.dependency.conflict_txid = Default::default();
         self.is_writing = true;
         Ok(())
     }
@@ -120,6 +128,9 @@ impl DatabaseFile for LiveFile {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
         // `integrity_check` would wait out the timeout of every missing page.
         self.check_reads()?;
+        if !self.keeps_page_cache && invalidate_page_cache(offset, buffer) {
+            return Ok(true);
+        }
         // SQLite reads the header once without a lock, to learn the page size.
         let mut unlocked = None;
         let transaction = match &self.transaction {
@@ -134,7 +145,7 @@ impl DatabaseFile for LiveFile {
                     None => self.misses.fetch_page(page_number)?,
                 }
             };
-            self.dependency_txid = self.dependency_txid.max(txid);
+            self.dependency.record_read(page_number, txid);
             if page_number > 1 && self.hot_pages.len() < MAX_HOT_PAGES_PER_TRANSACTION {
                 self.hot_pages.push(page_number);
             }
@@ -177,11 +188,12 @@ impl DatabaseFile for LiveFile {
             std::mem::take(&mut transaction.written_pages),
             transaction.page_count,
         )?;
-        self.dependency_txid = change.txid;
         self.change_page_count += change.pages.len() as u64;
+        let txid = change.txid;
         self.changes.push(change);
         // Nothing may fail from here on: SQLite would report that the commit was not applied.
-        self.transaction = Some(Transaction::begin(&self.volume));
+        let transaction = self.transaction.insert(Transaction::begin(&self.volume));
+        self.dependency.record_commit(txid, &transaction.snapshot);
         Ok(())
     }
 

@@ -15,6 +15,8 @@ use crate::{
 /// Bytes of page 1 that change without changing any query's result: the change counter, the page
 /// count and the freelist, and then the two version fields.
 const HEADER_COUNTER_RANGES: [std::ops::Range<usize>; 2] = [24..40, 92..100];
+/// The page count and the freelist's head and length, in page 1.
+const ALLOCATION_RANGE: std::ops::Range<usize> = 28..40;
 
 /// The pages that one or more transactions wrote.
 #[derive(Debug)]
@@ -39,7 +41,12 @@ pub struct Snapshot {
     pub page_count: u32,
     /// Together with `txid`, identifies the state: a txid is reused once its change was discarded.
     pub generation: u64,
-    header_txid: Txid,
+    /// The txid on which page 1 depends, apart from its counters.
+    pub header_txid: Txid,
+    /// The txid on which the database size and the freelist's head and length depend.
+    pub allocation_txid: Txid,
+    /// A txid that was already in the bucket when the snapshot began.
+    pub durable_txid: Txid,
 }
 
 impl Volume {
@@ -58,6 +65,8 @@ impl Volume {
             page_count,
             generation: state.generation,
             header_txid: state.header_txid,
+            allocation_txid: state.allocation_txid,
+            durable_txid: state.get_durable_txid(),
         }
     }
 
@@ -206,9 +215,16 @@ impl Snapshot {
     ) -> Result<(), VolumeError> {
         let mut old_header = vec![0; self.volume.page_size.get()];
         let is_header_known = self.read_page(1, &mut old_header)?.is_some();
-        let changes_header = change.pages.first().is_some_and(|(page_number, header)| {
-            *page_number == 1 && !(is_header_known && has_same_header(&old_header, header))
-        });
+        let header = change
+            .pages
+            .first()
+            .filter(|(page_number, _)| *page_number == 1);
+        let changes_header = header
+            .is_some_and(|(_, header)| !(is_header_known && has_same_header(&old_header, header)));
+        let changes_allocation = change.page_count != self.page_count
+            || header.is_some_and(|(_, header)| {
+                !is_header_known || header[ALLOCATION_RANGE] != old_header[ALLOCATION_RANGE]
+            });
 
         let mut state = self.volume.state.write();
         self.check_validity(&state)?;
@@ -219,6 +235,9 @@ impl Snapshot {
         }
         if changes_header {
             state.header_txid = change.txid;
+        }
+        if changes_allocation {
+            state.allocation_txid = change.txid;
         }
         let txids = self.txid + 1..=change.txid;
         (state.announcements).extend(announced_epoch.map(|epoch| Announcement { txids, epoch }));

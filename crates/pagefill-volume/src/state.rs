@@ -84,6 +84,8 @@ pub(crate) struct State {
     versions: HashMap<PageNumber, VecDeque<(Txid, Bytes)>>,
     /// The last txid that changed more of page 1 than its counters.
     pub header_txid: Txid,
+    /// The last txid that changed the page count or the freelist's head or length.
+    pub allocation_txid: Txid,
     /// The number of snapshots at each txid.
     pub readers: Mutex<BTreeMap<Txid, usize>>,
     pub min_readable_txid: Txid,
@@ -105,6 +107,7 @@ impl State {
             announcements: VecDeque::new(),
             versions: HashMap::new(),
             header_txid: Txid::ZERO,
+            allocation_txid: Txid::ZERO,
             readers: Mutex::default(),
             min_readable_txid: Txid::ZERO,
             generation: 0,
@@ -218,6 +221,7 @@ impl State {
         self.retain_changes(|txid| txid <= durable_txid);
         self.announcements.clear();
         self.header_txid = self.header_txid.min(durable_txid);
+        self.allocation_txid = self.allocation_txid.min(durable_txid);
         self.generation += 1;
     }
 
@@ -282,7 +286,7 @@ impl State {
         self.base_revision += 1;
         self.checkpoints.clear();
         self.base = target;
-        self.header_txid = Txid::ZERO;
+        (self.header_txid, self.allocation_txid) = (Txid::ZERO, Txid::ZERO);
         self.generation += 1;
     }
 }

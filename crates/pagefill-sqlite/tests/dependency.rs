@@ -1,0 +1,271 @@
+//! A request depends on exactly the commits that it could tell were missing. None becomes durable here.
+
+use std::sync::Arc;
+
+use pagefill_hrana::{Access, Limits, Stmt, StreamRequest, classify_requests};
+use pagefill_sqlite::{Connection, Database, DatabaseOptions, Workload, WriteAccess};
+use pagefill_storage::{Log, TenantBucket, import_database, run_blocking};
+use pagefill_store::{Priority, Store};
+use pagefill_volume::Volume;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const SCHEMA: &str = "
+    PRAGMA page_size = 512;
+    CREATE TABLE a (id INTEGER PRIMARY KEY, value);
+    CREATE TABLE b (id INTEGER PRIMARY KEY, value);
+    CREATE INDEX b_by_value ON b (value);
+    CREATE VIRTUAL TABLE documents USING fts5 (body);
+    WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 300)
+    INSERT INTO a SELECT id, 100 FROM ids;
+    INSERT INTO b SELECT * FROM a;";
+
+struct Tenant {
+    database: Arc<Database>,
+    write_access: WriteAccess,
+}
+
+/// The results of a request, and its dependency as a number of commits since the import.
+#[derive(Debug)]
+struct Outcome {
+    results: Value,
+    dependency: u64,
+    commit_count: usize,
+}
+
+impl Outcome {
+    fn get_code(&self) -> &str {
+        let results = self.results.as_array().unwrap().iter();
+        let mut codes = results.filter_map(|result| result["error"]["code"].as_str());
+        codes.next().unwrap_or("OK")
+    }
+}
+
+impl Tenant {
+    fn connect(&self) -> Connection {
+        self.database.acquire_connection().unwrap()
+    }
+
+    fn execute(&self, connection: &mut Connection, script: &str) -> Outcome {
+        let create_request = |sql| StreamRequest::Execute {
+            stmt: Stmt::new(sql, Vec::new()),
+        };
+        let requests: Vec<_> = script.split(';').map(create_request).collect();
+        let workload = Arc::new(Workload {
+            intent: classify_requests(&requests),
+            requests,
+            stored_sql: Default::default(),
+        });
+        let write_access = Some(self.write_access.clone());
+        let execution =
+            (self.database).execute(connection, &workload, Access::ReadWrite, write_access, None);
+        let mut results = serde_json::to_value(execution.results).unwrap();
+        for result in results.as_array_mut().unwrap() {
+            result["response"]["result"]["last_insert_rowid"].take();
+        }
+        Outcome {
+            results,
+            dependency: execution.dependency_txid.get().saturating_sub(1),
+            commit_count: execution.changes.len(),
+        }
+    }
+
+    #[track_caller]
+    fn expect(&self, connection: &mut Connection, script: &str, expected: (&str, u64)) {
+        let outcome = self.execute(connection, script);
+        let actual = (outcome.get_code(), outcome.dependency);
+        assert_eq!(actual, expected, "{script}: {outcome:?}");
+    }
+}
+
+async fn run_on_tenant(test: impl FnOnce(Tenant) + Send + 'static) {
+    let (directory, store) = (TempDir::new().unwrap(), Store::new_in_memory());
+    let (path, name) = (directory.path().join("source.db"), "app".parse().unwrap());
+    let source = rusqlite::Connection::open(&path).unwrap();
+    source
+        .execute_batch(&format!("PRAGMA synchronous = OFF; {SCHEMA}"))
+        .unwrap();
+    import_database(&store, &name, &path, &|_, _| {})
+        .await
+        .unwrap();
+    let log = Log::open(TenantBucket::new(&store, &name), Priority::Urgent)
+        .await
+        .unwrap();
+    let volume = Volume::open(directory.path().join("volume"), log.into(), Arc::default());
+    let volume = volume.await.unwrap();
+    let options = DatabaseOptions {
+        limits: Limits::default(),
+        max_transaction_bytes: 1 << 20,
+        is_run_ahead_disabled: false,
+    };
+    let tenant = Tenant {
+        write_access: WriteAccess::new(&volume),
+        database: Database::new(volume.clone(), options),
+    };
+    run_blocking(move || test(tenant)).await;
+    volume.close(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dependency_is_the_newest_commit_that_a_request_has_used() {
+    run_on_tenant(|tenant| {
+        let connection = &mut tenant.connect();
+        for (script, expected) in [
+            ("UPDATE a SET value = 101 WHERE id = 1", ("OK", 1)),
+            ("SELECT * FROM a WHERE id = 1", ("OK", 1)),
+            // Again, when SQLite has the page in its cache.
+            ("SELECT * FROM a WHERE id = 1", ("OK", 1)),
+            ("SELECT * FROM b; SELECT * FROM a WHERE id = 300", ("OK", 0)),
+            ("SELECT * FROM a WHERE id = 1 AND value = 100", ("OK", 1)),
+            ("INSERT INTO a VALUES (1, 0)", ("SQLITE_CONSTRAINT", 1)),
+            ("PRAGMA page_count; PRAGMA foreign_keys", ("OK", 0)),
+            ("PRAGMA data_version", ("OK", 1)),
+            ("INSERT INTO a VALUES (301, zeroblob(2000))", ("OK", 2)),
+            ("SELECT * FROM b", ("OK", 0)),
+            ("SELECT * FROM pragma_page_count", ("OK", 2)),
+            ("SELECT * FROM pragma_page_count", ("OK", 2)),
+            ("BEGIN IMMEDIATE; SELECT * FROM b", ("OK", 0)),
+            ("DELETE FROM b WHERE id = 1", ("OK", 2)),
+            ("ROLLBACK; BEGIN; SELECT * FROM a WHERE id = 1", ("OK", 2)),
+            ("COMMIT", ("OK", 2)),
+            ("SELECT * FROM b", ("OK", 0)),
+            ("ALTER TABLE a RENAME TO c", ("OK", 3)),
+            ("EXPLAIN SELECT * FROM c", ("OK", 3)),
+            ("SELECT * FROM a", ("SQLITE_ERROR", 3)),
+        ] {
+            tenant.expect(connection, script, expected);
+        }
+    })
+    .await;
+}
+
+fn generate_statement(random: &mut fastrand::Rng, is_write: bool) -> String {
+    let (table, id, value) = (
+        ["a", "b"][random.usize(..2)],
+        random.u32(..330),
+        random.u32(95..105),
+    );
+    match (is_write, random.u32(..20)) {
+        (true, 0) => format!("CREATE VIEW v{value} AS SELECT {id}"),
+        (true, 1..4) => format!("INSERT INTO documents VALUES ('w{value}')"),
+        (true, 4..7) => format!("DELETE FROM {table} WHERE id BETWEEN {id} AND {id} + 9"),
+        (true, 7..10) => format!("REPLACE INTO {table} VALUES ({id}, zeroblob({id} * 4))"),
+        (true, _) => format!("UPDATE {table} SET value = {value} WHERE id = {id}"),
+        (false, 0) => format!("SELECT * FROM v{value}"),
+        (false, 1) => "SELECT * FROM pragma_page_count, pragma_freelist_count".into(),
+        (false, 2) => format!("SELECT count(*) FROM dbstat WHERE name = '{table}'"),
+        (false, 3..6) => format!("SELECT rowid FROM documents('w{value}')"),
+        (false, 6..9) => format!("SELECT count(*) FROM b WHERE value = {value}"),
+        (false, _) => format!("SELECT * FROM {table} WHERE id = {id}"),
+    }
+}
+
+/// Each commit leaves a transaction open on its state, which later answers for that state.
+#[tokio::test(flavor = "multi_thread")]
+async fn results_are_the_same_without_the_commits_after_their_dependency() {
+    run_on_tenant(|tenant| {
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut pool, mut states) = ([tenant.connect(), tenant.connect()], Vec::new());
+        let (mut commit_count, mut independent_count) = (0, 0);
+        for _ in 0..4000 {
+            if states.len() == commit_count {
+                states.push(tenant.connect());
+                tenant.execute(
+                    &mut states[commit_count],
+                    "BEGIN READONLY; SELECT 1 FROM a LIMIT 1",
+                );
+            }
+            let is_write = random.u32(..40) == 0;
+            let sql = generate_statement(&mut random, is_write);
+            let outcome = tenant.execute(&mut pool[random.usize(..2)], &sql);
+            commit_count += outcome.commit_count;
+            if !is_write {
+                let dependency = outcome.dependency as usize;
+                let expected = tenant.execute(&mut states[dependency], &sql);
+                assert_eq!(outcome.results, expected.results, "{sql} at {dependency}");
+                independent_count += usize::from(dependency < commit_count);
+            }
+        }
+        assert!(
+            commit_count > 50 && independent_count > 2000,
+            "{independent_count}"
+        );
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stale_transaction_goes_on_only_if_its_results_still_hold() {
+    run_on_tenant(|tenant| {
+        let (first, second) = (&mut tenant.connect(), &mut tenant.connect());
+        let begin = "BEGIN; SAVEPOINT s; SELECT value FROM a WHERE id = 1";
+        // The other commit changes another row of the same page.
+        tenant.expect(first, begin, ("OK", 0));
+        tenant.expect(second, "UPDATE a SET value = 101 WHERE id = 2", ("OK", 1));
+        tenant.expect(first, "UPDATE a SET value = 102 WHERE id = 1", ("OK", 1));
+        tenant.expect(first, "RELEASE s; COMMIT", ("OK", 2));
+
+        tenant.expect(first, begin, ("OK", 2));
+        tenant.expect(second, "UPDATE b SET value = 101 WHERE id = 2", ("OK", 3));
+        tenant.expect(first, "UPDATE a SET value = 103 WHERE id = 1", ("OK", 2));
+        tenant.expect(first, "COMMIT", ("OK", 4));
+
+        tenant.expect(first, begin, ("OK", 4));
+        tenant.expect(second, "UPDATE a SET value = 104 WHERE id = 1", ("OK", 5));
+        tenant.expect(
+            first,
+            "UPDATE a SET value = 105 WHERE id = 1",
+            ("SQLITE_BUSY", 5),
+        );
+        assert!(!first.holds_write_lock());
+        assert_eq!(
+            tenant.execute(first, "DELETE FROM a").get_code(),
+            "TRANSACTION_ABORTED"
+        );
+        tenant.execute(first, "ROLLBACK");
+
+        // A row that appears in an empty result is a conflict too.
+        tenant.execute(first, "BEGIN; SELECT * FROM a WHERE id = 301");
+        tenant.execute(second, "INSERT INTO a VALUES (301, 0)");
+        tenant.expect(first, "DELETE FROM b", ("SQLITE_BUSY", 6));
+        let outcome = tenant.execute(second, "SELECT group_concat(value) FROM a WHERE id < 3");
+        assert_eq!(
+            outcome.results[0]["response"]["result"]["rows"][0][0]["value"],
+            "104,101"
+        );
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_of_one_request_share_the_transaction_size_limit() {
+    run_on_tenant(|tenant| {
+        let (connection, insert) = (
+            &mut tenant.connect(),
+            "INSERT INTO a (value) VALUES (zeroblob(400000))",
+        );
+        let outcome = tenant.execute(connection, &[insert; 3].join(";"));
+        assert_eq!(
+            (outcome.get_code(), outcome.commit_count),
+            ("SQLITE_FULL", 2)
+        );
+        assert_eq!(tenant.execute(connection, insert).get_code(), "OK");
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn data_version_is_the_same_on_every_connection_and_follows_commits() {
+    run_on_tenant(|tenant| {
+        let get_version = || {
+            tenant
+                .execute(&mut tenant.connect(), "PRAGMA data_version")
+                .results
+        };
+        let version = get_version();
+        assert_eq!(get_version(), version);
+        tenant.execute(&mut tenant.connect(), "DELETE FROM a");
+        assert_ne!(get_version(), version);
+    })
+    .await;
+}
