@@ -276,6 +276,10 @@ impl<P: Clone> Machine<P> {
         (self.fence, self.pending_entries) = Default::default();
         if role.is_active() {
             step.emit(Action::StepDown);
+            if let Role::Candidate(_) = role {
+                // Its seal may still commit entries that the volume is about to lose.
+                self.member.promise = Promise::ToUnknown;
+            }
             // Transactions that were executed and not yet submitted are in the volume too.
             step.has_unstored_changes = true;
             step.discard_unstored_changes();
@@ -426,6 +430,10 @@ impl<P: Clone> Machine<P> {
             _ => {
                 self.step_down(step);
                 self.role = Role::Candidate(Candidate::new(nonce, mode, &head, step));
+                if mode == SealMode::Final {
+                    // The seal itself changes what reads return, before the head shows it.
+                    self.member.promise = Promise::ToUnknown;
+                }
                 if let Some(group) = &head.group {
                     self.fence.add_group(epoch, group, &mut self.member, step);
                 }

@@ -22,7 +22,8 @@ pub(crate) enum Promise {
     None,
     /// Only this candidate can have committed in a later epoch.
     To(MemberId),
-    /// Several candidates asked, or one revoked this member's part.
+    /// Several candidates asked, one revoked this member's part, or this server's own seal may
+    /// change what its volume does not show.
     ToUnknown,
 }
 

@@ -130,6 +130,8 @@ impl Candidate {
     ) {
         let (tail, is_running) = match reply {
             _ if self.sealing.entry_count.is_some() => return,
+            // Another candidate may commit in the slot of an entry that no peer has.
+            _ if sender == group.owner && !group.is_replicated => return,
             Reply::Promised {
                 tail: Some(tail), ..
             } => (tail, true),
