@@ -38,6 +38,9 @@ impl From<StorageError> for RequestError {
     fn from(error: StorageError) -> Self {
         let kind = match error {
             StorageError::TenantNotFound(_) => ErrorKind::TenantNotFound,
+            StorageError::DeletedTenantNotFound { .. } => ErrorKind::TenantNotFound,
+            StorageError::NoRestorePoint { .. } => ErrorKind::InvalidRequest,
+            StorageError::CreationUnknown { .. } => ErrorKind::OutcomeUnknown,
             StorageError::TenantExists(_) => ErrorKind::TenantExists,
             _ => ErrorKind::Unavailable,
         };

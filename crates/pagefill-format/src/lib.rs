@@ -33,7 +33,10 @@ pub use log::{
     Commit, Durability, EpochEnd, HistoryMark, LogRecord, LogState, NodeIdentity, Ownership,
     Position, Receipt, RequestId, Seal, Successor,
 };
-pub use manifest::{BootPack, ForkPin, Manifest, RestorePoint, TenantLifecycle};
+pub use manifest::{
+    BootPack, DeletedTenant, Discontinuity, ForkPin, Manifest, PendingRestore, RestorePoint,
+    TenantLifecycle, Timeline,
+};
 pub use outline::Outline;
 pub use resident::encode_resident_layer;
 pub use settings::ClusterSettings;

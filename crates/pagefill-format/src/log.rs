@@ -328,6 +328,15 @@ impl LogState {
         self.epoch_nonce = seal.nonce;
     }
 
+    /// Returns whether `record`, at `self.position`, commits a restore in place.
+    pub fn is_restored_by(&self, record: &LogRecord) -> bool {
+        let LogRecord::Seal(seal) = record else {
+            return false;
+        };
+        let last_txid = seal.commits.iter().try_fold(self.txid, get_txid_after);
+        last_txid.is_ok_and(|last| seal.successor == Successor::Restored { txid: last.next() })
+    }
+
     /// Returns whether acknowledged commits may exist that are not in the bucket.
     pub fn may_have_unshipped_tail(&self) -> bool {
         (self.ownership.as_ref()).is_some_and(|ownership| ownership.is_replicated)

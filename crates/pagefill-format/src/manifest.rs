@@ -2,8 +2,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, FormatError, LayerDescriptor, LayerId, LogState, PageSize, Position, TenantName, Txid,
-    envelope::Envelope, layer::MAX_COUNTER, version1,
+    Durability, Epoch, FormatError, LayerDescriptor, LayerId, LogState, PageSize, Position,
+    TenantName, Txid, envelope::Envelope, layer::MAX_COUNTER, version1,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,57 @@ pub enum TenantLifecycle {
 pub struct RestorePoint {
     pub position: Position,
     pub txid: Txid,
+    pub timestamp_ms: u64,
+    pub layers: Vec<LayerDescriptor>,
+    /// Present if replaying the log from the previous point does not produce this state.
+    pub discontinuity: Option<Discontinuity>,
+}
+
+/// How a restore in place, an undeletion or a copy of the bucket produced a restore point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Discontinuity {
+    /// The transaction whose state the point has.
+    pub source_txid: Txid,
+    /// The position at which the log of the previous point ends.
+    pub previous_end: Position,
+}
+
+/// All retained states of one tenant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    pub page_size: PageSize,
+    /// Oldest first, and never empty.
+    pub restore_points: Vec<RestorePoint>,
+    /// The position after the last record.
+    pub end: Position,
+    /// The last transaction, and its Unix time.
+    pub txid: Txid,
+    pub timestamp_ms: u64,
+}
+
+impl Timeline {
+    /// Returns the position up to which the log can be replayed from `restore_points[index]`.
+    pub fn find_replay_end(&self, index: usize) -> Position {
+        (self.restore_points[index + 1..].iter())
+            .find_map(|point| point.discontinuity)
+            .map_or(self.end, |discontinuity| discontinuity.previous_end)
+    }
+}
+
+/// A deleted tenant that can be undeleted. `timeline.end.epoch` identifies it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletedTenant {
+    pub deleted_at_ms: u64,
+    pub tokens_valid_from_ms: u64,
+    pub durability: Durability,
+    pub timeline: Timeline,
+}
+
+/// The state that takes effect if `epoch` ends in a seal with `Successor::Restored`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingRestore {
+    pub epoch: Epoch,
+    pub source_txid: Txid,
     pub timestamp_ms: u64,
     pub layers: Vec<LayerDescriptor>,
 }
@@ -52,9 +103,34 @@ pub struct Manifest {
     /// Oldest first. Every record from the first point on is retained.
     pub restore_points: Vec<RestorePoint>,
     pub pins: Vec<ForkPin>,
+    pub pending_restore: Option<PendingRestore>,
+    /// Earlier tenants of this name, in the order of their deletion.
+    pub deleted_tenants: Vec<DeletedTenant>,
+    /// Tokens that were issued before this Unix time are refused. `u64::MAX` in a tombstone of
+    /// version 1, which does not record when its tenant was deleted.
+    pub tokens_valid_from_ms: u64,
 }
 
 impl Manifest {
+    /// Returns a tombstone without a history, for a name that has never had a tenant.
+    pub fn new_tombstone() -> Self {
+        Self {
+            revision: 0,
+            writer_epoch: Epoch::ZERO,
+            lifecycle: TenantLifecycle::Deleted,
+            page_size: PageSize::DEFAULT,
+            state: LogState::default(),
+            layers: Vec::new(),
+            trailers: Vec::new(),
+            tail_length_hint: 0,
+            restore_points: Vec::new(),
+            pins: Vec::new(),
+            pending_restore: None,
+            deleted_tenants: Vec::new(),
+            tokens_valid_from_ms: 0,
+        }
+    }
+
     /// Returns the restore point at the floor.
     pub fn get_floor_point(&self) -> RestorePoint {
         RestorePoint {
@@ -62,15 +138,45 @@ impl Manifest {
             txid: self.state.txid,
             timestamp_ms: self.state.timestamp_ms,
             layers: self.layers.clone(),
+            discontinuity: None,
         }
     }
 
-    /// Returns the layers of the current state and of every restore point.
-    pub fn iter_retained_layers(&self) -> impl Iterator<Item = &LayerDescriptor> {
-        self.layers
-            .iter()
-            .chain(self.restore_points.iter().flat_map(|point| &point.layers))
+    /// Returns the timeline of the active tenant, whose log ends in the state `end`.
+    pub fn get_timeline(&self, end: &LogState) -> Timeline {
+        Timeline {
+            page_size: self.page_size,
+            restore_points: [&self.restore_points[..], &[self.get_floor_point()]].concat(),
+            end: end.position,
+            txid: end.txid,
+            timestamp_ms: end.timestamp_ms,
+        }
     }
+
+    /// Returns the layers of the floor, of a pending restore and of every restore point, those of
+    /// deleted tenants included.
+    pub fn iter_retained_layers(&self) -> impl Iterator<Item = &LayerDescriptor> {
+        let points = (self.deleted_tenants.iter())
+            .flat_map(|deleted| &deleted.timeline.restore_points)
+            .chain(&self.restore_points);
+        (self.layers.iter())
+            .chain(
+                self.pending_restore
+                    .iter()
+                    .flat_map(|pending| &pending.layers),
+            )
+            .chain(points.flat_map(|point| &point.layers))
+    }
+}
+
+/// Fails unless `points` are valid and in order, and none is later than `last_txid`.
+fn validate_points(points: &[RestorePoint], last_txid: Txid) -> Result<(), FormatError> {
+    let txids = points.iter().map(|point| point.txid).chain([last_txid]);
+    if !txids.is_sorted() {
+        let reason = format!("the restore points up to txid {last_txid} are out of order");
+        return Err(FormatError::malformed(Manifest::NAME, reason));
+    }
+    (points.iter()).try_for_each(|point| validate_chain(&point.layers, point.txid))
 }
 
 /// Fails unless `layers` cover txids 1 to `last_txid` without gaps.
@@ -104,23 +210,30 @@ impl Envelope for Manifest {
 
     fn validate(&self) -> Result<(), FormatError> {
         let Position { epoch, slot } = self.state.position;
-        let txids = self
-            .restore_points
-            .iter()
-            .map(|point| point.txid)
-            .chain([self.state.txid]);
-        if self.revision.max(epoch.get()).max(slot.get()) > MAX_COUNTER || !txids.is_sorted() {
+        if self.revision.max(epoch.get()).max(slot.get()) > MAX_COUNTER {
             return Err(FormatError::malformed(
                 Self::NAME,
-                "a revision, position or txid is out of range",
+                "the revision or position is out of range",
             ));
         }
         if self.lifecycle == TenantLifecycle::Active {
             validate_chain(&self.layers, self.state.txid)?;
         }
-        self.restore_points
-            .iter()
-            .try_for_each(|point| validate_chain(&point.layers, point.txid))
+        if let Some(PendingRestore { layers, .. }) = &self.pending_restore {
+            let last_txid = layers.last().map(|layer| layer.id.last_txid);
+            validate_chain(layers, last_txid.unwrap_or_default())?;
+        }
+        for DeletedTenant { timeline, .. } in &self.deleted_tenants {
+            if timeline.restore_points.is_empty() {
+                let reason = format!(
+                    "the tenant deleted at {} has no restore point",
+                    timeline.end
+                );
+                return Err(FormatError::malformed(Self::NAME, reason));
+            }
+            validate_points(&timeline.restore_points, timeline.txid)?;
+        }
+        validate_points(&self.restore_points, self.state.txid)
     }
 }
 

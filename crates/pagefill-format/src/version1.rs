@@ -132,6 +132,7 @@ impl From<RestorePoint> for crate::RestorePoint {
             txid: point.txid,
             timestamp_ms: point.timestamp_ms,
             layers: point.layers,
+            discontinuity: None,
         }
     }
 }
@@ -163,6 +164,11 @@ impl From<Manifest> for crate::Manifest {
             tail_length_hint: manifest.tail_length_hint,
             restore_points: (manifest.restore_points.into_iter().map(Into::into)).collect(),
             pins: manifest.pins,
+            tokens_valid_from_ms: match manifest.lifecycle {
+                TenantLifecycle::Deleted => u64::MAX,
+                TenantLifecycle::Pending | TenantLifecycle::Active => 0,
+            },
+            ..Self::new_tombstone()
         }
     }
 }

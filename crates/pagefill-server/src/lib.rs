@@ -10,6 +10,7 @@ mod listener;
 mod middleware;
 mod sql;
 mod status_page;
+mod timestamp;
 
 use std::sync::Arc;
 
@@ -31,6 +32,7 @@ pub use error::ApiError;
 pub use key::RootKey;
 pub use listener::Listener;
 pub use pagefill_cluster::{ErrorKind, RequestError};
+pub use timestamp::TimeArgument;
 
 /// The state shared by all connections.
 #[derive(Clone)]

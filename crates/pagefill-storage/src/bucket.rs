@@ -1,12 +1,18 @@
 //! The bucket layout, and access to a tenant's manifest.
 
+use std::{ops::Range, sync::Arc};
+
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use pagefill_format::{
-    FormatError, LayerId, Manifest, Position, TenantLifecycle, TenantName, compute_checksum,
-    envelope::Envelope,
+    BootPack, FormatError, LayerId, Manifest, Position, TenantLifecycle, TenantName,
+    compute_checksum, envelope::Envelope,
 };
 use pagefill_store::{Priority, Store, Version};
 
-use crate::StorageError;
+use crate::{Layer, StorageError};
 
 const REGISTRY_PREFIX: &str = "tenants/";
 const DELETED_PREFIX: &str = "deleted/";
@@ -138,6 +144,95 @@ impl TenantBucket {
             .read_object(&self.format_key("manifest"), priority)
             .await?
             .map(|(manifest, _)| manifest))
+    }
+
+    /// Reads a manifest that other objects show to exist. A manifest is never deleted.
+    pub(crate) async fn read_existing_manifest(
+        &self,
+        priority: Priority,
+    ) -> Result<Manifest, StorageError> {
+        let manifest = self.read_manifest(priority).await?;
+        manifest.ok_or_else(|| self.report_missing_manifest())
+    }
+
+    pub(crate) fn report_missing_manifest(&self) -> StorageError {
+        StorageError::ManifestMissing {
+            key: self.format_key("manifest"),
+        }
+    }
+
+    /// Refuses the tenant's tokens that were issued before `issued_before_ms`.
+    pub async fn revoke_tokens(&self, issued_before_ms: u64) -> Result<(), StorageError> {
+        let raise_minimum = |manifest: &mut Manifest| {
+            if manifest.lifecycle != TenantLifecycle::Active {
+                return Err(StorageError::TenantNotFound(self.tenant.clone()));
+            }
+            manifest.tokens_valid_from_ms = manifest.tokens_valid_from_ms.max(issued_before_ms);
+            Ok(())
+        };
+        self.update_manifest(raise_minimum).await.map(drop)
+    }
+
+    /// Adds the tenant to the listing of tenants.
+    pub(crate) async fn register(&self) -> Result<(), StorageError> {
+        let key = self.format_registry_key();
+        Ok((self.store.put(&key, Default::default(), Priority::Commit)).await?)
+    }
+
+    /// Replaces the boot pack with the trailers of `layers`.
+    pub(crate) async fn write_boot_pack(&self, layers: &[Arc<Layer>]) -> Result<(), StorageError> {
+        let trailers = layers
+            .iter()
+            .map(|layer| (layer.get_id(), layer.trailer.clone()))
+            .collect();
+        let (key, bytes) = (self.format_key("boot"), BootPack { trailers }.encode());
+        Ok(self.store.put(&key, bytes, Priority::Commit).await?)
+    }
+
+    /// Lists the layer segments that are stored under this tenant's keys.
+    pub(crate) async fn list_segments(
+        &self,
+        priority: Priority,
+    ) -> Result<Vec<(String, LayerId)>, StorageError> {
+        let prefix = self.format_key("layers/");
+        let parse_key = |key: &str| LayerId::parse(key.strip_prefix(&prefix)?.split_once('.')?.0);
+        let entries = self.store.list(&prefix, priority).await?;
+        Ok(entries
+            .into_iter()
+            .filter_map(|entry| parse_key(&entry.key).map(|id| (entry.key, id)))
+            .collect())
+    }
+
+    /// Lists the position and size of each record in `range`, a page at a time and in order.
+    pub(crate) fn list_records(
+        &self,
+        range: Range<Position>,
+        priority: Priority,
+    ) -> BoxStream<'static, Result<Vec<(Position, u64)>, StorageError>> {
+        let (prefix, mut start_after) =
+            (self.format_key("log/"), self.format_record_key(range.start));
+        // Without its last digit, the key sorts before the first of `range` and at most 9 others.
+        start_after.pop();
+        let pages = self.store.list_pages(&prefix, Some(&start_after), priority);
+        stream::try_unfold(Some(pages), move |pages| {
+            let (prefix, range) = (prefix.clone(), range.clone());
+            async move {
+                let Some(mut pages) = pages else {
+                    return Ok(None);
+                };
+                let Some(page) = pages.try_next().await? else {
+                    return Ok(None);
+                };
+                let parse_key = |key: &str| Position::parse(key.strip_prefix(&prefix)?);
+                let mut records: Vec<_> = (page.iter())
+                    .filter_map(|entry| Some((parse_key(&entry.key)?, entry.size)))
+                    .collect();
+                let has_more = records.last().is_none_or(|(last, _)| *last < range.end);
+                records.retain(|(position, _)| range.contains(position));
+                Ok(Some((records, has_more.then_some(pages))))
+            }
+        })
+        .boxed()
     }
 
     pub async fn read_active_manifest(

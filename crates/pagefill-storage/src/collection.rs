@@ -1,28 +1,36 @@
-//! Deletes objects that no manifest, restore point or fork can reach.
+//! Deletes objects that no manifest, restore point, retained deleted tenant or fork can reach.
 //!
-//! A collection lists first and then changes the manifest. That compare-and-swap fences earlier
-//! owners and any late attempt to publish a layer, so what the listing holds and the new manifest
-//! does not reach is unreachable for good. Seals are never deleted: they fence deposed owners.
+//! A collection lists the layers first and then changes the manifest. That compare-and-swap fences
+//! earlier owners and any late attempt to publish a layer, so what the listing holds and the new
+//! manifest does not reach is unreachable for good. Seals are never deleted: they fence deposed owners.
 
-use std::collections::BTreeSet;
+use std::{collections::VecDeque, ops::Range};
 
+use futures::TryStreamExt;
 use pagefill_format::{
-    ClusterSettings, Epoch, ForkPin, LayerId, LayerKind, LogState, Manifest, Position,
-    TenantLifecycle,
+    ClusterSettings, Epoch, EpochEnd, ForkPin, LayerId, LogRecord, Manifest, Position, Seal,
+    Successor, TenantLifecycle, envelope::Envelope,
 };
 use pagefill_store::Priority;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    COLLECTION_GRACE, Compactor, StorageError, TenantBucket, get_unix_time_ms,
-    read_cluster_settings,
-    retention::{count_expired_points, get_expiry_cutoff_ms},
+    COLLECTION_GRACE, Compactor, Log, StorageError, TenantBucket, reachability::Reachability,
+    retention::Expiry,
 };
+
+/// A larger seal may hold commits. One that holds only its nonce is smaller.
+const MAX_EMPTY_SEAL_BYTES: u64 = 32;
 
 /// Unreachable objects of one tenant.
 #[must_use]
 pub struct Garbage {
     bucket: TenantBucket,
-    keys: Vec<String>,
+    segment_keys: Vec<String>,
+    log_ranges: Vec<Range<Position>>,
+    floor_epoch: Epoch,
+    epoch_ends: VecDeque<EpochEnd>,
+    grace_end: Instant,
 }
 
 /// The layer segments of a tenant, and the pins that no fork needs any more.
@@ -31,36 +39,40 @@ pub(crate) struct Inventory {
     released_pins: Vec<ForkPin>,
 }
 
-async fn is_pin_needed(origin: &TenantBucket, pin: &ForkPin) -> Result<bool, StorageError> {
-    let fork = TenantBucket::new(&origin.store, &pin.fork)
-        .read_manifest(Priority::Upkeep)
-        .await?;
-    Ok(fork.is_some_and(|fork| {
-        let has_reference = fork
-            .iter_retained_layers()
-            .any(|layer| layer.origin.as_ref() == Some(&origin.tenant));
-        fork.state.first_epoch == pin.fork_epoch
-            && (fork.lifecycle == TenantLifecycle::Pending || has_reference)
-    }))
+/// Returns whether the fork's manifest proves that the fork will never use the pinned layers again.
+async fn is_pin_released(origin: &TenantBucket, pin: &ForkPin) -> Result<bool, StorageError> {
+    let fork = TenantBucket::new(&origin.store, &pin.fork);
+    let fork = fork.read_existing_manifest(Priority::Upkeep).await?;
+    let is_created = fork.state.first_epoch > pin.fork_epoch
+        || (fork.state.first_epoch == pin.fork_epoch && fork.lifecycle != TenantLifecycle::Pending);
+    let has_reference = fork.iter_retained_layers().any(|layer| {
+        layer.origin.as_ref() == Some(&origin.tenant) && pin.layer_ids.contains(&layer.id)
+    });
+    Ok(is_created && !has_reference)
+}
+
+/// A pin whose fork cannot be read is kept, and does not stop the rest of the collection.
+pub(crate) async fn find_released_pins(origin: &TenantBucket, pins: &[ForkPin]) -> Vec<ForkPin> {
+    let mut released_pins = Vec::new();
+    for pin in pins {
+        match is_pin_released(origin, pin).await {
+            Ok(is_released) => released_pins.extend(is_released.then(|| pin.clone())),
+            Err(error) => {
+                let (tenant, fork) = (&origin.tenant, &pin.fork);
+                tracing::warn!(%tenant, %fork, %error, "keeping the layers of an unreadable fork");
+            }
+        }
+    }
+    released_pins
 }
 
 impl Inventory {
-    pub async fn take(bucket: &TenantBucket, pins: &[ForkPin]) -> Result<Self, StorageError> {
-        let prefix = bucket.format_key("layers/");
-        let parse_key = |key: &str| LayerId::parse(key.strip_prefix(&prefix)?.split_once('.')?.0);
-        let entries = bucket.store.list(&prefix, Priority::Upkeep).await?;
-        let segments = entries
-            .into_iter()
-            .filter_map(|entry| parse_key(&entry.key).map(|id| (entry.key, id)))
-            .collect();
-        let mut released_pins = Vec::new();
-        for pin in pins {
-            if !is_pin_needed(bucket, pin).await? {
-                released_pins.push(pin.clone());
-            }
-        }
+    pub async fn take(
+        bucket: &TenantBucket,
+        released_pins: Vec<ForkPin>,
+    ) -> Result<Self, StorageError> {
         Ok(Self {
-            segments,
+            segments: bucket.list_segments(Priority::Upkeep).await?,
             released_pins,
         })
     }
@@ -71,80 +83,89 @@ impl Inventory {
             .retain(|pin| !self.released_pins.contains(pin));
     }
 
-    /// `manifest` was committed, by the owner of `epoch`, after the inventory was taken.
-    pub async fn find_garbage(
+    /// `manifest` was committed after the inventory was taken. `is_final` returns whether a layer
+    /// that the manifest does not reach can never be published.
+    pub fn find_garbage(
         self,
         bucket: &TenantBucket,
-        manifest: &Manifest,
-        epoch: Epoch,
-        unpublished: BTreeSet<LayerId>,
-    ) -> Result<Garbage, StorageError> {
-        let oldest_point = manifest
-            .restore_points
-            .first()
-            .cloned()
-            .unwrap_or_else(|| manifest.get_floor_point());
-        let mut reachable = unpublished;
-        reachable.extend(manifest.iter_retained_layers().map(|layer| layer.id));
-        reachable.extend(manifest.pins.iter().flat_map(|pin| &pin.layer_ids));
-        let may_be_in_log = |id: &LayerId| {
-            let is_current_tenant = manifest.lifecycle == TenantLifecycle::Active
-                && id.epoch >= manifest.state.first_epoch;
-            id.kind == LayerKind::Commit && is_current_tenant && id.last_txid > oldest_point.txid
-        };
-        let segments = self
-            .segments
-            .into_iter()
-            .filter(|(_, id)| id.epoch <= epoch && !reachable.contains(id) && !may_be_in_log(id));
-        let mut keys: Vec<_> = segments.map(|(key, _)| key).collect();
-
-        let (prefix, end_key) = (
-            bucket.format_key("log/"),
-            bucket.format_record_key(oldest_point.position),
-        );
-        let records = bucket
-            .store
-            .list_before(&prefix, &end_key, Priority::Upkeep)
-            .await?;
-        let is_collectable = |key: &String| {
-            key.strip_prefix(&prefix)
-                .and_then(Position::parse)
-                .is_some_and(|position| !may_be_first_seal(&manifest.state, position))
-        };
-        keys.extend(
-            records
-                .into_iter()
-                .map(|entry| entry.key)
-                .filter(is_collectable),
-        );
-        Ok(Garbage {
+        manifest: Manifest,
+        is_final: impl Fn(LayerId) -> bool,
+    ) -> Garbage {
+        let reachability = Reachability::new(&manifest);
+        Garbage {
             bucket: bucket.clone(),
-            keys,
-        })
+            segment_keys: (self.segments.into_iter())
+                .filter(|(_, id)| is_final(*id) && !reachability.keeps_layer(*id))
+                .map(|(key, _)| key)
+                .collect(),
+            log_ranges: reachability.list_released_ranges(),
+            floor_epoch: manifest.state.position.epoch,
+            epoch_ends: manifest.state.history,
+            // The margin covers the difference between the clock rates of two servers.
+            grace_end: Instant::now() + COLLECTION_GRACE.mul_f64(1.1),
+        }
     }
 }
 
-fn may_be_first_seal(floor: &LogState, position: Position) -> bool {
-    let end = floor
-        .history
-        .iter()
-        .find(|end| end.seal_position.epoch == position.epoch);
-    position.epoch != floor.position.epoch && end.is_none_or(|end| end.seal_position == position)
-}
-
 impl Garbage {
+    fn may_be_first_seal(&self, position: Position) -> bool {
+        let ends = &self.epoch_ends;
+        let index = ends.binary_search_by_key(&position.epoch, |end| end.seal_position.epoch);
+        position.epoch != self.floor_epoch
+            && index
+                .ok()
+                .is_none_or(|index| ends[index].seal_position == position)
+    }
+
+    async fn delete_keys(&self, keys: &[String]) -> Result<usize, StorageError> {
+        if !keys.is_empty() {
+            sleep_until(self.grace_end).await;
+            self.bucket.store.delete(keys, Priority::Upkeep).await?;
+            metrics::counter!("pagefill_collected_objects_total").increment(keys.len() as u64);
+        }
+        Ok(keys.len())
+    }
+
+    /// Overwrites the seal at `position` with one that still occupies the slot and holds none of the
+    /// tenant's data. Returns false if the slot holds a commit.
+    async fn empty_seal(&self, position: Position) -> Result<bool, StorageError> {
+        let record = Log::read_record(&self.bucket, position, Priority::Upkeep).await?;
+        let Some(LogRecord::Seal(Seal { nonce, .. })) = record else {
+            return Ok(record.is_none());
+        };
+        let seal = LogRecord::Seal(Seal {
+            nonce,
+            ..Seal::new(Successor::Released)
+        });
+        sleep_until(self.grace_end).await;
+        let key = self.bucket.format_record_key(position);
+        (self.bucket.store.put(&key, seal.encode(), Priority::Upkeep)).await?;
+        Ok(true)
+    }
+
+    /// Deletes each page of the listing before it requests the next, so a failure loses no progress.
+    async fn delete_records(&self) -> Result<usize, StorageError> {
+        let mut deleted_count = 0;
+        for range in &self.log_ranges {
+            let mut pages = self.bucket.list_records(range.clone(), Priority::Upkeep);
+            while let Some(records) = pages.try_next().await? {
+                let mut keys = Vec::new();
+                for (position, size) in records {
+                    let is_kept = self.may_be_first_seal(position)
+                        && (size <= MAX_EMPTY_SEAL_BYTES || self.empty_seal(position).await?);
+                    keys.extend((!is_kept).then(|| self.bucket.format_record_key(position)));
+                }
+                deleted_count += self.delete_keys(&keys).await?;
+            }
+        }
+        Ok(deleted_count)
+    }
+
     /// Waits out the grace period, deletes the objects, and returns their number.
     pub async fn delete(self) -> Result<usize, StorageError> {
-        if !self.keys.is_empty() {
-            // The margin covers the difference between the clock rates of two servers.
-            tokio::time::sleep(COLLECTION_GRACE.mul_f64(1.1)).await;
-            self.bucket
-                .store
-                .delete(&self.keys, Priority::Upkeep)
-                .await?;
-            metrics::counter!("pagefill_collected_objects_total").increment(self.keys.len() as u64);
-        }
-        Ok(self.keys.len())
+        let (segment_count, record_count) =
+            tokio::join!(biased; self.delete_keys(&self.segment_keys), self.delete_records());
+        Ok(segment_count? + record_count?)
     }
 }
 
@@ -152,34 +173,28 @@ impl Compactor {
     /// Returns whether a collection would release a restore point or may release a pin.
     pub fn has_expired_references(&self, settings: &ClusterSettings) -> bool {
         let manifest = self.log.lock_head().manifest.clone();
-        let cutoff_ms = get_expiry_cutoff_ms(settings, get_unix_time_ms());
-        !manifest.pins.is_empty() || count_expired_points(&manifest, cutoff_ms) > 0
+        !manifest.pins.is_empty()
+            || Expiry::new(settings, &self.log.bucket.store).would_change(&manifest)
     }
 
     /// Expires restore points by the retention in the bucket, and returns what is unreachable then.
     pub async fn find_garbage(&self) -> Result<Garbage, StorageError> {
         let bucket = &self.log.bucket;
-        let inventory = Inventory::take(
-            bucket,
-            &bucket.read_active_manifest(Priority::Upkeep).await?.0.pins,
-        )
-        .await?;
-        let settings = read_cluster_settings(&bucket.store, Priority::Upkeep).await?;
-        let cutoff_ms = get_expiry_cutoff_ms(&settings, get_unix_time_ms());
-        let (manifest, unpublished) = {
-            let _publishing = self.publish_lock.lock().await;
-            let unpublished = self.running_jobs.lock().keys().copied().collect();
-            let release_pins = |manifest: &mut Manifest| {
-                inventory.release_pins(manifest);
-                manifest
-                    .restore_points
-                    .drain(..count_expired_points(manifest, cutoff_ms));
-                Ok(())
-            };
-            (self.publish(None, release_pins).await?, unpublished)
+        let (manifest, _) = bucket.read_active_manifest(Priority::Upkeep).await?;
+        let released_pins = find_released_pins(bucket, &manifest.pins).await;
+        let inventory = Inventory::take(bucket, released_pins).await?;
+        let expiry = Expiry::read(&bucket.store).await?;
+        let _publishing = self.publish_lock.lock().await;
+        let epoch = self.get_epoch();
+        let unpublished: Vec<_> = self.running_jobs.lock().keys().copied().collect();
+        let release_references = |manifest: &mut Manifest| {
+            inventory.release_pins(manifest);
+            expiry.apply(manifest);
+            (manifest.pending_restore).take_if(|pending| pending.epoch < epoch);
+            Ok(())
         };
-        inventory
-            .find_garbage(bucket, &manifest, self.epoch, unpublished)
-            .await
+        let manifest = self.publish(None, release_references).await?;
+        let is_final = |id: LayerId| id.epoch <= epoch && !unpublished.contains(&id);
+        Ok(inventory.find_garbage(bucket, manifest, is_final))
     }
 }

@@ -46,10 +46,10 @@ pub enum CompactionGoal {
     Snapshot,
 }
 
-/// Runs the compactions and collections of one epoch's owner.
+/// Runs the compactions and collections of a tenant's owner.
 pub struct Compactor {
     pub(crate) log: Arc<Log>,
-    pub(crate) epoch: Epoch,
+    epoch: Mutex<Epoch>,
     scratch_directory: PathBuf,
     layout_hint: Arc<dyn PageSource>,
     /// The output of each running job, and whether the job includes the tail. Jobs never overlap:
@@ -154,12 +154,21 @@ impl Compactor {
         let (running_jobs, publish_lock) = Default::default();
         Arc::new(Self {
             log,
-            epoch,
+            epoch: epoch.into(),
             scratch_directory,
             layout_hint,
             running_jobs,
             publish_lock,
         })
+    }
+
+    pub(crate) fn get_epoch(&self) -> Epoch {
+        *self.epoch.lock()
+    }
+
+    /// Continues in `epoch`, which the owner has begun by sealing its own. Running jobs stay valid.
+    pub fn set_epoch(&self, epoch: Epoch) {
+        *self.epoch.lock() = epoch;
     }
 
     pub fn is_idle(&self) -> bool {
@@ -172,10 +181,10 @@ impl Compactor {
         let head = self.log.lock_head();
         let (stack, manifest, state) = (&head.stack, &head.manifest, &head.state);
         // An owner that has released the tenant may fold its own seal into the manifest.
-        let is_released = state.position.epoch == self.epoch + 1
+        let is_released = state.position.epoch == self.get_epoch() + 1
             && state.ownership.is_none()
             && !state.is_deleted;
-        if (state.position.epoch != self.epoch && !is_released)
+        if (state.position.epoch != self.get_epoch() && !is_released)
             || running_jobs.values().any(|includes_tail| *includes_tail)
         {
             return None;
@@ -188,7 +197,7 @@ impl Compactor {
         let first_free = stack.layers.len() - stack.get_layers_after(claimed_txid).len();
         let (tail_start, tail_record_count) = (manifest.layers.len(), head.count_tail_records());
         let is_tail_due = tail_record_count >= MAX_TAIL_RECORD_COUNT
-            || manifest.state.position.epoch != self.epoch
+            || manifest.state.position.epoch != self.get_epoch()
             || count_pages(&stack.layers[tail_start..]) >= MAX_TAIL_PAGE_COUNT;
         let first = match goal {
             CompactionGoal::DueLayers => {
@@ -225,7 +234,7 @@ impl Compactor {
         let claim_input = |input: LayerStack| {
             let last_txid =
                 (input.layers.last()).map_or(last_txid, |layer| layer.get_id().last_txid);
-            let output_id = LayerId::generate(LayerKind::Merge, self.epoch, last_txid);
+            let output_id = LayerId::generate(LayerKind::Merge, self.get_epoch(), last_txid);
             running_jobs.insert(output_id, includes_tail);
             (output_id, input)
         };
@@ -253,10 +262,12 @@ impl Compactor {
     ) -> Result<Manifest, StorageError> {
         let sent_at = Instant::now();
         let manifest = self.log.bucket.update_manifest(|manifest| {
-            if manifest.writer_epoch > self.epoch || manifest.lifecycle != TenantLifecycle::Active {
+            if manifest.writer_epoch > self.get_epoch()
+                || manifest.lifecycle != TenantLifecycle::Active
+            {
                 return Err(self.log.bucket.report_superseded());
             }
-            manifest.writer_epoch = self.epoch;
+            manifest.writer_epoch = self.get_epoch();
             change(manifest)
         });
         let manifest = manifest.await?;

@@ -1,50 +1,45 @@
-//! Creates tenants: empty, from a SQLite file, or as a fork.
+//! Creates tenants.
 //!
 //! A creation first reserves the name with a pending manifest. That keeps collection away from its
 //! uploads and pins, and lets a later creation of the same name supersede one that died.
 
-use std::{collections::BTreeMap, fs::File, io::Write, os::unix::fs::FileExt, path::Path};
+use std::{fs::File, io::Write, os::unix::fs::FileExt, path::Path};
 
 use pagefill_format::{
-    BootPack, Epoch, ForkPin, FormatError, LayerId, LayerKind, LogState, Manifest, PageSize,
-    Position, Slot, TenantLifecycle, TenantName, Txid,
+    Epoch, FormatError, LayerId, LayerKind, LogState, Manifest, Position, Slot, TenantLifecycle,
+    TenantName, Txid,
     btree::{DATABASE_HEADER_BYTES, DatabaseHeader, create_empty_database},
-    envelope::Envelope,
 };
-use pagefill_store::{Priority, Store, StoreError};
+use pagefill_store::{Priority, Store};
 
 use crate::{
-    BackupReport, Layer, LayerStack, Progress, RestoreTarget, StorageError, TenantBucket,
+    BackupReport, Layer, LayerStack, Log, Progress, StorageError, TenantBucket,
     compaction::MIN_TAIL_LENGTH_HINT,
     deletion::{withdraw_sweep_request, write_tombstone},
-    finish_deletion, get_unix_time_ms,
+    finish_deletion,
     image::Image,
-    restore::{RestorePlan, retry_collected},
 };
 
 /// Reserves the name, and returns the new tenant's initial log state.
 async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
+    // The first seal of a name's first epoch is never deleted.
+    let has_log = Log::read_record(bucket, Position::default(), Priority::Commit)
+        .await?
+        .is_some();
     let create_pending = |previous: Option<Manifest>| {
-        if previous
-            .as_ref()
-            .is_some_and(|manifest| manifest.lifecycle == TenantLifecycle::Active)
-        {
-            return Err(StorageError::TenantExists(bucket.tenant.clone()));
-        }
-        let (epoch, history, pins) = previous
-            .map(|previous| {
-                (
-                    previous.state.position.epoch + 1,
-                    previous.state.history,
-                    previous.pins,
-                )
-            })
-            .unwrap_or_default();
+        let (epoch, previous) = match previous {
+            // The new tenant would replay that log, and collect its layers.
+            None if has_log => return Err(bucket.report_missing_manifest()),
+            None => (Epoch::ZERO, Manifest::new_tombstone()),
+            Some(previous) if previous.lifecycle == TenantLifecycle::Active => {
+                return Err(StorageError::TenantExists(bucket.tenant.clone()));
+            }
+            Some(previous) => (previous.state.position.epoch.next(), previous),
+        };
+        let now_ms = bucket.store.get_unix_time_ms();
         Ok(Manifest {
-            revision: 0,
             writer_epoch: epoch,
             lifecycle: TenantLifecycle::Pending,
-            page_size: PageSize::DEFAULT,
             state: LogState {
                 position: Position {
                     epoch,
@@ -52,15 +47,16 @@ async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
                 },
                 epoch_nonce: fastrand::u64(..),
                 first_epoch: epoch,
-                timestamp_ms: get_unix_time_ms(),
-                history,
+                timestamp_ms: now_ms,
+                history: previous.state.history,
                 ..LogState::default()
             },
-            layers: Vec::new(),
-            trailers: Vec::new(),
             tail_length_hint: MIN_TAIL_LENGTH_HINT,
-            restore_points: Vec::new(),
-            pins,
+            tokens_valid_from_ms: match previous.tokens_valid_from_ms {
+                u64::MAX => now_ms,
+                time_ms => time_ms,
+            },
+            ..previous
         })
     };
     match bucket.replace_manifest(create_pending).await {
@@ -73,66 +69,74 @@ async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
 }
 
 /// Creates a tenant from the layers that `build_layers` uploads or pins in the given epoch.
-async fn create_tenant<F: Future<Output = Result<LayerStack, StorageError>>>(
+/// `complete_manifest` is part of the change that activates it.
+pub(crate) async fn create_tenant<F: Future<Output = Result<LayerStack, StorageError>>>(
     bucket: &TenantBucket,
     build_layers: impl FnOnce(Epoch) -> F,
+    complete_manifest: impl Fn(&mut Manifest) -> Result<(), StorageError>,
 ) -> Result<BackupReport, StorageError> {
     let reserved = reserve_name(bucket).await?;
-    let create = async {
+    let first_epoch = reserved.first_epoch;
+    let prepare = async {
         // If this process dies, a sweep deletes its uploads and releases its pins.
         let ((), stack) =
-            tokio::try_join!(biased; bucket.request_sweep(), build_layers(reserved.first_epoch))?;
-        activate_tenant(bucket, reserved.first_epoch, stack).await
+            tokio::try_join!(biased; bucket.request_sweep(), build_layers(first_epoch))?;
+        tokio::try_join!(biased; bucket.write_boot_pack(&stack.layers), bucket.register())?;
+        Ok(stack)
     };
-    let result = create.await;
-    if result.is_err() {
-        // If this fails as well, the name stays pending, which a later creation supersedes.
-        _ = write_tombstone(bucket, &reserved).await;
+    let stack = match prepare.await {
+        Ok(stack) => stack,
+        Err(error) => {
+            // If this fails as well, the name stays pending, which a later creation supersedes.
+            _ = write_tombstone(bucket, &reserved).await;
+            return Err(error);
+        }
+    };
+    if let Err(error) = activate_tenant(bucket, first_epoch, &stack, complete_manifest).await {
+        // The activation may have been applied, or still be in flight. A tombstone would fence it.
+        let read_outcome = async {
+            write_tombstone(bucket, &reserved).await?;
+            bucket.read_existing_manifest(Priority::Commit).await
+        };
+        let manifest = (read_outcome.await).map_err(|cause| StorageError::CreationUnknown {
+            tenant: bucket.tenant.clone(),
+            cause: cause.into(),
+        })?;
+        if (manifest.lifecycle, manifest.state.first_epoch)
+            != (TenantLifecycle::Active, first_epoch)
+        {
+            return Err(error);
+        }
     }
-    result
+    Ok(BackupReport::new(&stack))
 }
 
 async fn activate_tenant(
     bucket: &TenantBucket,
     first_epoch: Epoch,
-    stack: LayerStack,
-) -> Result<BackupReport, StorageError> {
-    let boot_pack = BootPack {
-        trailers: stack
-            .layers
-            .iter()
-            .map(|layer| (layer.get_id(), layer.trailer.clone()))
-            .collect(),
-    };
-    let (boot_key, registry_key) = (bucket.format_key("boot"), bucket.format_registry_key());
-    tokio::try_join!(
-        biased;
-        bucket.store.put(&boot_key, boot_pack.encode(), Priority::Commit),
-        bucket.store.put(&registry_key, Default::default(), Priority::Commit),
-    )?;
-    let activate = |manifest: &mut Manifest| {
-        if manifest.state.first_epoch != first_epoch
-            || manifest.lifecycle == TenantLifecycle::Deleted
-        {
-            return Err(bucket.report_superseded());
+    stack: &LayerStack,
+    complete_manifest: impl Fn(&mut Manifest) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
+    let activate = |manifest: &mut Manifest| match manifest.lifecycle {
+        TenantLifecycle::Deleted => Err(bucket.report_superseded()),
+        // A concurrent creation has reserved the name since.
+        _ if manifest.state.first_epoch != first_epoch => {
+            Err(StorageError::TenantExists(bucket.tenant.clone()))
         }
-        if manifest.lifecycle == TenantLifecycle::Pending {
+        TenantLifecycle::Active => Ok(()),
+        TenantLifecycle::Pending => {
             manifest.lifecycle = TenantLifecycle::Active;
             manifest.page_size = stack.page_size;
-            manifest.layers = stack
-                .layers
-                .iter()
-                .map(|layer| layer.descriptor.clone())
-                .collect();
+            manifest.layers = stack.list_descriptors();
             manifest.state.txid = stack.get_txid();
-            manifest.state.timestamp_ms = get_unix_time_ms();
+            manifest.state.timestamp_ms = bucket.store.get_unix_time_ms();
+            complete_manifest(manifest)
         }
-        Ok(())
     };
     let manifest = bucket.update_manifest(activate).await?;
     // If this fails, the next sweep withdraws the request.
-    _ = withdraw_sweep_request(bucket, manifest.revision).await;
-    Ok(BackupReport::new(&stack))
+    _ = withdraw_sweep_request(bucket, &manifest).await;
+    Ok(())
 }
 
 async fn import_file(
@@ -167,7 +171,7 @@ async fn import_file(
     let mut image = Image::new(file, path, page_size);
     image.page_count = page_count;
     image.pages.insert_range(1..=page_count);
-    create_tenant(bucket, |epoch| async move {
+    let upload_snapshot = |epoch| async move {
         let snapshot = image
             .upload(
                 bucket,
@@ -181,8 +185,8 @@ async fn import_file(
             page_size,
             layers: vec![Layer::new(bucket, page_size, snapshot)?],
         })
-    })
-    .await
+    };
+    create_tenant(bucket, upload_snapshot, |_| Ok(())).await
 }
 
 /// Creates a tenant from the SQLite file at `path`, which nothing may change meanwhile.
@@ -217,100 +221,5 @@ pub async fn create_empty_tenant(
         &directory,
         &|_, _| {},
     )
-    .await
-}
-
-/// Records in the manifest of `origin` that a fork references some of its layers.
-async fn pin_layers(origin: TenantBucket, pin: ForkPin) -> Result<(), StorageError> {
-    let add_pin = |manifest: &mut Manifest| {
-        let pinned = manifest
-            .pins
-            .iter()
-            .flat_map(|pin| pin.layer_ids.iter().copied());
-        let retained: Vec<_> = manifest
-            .iter_retained_layers()
-            .map(|layer| layer.id)
-            .chain(pinned)
-            .collect();
-        if let Some(released) = pin.layer_ids.iter().find(|id| !retained.contains(id)) {
-            return Err(StoreError::NotFound {
-                key: origin.format_segment_key(*released, 0),
-            }
-            .into());
-        }
-        if !manifest.pins.contains(&pin) {
-            manifest.pins.push(pin.clone());
-        }
-        Ok(())
-    };
-    origin.update_manifest(add_pin).await.map(drop)
-}
-
-/// Creates `tenant` at a restore point of `source`. It shares the source's layers and copies only
-/// the commits that were still in the log.
-pub async fn fork_tenant(
-    store: &Store,
-    source: &TenantName,
-    tenant: &TenantName,
-    target: RestoreTarget,
-) -> Result<BackupReport, StorageError> {
-    let (source, bucket) = (
-        &TenantBucket::new(store, source),
-        &TenantBucket::new(store, tenant),
-    );
-    source.read_active_manifest(Priority::Commit).await?;
-    let build_layers = |fork_epoch| async move {
-        let plan = RestorePlan::new(source, target).await?;
-        let page_size = plan.base.page_size;
-        let mut layers = Vec::new();
-        let mut ids_by_origin = BTreeMap::<_, Vec<_>>::new();
-        for layer in &plan.base.layers {
-            let mut descriptor = layer.descriptor.clone();
-            let origin = descriptor
-                .origin
-                .get_or_insert_with(|| source.tenant.clone());
-            ids_by_origin
-                .entry(origin.clone())
-                .or_default()
-                .push(descriptor.id);
-            layers.push(
-                Layer::load(
-                    bucket,
-                    page_size,
-                    &descriptor,
-                    Some(&layer.trailer),
-                    Priority::Commit,
-                )
-                .await?,
-            );
-        }
-        for (origin, layer_ids) in ids_by_origin {
-            pin_layers(
-                TenantBucket::new(store, &origin),
-                ForkPin {
-                    fork: tenant.clone(),
-                    fork_epoch,
-                    layer_ids,
-                },
-            )
-            .await?;
-        }
-        let mut image = Image::create_scratch(&std::env::temp_dir(), page_size, u64::MAX).await?;
-        let (base_txid, txid) = (plan.base.get_txid(), plan.replay(&mut image).await?);
-        if txid > base_txid {
-            let id = LayerId::generate(LayerKind::Merge, fork_epoch, txid);
-            layers.push(Layer::new(
-                bucket,
-                page_size,
-                image
-                    .upload(bucket, id, base_txid + 1, Priority::Bulk, &|_, _| {})
-                    .await?,
-            )?);
-        }
-        Ok(LayerStack { page_size, layers })
-    };
-    create_tenant(bucket, |fork_epoch| {
-        retry_collected(move || build_layers(fork_epoch))
-    })
     .await
 }

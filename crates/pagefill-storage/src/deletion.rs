@@ -1,70 +1,106 @@
-//! Removes deleted tenants and abandoned creations.
+//! Retains deleted tenants, and removes them and abandoned creations.
 //!
 //! The registry entry and the sweep request are separate objects, so they can race with a change of
 //! the manifest. Whoever deletes one reads the manifest afterwards, and restores it if it is needed.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use pagefill_format::{LogState, Manifest, TenantLifecycle};
+use pagefill_format::{DeletedTenant, LayerId, LogState, Manifest, TenantLifecycle};
 use pagefill_store::Priority;
 
-use crate::{Log, StorageError, TenantBucket, collection::Inventory, get_unix_time_ms};
+use crate::{
+    Log, StorageError, TenantBucket,
+    collection::{Inventory, find_released_pins},
+    retention::Expiry,
+};
 
 /// A creation that is still pending after this long is cancelled. If it is alive, it fails.
 const CREATION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
-async fn unregister_tenant(bucket: &TenantBucket) -> Result<(), StorageError> {
+pub(crate) async fn unregister_tenant(bucket: &TenantBucket) -> Result<(), StorageError> {
     let keys = [bucket.format_registry_key(), bucket.format_key("boot")];
     bucket.store.delete(&keys, Priority::Commit).await?;
-    let manifest = bucket.read_manifest(Priority::Commit).await?;
-    if manifest.is_some_and(|manifest| manifest.lifecycle != TenantLifecycle::Deleted) {
-        bucket
-            .store
-            .put(&keys[0], Default::default(), Priority::Commit)
-            .await?;
+    match bucket.read_existing_manifest(Priority::Commit).await {
+        Ok(manifest) if manifest.lifecycle == TenantLifecycle::Deleted => Ok(()),
+        result => bucket.register().await.and(result.map(drop)),
     }
-    Ok(())
 }
 
-/// Withdraws the request to sweep, unless the tenant has left the active state since `revision`.
+/// Returns whether the manifest keeps objects that only a sweep will release.
+pub(crate) fn needs_later_sweep(manifest: &Manifest) -> bool {
+    !manifest.deleted_tenants.is_empty()
+        || match manifest.lifecycle {
+            TenantLifecycle::Pending => true,
+            TenantLifecycle::Active => false,
+            TenantLifecycle::Deleted => !manifest.pins.is_empty(),
+        }
+}
+
+/// Withdraws the request to sweep, unless `swept` or a later manifest needs one.
 pub(crate) async fn withdraw_sweep_request(
     bucket: &TenantBucket,
-    revision: u64,
+    swept: &Manifest,
 ) -> Result<(), StorageError> {
-    bucket
-        .store
-        .delete(&[bucket.format_deletion_key()], Priority::Commit)
-        .await?;
-    match bucket.read_manifest(Priority::Commit).await? {
-        Some(manifest)
-            if manifest.revision > revision && manifest.lifecycle != TenantLifecycle::Active =>
-        {
-            bucket.request_sweep().await
-        }
-        _ => Ok(()),
+    if needs_later_sweep(swept) {
+        return Ok(());
+    }
+    let key = bucket.format_deletion_key();
+    bucket.store.delete(&[key], Priority::Commit).await?;
+    let is_swept = |manifest: &Manifest| {
+        manifest.revision == swept.revision
+            || (manifest.lifecycle == TenantLifecycle::Active && !needs_later_sweep(manifest))
+    };
+    match bucket.read_existing_manifest(Priority::Commit).await {
+        Ok(manifest) if is_swept(&manifest) => Ok(()),
+        result => bucket.request_sweep().await.and(result.map(drop)),
     }
 }
 
-/// Turns the manifest into a tombstone that holds `state` and keeps only the pins of forks.
+/// Moves the active tenant, whose log ends in the state `end`, to `deleted_tenants`.
+fn retain_deleted_tenant(manifest: &mut Manifest, end: &LogState, now_ms: u64) {
+    let deleted = DeletedTenant {
+        deleted_at_ms: now_ms,
+        tokens_valid_from_ms: manifest.tokens_valid_from_ms,
+        durability: end.durability,
+        timeline: manifest.get_timeline(end),
+    };
+    // This tenant's tokens must open neither a later tenant of the name nor an undeleted earlier one.
+    manifest.tokens_valid_from_ms = manifest.tokens_valid_from_ms.max(now_ms);
+    for earlier in &mut manifest.deleted_tenants {
+        earlier.tokens_valid_from_ms = manifest.tokens_valid_from_ms;
+    }
+    manifest.deleted_tenants.push(deleted);
+}
+
+/// Turns the manifest into a tombstone that holds `state`, unless it has moved on to another tenant.
 /// `state` is the end of a deleted tenant's log, or the initial state of a pending tenant.
 pub(crate) async fn write_tombstone(
     bucket: &TenantBucket,
     state: &LogState,
 ) -> Result<(), StorageError> {
     let clear_manifest = |manifest: &mut Manifest| {
-        let is_live = manifest.lifecycle == TenantLifecycle::Active && !state.is_deleted;
-        if is_live || manifest.state.first_epoch != state.first_epoch {
+        let is_active = manifest.lifecycle == TenantLifecycle::Active;
+        if (is_active && !state.is_deleted) || manifest.state.first_epoch != state.first_epoch {
             return Err(bucket.report_superseded());
         }
-        (manifest.layers, manifest.trailers, manifest.restore_points) = Default::default();
+        if is_active {
+            retain_deleted_tenant(manifest, state, bucket.store.get_unix_time_ms());
+        }
+        (manifest.layers, manifest.trailers) = Default::default();
+        (manifest.restore_points, manifest.pending_restore) = Default::default();
         manifest.lifecycle = TenantLifecycle::Deleted;
         if state.position > manifest.state.position {
             manifest.state = state.clone();
         }
         Ok(())
     };
-    bucket.update_manifest(clear_manifest).await?;
-    tokio::try_join!(biased; bucket.request_sweep(), unregister_tenant(bucket)).map(drop)
+    match bucket.update_manifest(clear_manifest).await {
+        Ok(_) => {
+            tokio::try_join!(biased; bucket.request_sweep(), unregister_tenant(bucket)).map(drop)
+        }
+        Err(StorageError::Superseded(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 /// Writes the tombstone of a tenant whose log ends in a deletion. Returns whether the tenant is gone.
@@ -80,42 +116,69 @@ pub async fn finish_deletion(bucket: &TenantBucket) -> Result<bool, StorageError
     Ok(state.is_deleted)
 }
 
-async fn sweep_tombstone(bucket: &TenantBucket, manifest: &Manifest) -> Result<(), StorageError> {
-    unregister_tenant(bucket).await?;
-    let inventory = Inventory::take(bucket, &manifest.pins).await?;
-    let release_pins = |current: &mut Manifest| {
-        inventory.release_pins(current);
-        (current.lifecycle == TenantLifecycle::Deleted && current.state == manifest.state)
-            .then_some(())
-            .ok_or_else(|| bucket.report_superseded())
+/// Applies `change` to the manifest, and deletes what the name's earlier tenants no longer need.
+async fn collect_earlier_tenants(
+    bucket: &TenantBucket,
+    inventory: Inventory,
+    change: impl Fn(&mut Manifest),
+) -> Result<(), StorageError> {
+    let release_references = |manifest: &mut Manifest| {
+        inventory.release_pins(manifest);
+        change(manifest);
+        Ok(())
     };
-    let manifest = bucket.update_manifest(release_pins).await?;
-    let epoch = manifest.state.position.epoch;
-    let garbage = inventory
-        .find_garbage(bucket, &manifest, epoch, BTreeSet::new())
-        .await?;
+    let manifest = bucket.update_manifest(release_references).await?;
+    let is_final = |id: LayerId| match manifest.lifecycle {
+        TenantLifecycle::Deleted => id.epoch <= manifest.state.position.epoch,
+        // The name is in use again, and its owner collects the new tenant's objects.
+        _ => id.epoch < manifest.state.first_epoch,
+    };
+    let garbage = inventory.find_garbage(bucket, manifest.clone(), is_final);
     garbage.delete().await?;
-    match manifest.pins.is_empty() {
-        true => withdraw_sweep_request(bucket, manifest.revision).await,
-        false => Ok(()),
-    }
+    withdraw_sweep_request(bucket, &manifest).await
 }
 
-/// Deletes what a deleted tenant or an abandoned creation left, and withdraws the request to sweep
-/// once no fork pins a layer.
+/// Deletes what deleted tenants and abandoned creations of a name have left, as far as retention
+/// and forks allow, and withdraws the request to sweep once nothing is left.
 pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<(), StorageError> {
     finish_deletion(bucket).await?;
-    let Some(manifest) = bucket.read_manifest(Priority::Upkeep).await? else {
-        return withdraw_sweep_request(bucket, 0).await;
-    };
-    let age = Duration::from_millis(get_unix_time_ms().saturating_sub(manifest.state.timestamp_ms));
+    let manifest = bucket.read_existing_manifest(Priority::Upkeep).await?;
+    let age_ms = (bucket.store.get_unix_time_ms()).saturating_sub(manifest.state.timestamp_ms);
     match manifest.lifecycle {
-        TenantLifecycle::Deleted => sweep_tombstone(bucket, &manifest).await,
-        TenantLifecycle::Pending if age > CREATION_TIMEOUT => {
-            write_tombstone(bucket, &manifest.state).await
+        TenantLifecycle::Deleted => unregister_tenant(bucket).await?,
+        TenantLifecycle::Pending if Duration::from_millis(age_ms) > CREATION_TIMEOUT => {
+            return write_tombstone(bucket, &manifest.state).await;
         }
-        TenantLifecycle::Pending => Ok(()),
-        // The name is in use again, and its owner collects the earlier tenant's objects.
-        TenantLifecycle::Active => withdraw_sweep_request(bucket, manifest.revision).await,
+        TenantLifecycle::Pending => {}
+        // A deletion that failed in `unregister_tenant` may have removed the new tenant's entry.
+        TenantLifecycle::Active => bucket.register().await?,
     }
+    let expiry = Expiry::read(&bucket.store).await?;
+    let released_pins = find_released_pins(bucket, &manifest.pins).await;
+    let is_unchanged = released_pins.is_empty() && !expiry.would_change(&manifest);
+    if is_unchanged && !manifest.deleted_tenants.is_empty() {
+        return Ok(());
+    }
+    let inventory = Inventory::take(bucket, released_pins).await?;
+    collect_earlier_tenants(bucket, inventory, |manifest| expiry.apply(manifest)).await
+}
+
+/// Deletes the objects of all deleted tenants of a name, except for layers that forks use.
+pub async fn purge_deleted_tenants(bucket: &TenantBucket) -> Result<(), StorageError> {
+    finish_deletion(bucket).await?;
+    let manifest = bucket.read_manifest(Priority::Commit).await?;
+    // A tombstone that retains nothing may be the result of a purge that failed and is repeated.
+    let manifest = manifest.filter(|manifest| {
+        manifest.lifecycle == TenantLifecycle::Deleted || !manifest.deleted_tenants.is_empty()
+    });
+    let manifest = manifest.ok_or_else(|| StorageError::DeletedTenantNotFound {
+        tenant: bucket.tenant.clone(),
+        epoch: None,
+    })?;
+    let released_pins = find_released_pins(bucket, &manifest.pins).await;
+    let inventory = Inventory::take(bucket, released_pins).await?;
+    // A tenant that is deleted after this call began is retained.
+    let is_later = |deleted: &DeletedTenant| deleted.timeline.end > manifest.state.position;
+    let drop_deleted = |current: &mut Manifest| current.deleted_tenants.retain(is_later);
+    collect_earlier_tenants(bucket, inventory, drop_deleted).await
 }

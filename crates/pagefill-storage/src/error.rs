@@ -1,6 +1,6 @@
 use std::{io, path::Path};
 
-use pagefill_format::{FormatError, TenantName, Txid};
+use pagefill_format::{Epoch, FormatError, TenantName, Txid};
 use pagefill_store::StoreError;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -17,12 +17,28 @@ pub enum StorageError {
     TenantNotFound(TenantName),
     #[error("tenant {0} already exists")]
     TenantExists(TenantName),
+    #[error("tenant {tenant} may or may not have been created: {cause}")]
+    CreationUnknown {
+        tenant: TenantName,
+        cause: Box<Self>,
+    },
     #[error("another writer has changed the manifest of tenant {0}")]
     Superseded(TenantName),
     #[error(
         "log record {key} is missing although later records follow it; the log is readable up to txid {txid}"
     )]
     LogGap { key: String, txid: Txid },
+    #[error("manifest {key} is missing although other objects show that it was written")]
+    ManifestMissing { key: String },
+    #[error("no deleted tenant {tenant} is retained{}", epoch.map(|epoch| format!(" with epoch {epoch}")).unwrap_or_default())]
+    DeletedTenantNotFound {
+        tenant: TenantName,
+        epoch: Option<Epoch>,
+    },
+    #[error(
+        "tenant {tenant} has durability `replicated`, and its servers may hold acknowledged commits after txid {txid}, the last in the bucket"
+    )]
+    UnshippedTail { tenant: TenantName, txid: Txid },
     #[error("no restore point at {target}; {nearest}")]
     NoRestorePoint { target: String, nearest: String },
 }

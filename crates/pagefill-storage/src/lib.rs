@@ -7,30 +7,43 @@ mod compaction;
 mod creation;
 mod deletion;
 mod error;
+mod fork;
 mod frame_run;
+mod history;
 mod image;
 mod layer;
 mod log;
+mod reachability;
 mod reads;
+mod replay;
 mod restore;
+mod restore_plan;
+mod restore_points;
+mod restore_target;
 mod retention;
+mod rollback;
 mod settings;
 mod stack;
 mod task;
+mod undeletion;
 mod verification;
 mod writeback;
 
 pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants};
 pub use collection::Garbage;
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
-pub use creation::{create_empty_tenant, fork_tenant, import_database};
-pub use deletion::{finish_deletion, sweep_deleted_tenant};
+pub use creation::{create_empty_tenant, import_database};
+pub use deletion::{finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;
+pub use fork::fork_tenant;
 pub use frame_run::FrameRun;
 pub use image::{plan_reads, upload_layer, write_pages};
 pub use layer::{BulkRead, Layer, SubtreeExtent};
 pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, ReceiptLookup};
-pub use restore::{BackupReport, RestoreTarget, restore_database};
+pub use restore::{BackupReport, restore_database};
+pub use restore_points::{RestorableState, RestorePointListing, list_restore_points};
+pub use restore_target::RestoreTarget;
+pub use rollback::PreparedRestore;
 pub use settings::{
     DEFAULT_RETENTION, raise_retention, read_cluster_settings, set_retention,
     update_cluster_settings,
@@ -39,5 +52,6 @@ pub use stack::LayerStack;
 pub use task::{
     BlockingExecutor, Progress, block_on, get_unix_time_ms, install_blocking_executor, run_blocking,
 };
-pub use verification::verify_tenant;
+pub use undeletion::undelete_tenant;
+pub use verification::{verify_shipped_state, verify_tenant};
 pub use writeback::Writeback;

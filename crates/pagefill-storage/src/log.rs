@@ -166,7 +166,7 @@ impl Log {
             return Ok(head.state.position > position);
         }
         if let LogRecord::Seal(_) = record {
-            if !head.can_trust_slot(position) {
+            if !head.can_trust_slot(position) || head.state.is_restored_by(&record) {
                 return Ok(false);
             }
             if head.is_commit_proven(position) {
@@ -370,7 +370,7 @@ impl Log {
                     // `window` estimates the whole tail, so the next epoch gets only the remainder.
                     let remainder = window - (position.slot.distance_from(start.slot) + 1);
                     window = remainder.max(window.min(MIN_EPOCH_WINDOW));
-                    self.apply(position, seal)?;
+                    self.apply_seal(position, seal).await?;
                 }
                 Some((position, None)) => {
                     if has_next_epoch {
@@ -461,7 +461,7 @@ impl Log {
             if let (Some((position, Some(first_seal))), ()) =
                 tokio::try_join!(biased; claim_window, self.renew_manifest(Priority::Urgent))?
             {
-                self.apply(position, first_seal)?;
+                self.apply_seal(position, first_seal).await?;
             }
             window = window.saturating_mul(4).min(MAX_WINDOW);
         }

@@ -1,6 +1,9 @@
-//! Chooses which restore points a manifest keeps.
+//! Chooses which restore points and deleted tenants a manifest keeps.
 
 use pagefill_format::{ClusterSettings, Manifest, RestorePoint};
+use pagefill_store::{Priority, Store};
+
+use crate::{StorageError, read_cluster_settings, replay::correct_timestamp};
 
 const MAX_POINT_COUNT: usize = 32;
 /// Replaying this many transactions is cheaper than retaining one more set of layers.
@@ -24,30 +27,69 @@ pub(crate) fn add_restore_point(manifest: &mut Manifest) {
         && let Some((index, _)) = points
             .array_windows()
             .enumerate()
+            .filter(|(_, [_, point, _])| point.discontinuity.is_none())
             .min_by_key(|(_, window)| get_relative_gap(window))
     {
         points.remove(index + 1);
     }
 }
 
-/// Returns the time at or before which a state that has been replaced is no longer retained.
-pub(crate) fn get_expiry_cutoff_ms(settings: &ClusterSettings, now_ms: u64) -> Option<u64> {
-    match settings.retention_ms? {
-        _ if now_ms < settings.expiry_start_ms => None,
-        0 => Some(u64::MAX),
-        retention_ms => now_ms.checked_sub(retention_ms),
-    }
+/// The cluster's retention, applied to one moment of the store's clock.
+#[derive(Clone, Copy)]
+pub(crate) struct Expiry {
+    now_ms: u64,
+    /// A state that was replaced or deleted at or before this time has expired.
+    cutoff_ms: Option<u64>,
 }
 
-/// Returns how many of the oldest restore points no state after `cutoff_ms` needs.
-pub(crate) fn count_expired_points(manifest: &Manifest, cutoff_ms: Option<u64>) -> usize {
-    let timestamps = manifest
-        .restore_points
-        .iter()
-        .map(|point| point.timestamp_ms)
-        .chain([manifest.state.timestamp_ms]);
-    timestamps
-        .skip(1)
-        .take_while(|next_timestamp_ms| Some(*next_timestamp_ms) <= cutoff_ms)
-        .count()
+impl Expiry {
+    pub fn new(settings: &ClusterSettings, store: &Store) -> Self {
+        let now_ms = store.get_unix_time_ms();
+        let cutoff_ms = match settings.retention_ms {
+            _ if now_ms < settings.expiry_start_ms => None,
+            Some(0) => Some(u64::MAX),
+            retention_ms => retention_ms.and_then(|retention_ms| now_ms.checked_sub(retention_ms)),
+        };
+        Self { now_ms, cutoff_ms }
+    }
+
+    /// Uses the settings that are in the bucket now.
+    pub async fn read(store: &Store) -> Result<Self, StorageError> {
+        let settings = read_cluster_settings(store, Priority::Upkeep).await?;
+        Ok(Self::new(&settings, store))
+    }
+
+    fn has_expired(self, replaced_at_ms: u64) -> bool {
+        Some(replaced_at_ms) <= self.cutoff_ms
+    }
+
+    /// Drops the oldest of `points` that no retained state needs. `last_ms` is the time of a point after them.
+    fn expire_points(self, points: &mut Vec<RestorePoint>, last_ms: Option<u64>) {
+        for point in &mut *points {
+            point.timestamp_ms = correct_timestamp(point.timestamp_ms, self.now_ms);
+        }
+        let timestamps = points.iter().map(|point| point.timestamp_ms).chain(last_ms);
+        let next_timestamps = timestamps.skip(1);
+        let count = next_timestamps
+            .take_while(|ms| self.has_expired(*ms))
+            .count();
+        points.drain(..count);
+    }
+
+    /// Drops what has expired. A time in the future, which would never expire, becomes the present.
+    pub fn apply(self, manifest: &mut Manifest) {
+        let floor_ms = &mut manifest.state.timestamp_ms;
+        *floor_ms = correct_timestamp(*floor_ms, self.now_ms);
+        self.expire_points(&mut manifest.restore_points, Some(*floor_ms));
+        manifest.deleted_tenants.retain_mut(|deleted| {
+            self.expire_points(&mut deleted.timeline.restore_points, None);
+            !self.has_expired(deleted.deleted_at_ms)
+        });
+    }
+
+    pub fn would_change(self, manifest: &Manifest) -> bool {
+        let mut changed = manifest.clone();
+        self.apply(&mut changed);
+        changed != *manifest
+    }
 }

@@ -60,6 +60,10 @@ impl LayerStack {
             .map_or(0, |layer| layer.descriptor.database_page_count)
     }
 
+    pub(crate) fn list_descriptors(&self) -> Vec<LayerDescriptor> {
+        (self.layers.iter().map(|layer| layer.descriptor.clone())).collect()
+    }
+
     pub fn get_stored_bytes(&self) -> u64 {
         self.layers
             .iter()

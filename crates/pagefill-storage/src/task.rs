@@ -53,7 +53,7 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     output.expect("the executor polls the future until it is ready")
 }
 
-/// Returns the wall clock. It labels restore points and ages them; no safety decision reads it.
+/// Returns the wall clock. What is stored or expires uses `Store::get_unix_time_ms` instead.
 pub fn get_unix_time_ms() -> u64 {
     to_unix_time_ms(SystemTime::now())
 }

@@ -6,8 +6,8 @@ use pagefill_store::{Priority, Store};
 use roaring::RoaringBitmap;
 
 use crate::{
-    BackupReport, Layer, Log, Progress, StorageError, TenantBucket, image::check_coverage,
-    restore::retry_collected, run_blocking,
+    BackupReport, Layer, Progress, RestoreTarget, StorageError, TenantBucket, history::History,
+    image::check_coverage, restore::retry_collected, run_blocking,
 };
 
 const READ_CONCURRENCY: usize = 128;
@@ -56,14 +56,30 @@ pub async fn verify_tenant(
     tenant: &TenantName,
     progress: Progress<'_>,
 ) -> Result<BackupReport, StorageError> {
+    verify_state(store, tenant, RestoreTarget::Latest, progress).await
+}
+
+/// Like `verify_tenant`, also if servers may hold later commits than the bucket.
+pub async fn verify_shipped_state(
+    store: &Store,
+    tenant: &TenantName,
+    progress: Progress<'_>,
+) -> Result<BackupReport, StorageError> {
+    verify_state(store, tenant, RestoreTarget::Shipped, progress).await
+}
+
+async fn verify_state(
+    store: &Store,
+    tenant: &TenantName,
+    target: RestoreTarget,
+    progress: Progress<'_>,
+) -> Result<BackupReport, StorageError> {
     retry_collected(|| async {
-        let log = Log::open_current(TenantBucket::new(store, tenant), Priority::Commit).await?;
-        let stack = match log.lock_head() {
-            head if head.state.is_deleted => {
-                return Err(StorageError::TenantNotFound(tenant.clone()));
-            }
-            head => head.stack.clone(),
-        };
+        let history = History::read(&TenantBucket::new(store, tenant), target).await?;
+        if history.may_have_unshipped_tail && target == RestoreTarget::Latest {
+            return Err(history.report_unshipped_tail());
+        }
+        let stack = history.stack;
         check_coverage(
             &stack.assign_pages(stack.list_pages()).1,
             &RoaringBitmap::new(),

@@ -45,6 +45,7 @@ impl LogObserver for Volume {
             // The first layer may repeat txids that the volume has. It holds their newest pages.
             let layers = head.stack.get_layers_after(start.0);
             let changes: Option<Vec<_>> = match layers {
+                _ if target.restored_txid > state.get_durable_state().restored_txid => None,
                 [] => Some(Vec::new()),
                 _ => RwLockWriteGuard::unlocked(&mut state, || {
                     layers.iter().map(|layer| decode_change(layer)).collect()

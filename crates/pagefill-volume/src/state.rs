@@ -24,6 +24,8 @@ pub(crate) struct DurableState {
     pub stack: Arc<LayerStack>,
     pub mark: HistoryMark,
     pub epoch: Epoch,
+    /// The last transaction that restored an earlier state. Its layer does not hold what it changed.
+    pub restored_txid: Txid,
 }
 
 impl From<&LogHead> for DurableState {
@@ -31,6 +33,7 @@ impl From<&LogHead> for DurableState {
         Self {
             stack: head.stack.clone(),
             mark: head.state.get_mark(),
+            restored_txid: head.state.restored_txid,
             epoch: head.state.position.epoch,
         }
     }
@@ -279,7 +282,18 @@ impl State {
 
     /// Moves the base to `target` without its pages: every page that may have changed becomes absent.
     pub fn reset_base(&mut self, target: DurableState) {
-        drop_changed_pages(&mut self.present, &target.stack, self.base.mark.txid);
+        if target.restored_txid > self.base.mark.txid {
+            // A running checkpoint may already have applied these changes to the file.
+            for change in &self.changes {
+                self.present.remove_range(change.page_count + 1..);
+                for (page_number, _) in &change.pages {
+                    self.present.remove(*page_number);
+                }
+            }
+            retain_shared_pages(&mut self.present, &self.base.stack, &target.stack);
+        } else {
+            drop_changed_pages(&mut self.present, &target.stack, self.base.mark.txid);
+        }
         self.retain_changes(|_| false);
         self.announcements.clear();
         self.staged.truncate(0);
@@ -288,6 +302,17 @@ impl State {
         self.base = target;
         (self.header_txid, self.allocation_txid) = (Txid::ZERO, Txid::ZERO);
         self.generation += 1;
+    }
+}
+
+/// Keeps in `present` only the pages that both stacks read from the same layer.
+fn retain_shared_pages(present: &mut RoaringBitmap, old: &LayerStack, new: &LayerStack) {
+    let (old_assignments, _) = old.assign_pages(std::mem::take(present));
+    for (layer, pages) in new.assign_pages(new.list_pages()).0 {
+        let mut old_layers = old_assignments.iter();
+        if let Some((_, old_pages)) = old_layers.find(|(old, _)| old.get_id() == layer.get_id()) {
+            *present |= pages & old_pages;
+        }
     }
 }
 

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use jiff::Timestamp;
 use pagefill_format::{TenantName, Txid};
+use pagefill_server::TimeArgument;
 use pagefill_storage::{
     BackupReport, Progress, RestoreTarget, fork_tenant, import_database, restore_database,
     verify_tenant,
@@ -16,7 +16,6 @@ use serde_json::json;
 
 use crate::import_source::{FILE_SUFFIXES, StableImage, append_suffix};
 use crate::output::{create_progress_bar, format_bytes, print_result};
-use crate::timestamp::parse_timestamp;
 
 #[derive(Args)]
 struct BackupOptions {
@@ -75,15 +74,18 @@ struct TargetOptions {
     txid: Option<Txid>,
 
     /// State at this time, such as `2027-01-07T13:05:00Z`, `1799327100` or `10m ago`
-    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
-    timestamp: Option<Timestamp>,
+    #[arg(long, value_name = "TIME")]
+    timestamp: Option<TimeArgument>,
 }
 
 impl TargetOptions {
-    fn get_target(&self) -> Result<RestoreTarget> {
+    async fn resolve_target(&self, store: &Store) -> Result<RestoreTarget> {
         Ok(match (self.txid, self.timestamp) {
             (Some(txid), _) => RestoreTarget::Txid(txid),
-            (None, Some(timestamp)) => RestoreTarget::Timestamp(timestamp.try_into()?),
+            (None, Some(time)) => {
+                store.synchronize_clock().await?;
+                RestoreTarget::Timestamp(time.resolve(store.get_unix_time_ms()))
+            }
             (None, None) => RestoreTarget::Latest,
         })
     }
@@ -161,7 +163,14 @@ impl RestoreArgs {
             );
         }
         let restore = async |store: &Store, progress: Progress<'_>| {
-            Ok(restore_database(store, &tenant, &file, target.get_target()?, progress).await?)
+            Ok(restore_database(
+                store,
+                &tenant,
+                &file,
+                target.resolve_target(store).await?,
+                progress,
+            )
+            .await?)
         };
         options.run_operation("Restored", &tenant, restore).await
     }
@@ -191,7 +200,7 @@ impl ForkArgs {
             options,
         } = self;
         let fork = async |store: &Store, _: Progress<'_>| {
-            Ok(fork_tenant(store, &source, &tenant, target.get_target()?).await?)
+            Ok(fork_tenant(store, &source, &tenant, target.resolve_target(store).await?).await?)
         };
         options
             .run_operation(&format!("Forked {source} as"), &tenant, fork)

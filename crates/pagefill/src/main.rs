@@ -11,7 +11,6 @@ mod output;
 mod process;
 mod serve;
 mod settings;
-mod timestamp;
 mod token;
 
 use std::process::ExitCode;

@@ -264,6 +264,11 @@ impl Layer {
         .await
     }
 
+    /// Returns the tenant under whose keys the segments are stored.
+    pub(crate) fn get_tenant(&self) -> &pagefill_format::TenantName {
+        &self.bucket.tenant
+    }
+
     pub fn get_id(&self) -> LayerId {
         self.descriptor.id
     }

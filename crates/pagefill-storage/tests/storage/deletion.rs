@@ -1,24 +1,20 @@
 //! Collection, forks and deletion.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use pagefill_format::{Manifest, Txid, envelope::Envelope};
-use pagefill_storage::{
-    CompactionGoal, RestoreTarget::Latest, StorageError, TenantBucket, create_empty_tenant,
-    fork_tenant, list_deleted_tenants, list_registered_tenants, sweep_deleted_tenant,
+use object_store::{
+    memory::InMemory,
+    throttle::{ThrottleConfig, ThrottledStore},
 };
-use pagefill_store::Store;
+use pagefill_format::{LogRecord, Manifest, Txid, envelope::Envelope};
+use pagefill_storage::{
+    CompactionGoal, RestoreTarget::Latest, StorageError, create_empty_tenant, fork_tenant,
+    list_deleted_tenants, list_registered_tenants, sweep_deleted_tenant,
+};
+use pagefill_store::{Store, Tuning};
 use tokio::time::{sleep, timeout};
 
 use crate::support::*;
-
-async fn sweep_all(store: &Store) {
-    for tenant in list_deleted_tenants(store).await.unwrap() {
-        sweep_deleted_tenant(&TenantBucket::new(store, &tenant))
-            .await
-            .unwrap();
-    }
-}
 
 #[tokio::test(start_paused = true)]
 async fn collection_leaves_one_snapshot_and_the_first_seals() {
@@ -118,7 +114,7 @@ async fn tenant_can_be_replaced_by_a_fork_of_its_own_fork() {
 #[tokio::test(start_paused = true)]
 async fn recreated_tenant_shares_nothing_with_the_deleted_one() {
     for is_swept in [false, true] {
-        let mut deleted = Owner::create(DAY).await;
+        let mut deleted = Owner::create(Duration::ZERO).await;
         let store = deleted.store.clone();
         deleted.commit_small_writes(5).await;
         let reader = open_log(&store, "app").await.unwrap();
@@ -165,7 +161,7 @@ async fn recreated_tenant_shares_nothing_with_the_deleted_one() {
 async fn deletion_that_fails_at_any_instant_is_finished_by_a_sweep() {
     for delay_ms in (5..120).step_by(10) {
         let store = create_slow_store(Duration::from_millis(10));
-        let owner = Owner::import(&store, "app", Pages::generate(512, 100), DAY).await;
+        let owner = Owner::import(&store, "app", Pages::generate(512, 100), Duration::ZERO).await;
         owner.log.bucket.request_sweep().await.unwrap();
         owner.seal_deleted().await;
         _ = timeout(
@@ -181,7 +177,7 @@ async fn deletion_that_fails_at_any_instant_is_finished_by_a_sweep() {
 
 #[tokio::test(start_paused = true)]
 async fn sweep_before_the_seal_does_not_lose_the_deletion() {
-    let owner = Owner::create(DAY).await;
+    let owner = Owner::create(Duration::ZERO).await;
     owner.log.bucket.request_sweep().await.unwrap();
     sweep_all(&owner.store).await;
     owner.check_backup().await;
@@ -223,7 +219,7 @@ async fn abandoned_fork_is_swept_after_its_timeout() {
     source.commit_small_writes(2).await;
     let names = ["app", "fork"].map(parse_name);
     let mut fork = std::pin::pin!(fork_tenant(&store, &names[0], &names[1], Latest));
-    while list_keys(&store, "/fork/layers/").await.is_empty() {
+    while list_keys(&store, "tenants/fork").await.is_empty() {
         assert!(timeout(Duration::from_millis(1), &mut fork).await.is_err());
     }
     sweep_all(&store).await;
@@ -248,4 +244,52 @@ async fn abandoned_fork_is_swept_after_its_timeout() {
         list_registered_tenants(&store).await.unwrap(),
         [parse_name("app")]
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_collection_has_deleted_the_records_that_it_listed() {
+    let config = ThrottleConfig {
+        wait_list_per_entry: Duration::from_millis(5),
+        ..Default::default()
+    };
+    let backend = Arc::new(ThrottledStore::new(InMemory::new(), config));
+    let store = Store::from_object_store(backend, Tuning::default());
+    let owner = Owner::import(&store, "app", Pages::generate(512, 10), Duration::ZERO).await;
+    for _ in 0..8000 {
+        let position = owner.log.get_position();
+        let record = LogRecord::Commit(Default::default());
+        assert!(owner.append_record((position, record)).await);
+    }
+    owner.compact(CompactionGoal::Tail).await;
+    // The whole listing takes 40 s.
+    let collection = timeout(Duration::from_secs(25), owner.collect_garbage());
+    assert!(collection.await.is_err());
+    assert!(owner.list_keys("log/").await.len() <= 7001);
+    owner.collect_garbage().await;
+    assert_eq!(owner.list_keys("log/").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn creations_that_race_a_deletion_succeed_or_report_an_existing_tenant() {
+    for delay_ms in (0..150).step_by(5) {
+        let store = create_slow_store(Duration::from_millis(10));
+        let owner = Owner::import(&store, "app", Pages::generate(512, 100), DAY).await;
+        let bucket = &owner.log.bucket;
+        owner.seal_deleted().await;
+        let delete = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            pagefill_storage::finish_deletion(bucket).await.unwrap();
+        };
+        let create = async |delay_ms| {
+            sleep(Duration::from_millis(delay_ms)).await;
+            match create_empty_tenant(&store, &bucket.tenant).await {
+                Ok(_) => 1,
+                Err(StorageError::TenantExists(_)) => 0,
+                Err(error) => panic!("delay {delay_ms}: {error}"),
+            }
+        };
+        let ((), first, second) = tokio::join!(delete, create(20), create(delay_ms));
+        assert_eq!(first + second, 1, "delay {delay_ms}");
+        assert_eq!(owner.verify().await.unwrap(), Txid::FIRST);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefill_format::Txid;
+use pagefill_format::{LogRecord, Txid, envelope::Envelope};
 use pagefill_storage::{
     CompactionGoal::*, CompactionJob, Garbage, RestoreTarget, StorageError, sweep_deleted_tenant,
 };
@@ -55,6 +55,7 @@ async fn run_schedule(seed: u64, initial: Pages) {
     let mut owners = vec![Owner::import(&store, "tenant-0", initial, retention).await];
     let (mut jobs, mut garbage, mut deposed) =
         (Vec::new(), Vec::<Garbage>::new(), Vec::<Owner>::new());
+    let mut deleted = Vec::<Owner>::new();
     for _ in 0..STEP_COUNT {
         let index = fastrand::usize(..owners.len());
         let free_name = (0..4)
@@ -63,7 +64,27 @@ async fn run_schedule(seed: u64, initial: Pages) {
         let owner_count = owners.len();
         let owner = &mut owners[index];
         match fastrand::u8(..100) {
-            0..40 => {
+            0..4 => {
+                let target = choose_target(owner);
+                let previous = owner.clone();
+                let outcome = owner.restore_in_place(target).await;
+                check_outcome(
+                    &previous,
+                    target,
+                    outcome.map(|()| owner.get_pages().clone()),
+                );
+                deposed.extend(Some(previous).filter(|old| old.position != owner.position));
+            }
+            4..7 if !deleted.is_empty() => {
+                let old = deleted.swap_remove(fastrand::usize(..deleted.len()));
+                match old.undelete().await {
+                    Ok(undeleted) => owners.push(undeleted),
+                    Err(StorageError::TenantExists(_)) => deleted.push(old),
+                    Err(StorageError::DeletedTenantNotFound { .. }) if retention.is_zero() => {}
+                    Err(error) => panic!("{error}"),
+                }
+            }
+            7..40 => {
                 owner
                     .commit(&owner.get_pages().generate_any_write(), fastrand::u64(1..3))
                     .await
@@ -115,6 +136,7 @@ async fn run_schedule(seed: u64, initial: Pages) {
                 if fastrand::bool() {
                     sweep_deleted_tenant(&owner.log.bucket).await.unwrap();
                 }
+                deleted.push(owner.clone());
                 deposed.push(owners.swap_remove(index));
             }
             95..100 => {
@@ -143,20 +165,20 @@ async fn run_schedule(seed: u64, initial: Pages) {
     for owner in &owners {
         owner.delete().await;
     }
-    for tenant in pagefill_storage::list_deleted_tenants(&store)
-        .await
-        .unwrap()
-    {
-        sweep_deleted_tenant(&pagefill_storage::TenantBucket::new(&store, &tenant))
-            .await
-            .unwrap();
-    }
+    tokio::time::sleep(retention).await;
+    // The first sweep may reach a source while its deleted fork is still retained.
+    sweep_all(&store).await;
+    sweep_all(&store).await;
     for pattern in ["tenants/", "deleted/"] {
         assert_eq!(list_keys(&store, pattern).await, [""; 0]);
     }
     // A deposed owner may upload after a sweep, so every name is swept once more.
     for owner in &deposed {
         sweep_deleted_tenant(&owner.log.bucket).await.unwrap();
+    }
+    for key in list_keys(&store, "/log/").await {
+        let bytes = store.get(&key, PRIORITY).await.unwrap().unwrap().bytes;
+        assert!(LogRecord::decode(&bytes).unwrap().get_commits().is_empty());
     }
     for pattern in ["/layers/", "/boot"] {
         assert_eq!(list_keys(&store, pattern).await, [""; 0]);

@@ -151,3 +151,33 @@ async fn restore_starts_again_when_its_layers_are_collected() {
     owner.rewrite_backup().await;
     restore.await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn record_from_a_fast_clock_does_not_hide_later_commits() {
+    for (retention, is_compacted) in [(DAY, false), (DAY, true), (Duration::ZERO, true)] {
+        let mut owner = Owner::create(retention).await;
+        owner.timestamp_ms += 600_000;
+        owner.commit_small_writes(1).await;
+        owner.timestamp_ms -= 600_000;
+        if is_compacted {
+            owner.rewrite_backup().await;
+        }
+        owner.commit_small_writes(20).await;
+        // The in-memory store dates its objects by the system's clock, which is not paused.
+        let target = RestoreTarget::Timestamp(SystemTime::now() + Duration::from_millis(500));
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert_eq!(owner.restore(target).await.unwrap().0, owner.get_txid());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_point_from_a_fast_clock_expires() {
+    let mut owner = Owner::create(DAY).await;
+    owner.timestamp_ms += 365 * DAY.as_millis() as u64;
+    owner.commit_small_writes(1).await;
+    owner.rewrite_backup().await;
+    assert_eq!(owner.list_keys("layers/").await.len(), 2);
+    tokio::time::sleep(2 * DAY).await;
+    owner.collect_garbage().await;
+    assert_eq!(owner.list_keys("layers/").await.len(), 1);
+}

@@ -13,8 +13,9 @@ use pagefill_format::{
     envelope::Envelope,
 };
 use pagefill_storage::{
-    CompactionGoal, Compactor, Log, RestoreTarget, StorageError, TenantBucket, finish_deletion,
-    fork_tenant, import_database, restore_database, set_retention, upload_layer,
+    CompactionGoal, Compactor, Log, PreparedRestore, RestoreTarget, StorageError, TenantBucket,
+    finish_deletion, fork_tenant, import_database, list_deleted_tenants, restore_database,
+    set_retention, sweep_deleted_tenant, undelete_tenant, upload_layer,
 };
 use pagefill_store::{Priority, Store, Tuning};
 
@@ -62,6 +63,13 @@ pub async fn list_keys(store: &Store, pattern: &str) -> Vec<String> {
         .into_iter()
         .map(|entry| entry.key);
     keys.filter(|key| key.contains(pattern)).collect()
+}
+
+pub async fn sweep_all(store: &Store) {
+    for tenant in list_deleted_tenants(store).await.unwrap() {
+        let bucket = TenantBucket::new(store, &tenant);
+        sweep_deleted_tenant(&bucket).await.unwrap();
+    }
 }
 
 /// A database state: element N is page N + 1.
@@ -434,6 +442,29 @@ impl Owner {
     pub async fn delete(&self) {
         self.seal_deleted().await;
         assert!(finish_deletion(&self.log.bucket).await.unwrap());
+    }
+
+    /// Stages a restore in place, and returns the seal that commits it.
+    pub async fn stage_restore(&mut self, target: RestoreTarget) -> Result<Seal, StorageError> {
+        let restore = PreparedRestore::new(&self.log, self.position.epoch, target).await?;
+        let pages = self.states[&restore.get_source_txid()].clone();
+        let successor = restore.stage(&self.log).await?;
+        self.states.insert(self.get_txid().next(), pages);
+        Ok(Seal::new(successor))
+    }
+
+    /// Restores the tenant in place, and becomes its next owner.
+    pub async fn restore_in_place(&mut self, target: RestoreTarget) -> Result<(), StorageError> {
+        let seal = self.stage_restore(target).await?;
+        assert!(self.log.seal(self.position.epoch, seal, 1).await?);
+        *self = self.start_successor().await;
+        Ok(())
+    }
+
+    /// Undeletes the tenant that this owner deleted, and returns its new owner.
+    pub async fn undelete(&self) -> Result<Self, StorageError> {
+        undelete_tenant(&self.log.bucket, Some(self.position.epoch.next())).await?;
+        Ok(self.start_successor().await)
     }
 
     pub async fn restore(&self, target: RestoreTarget) -> Result<(Txid, Pages), StorageError> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefill_storage::CompactionGoal::*;
+use pagefill_storage::{CompactionGoal::*, RestoreTarget};
 use pagefill_volume::{Snapshot, VolumeError};
 use tokio::time::{sleep, timeout};
 
@@ -72,6 +72,17 @@ async fn run_step(
     }
 }
 
+/// Ends the owner's epoch in a restore of a random state. Returns false if that state has expired.
+async fn restore_in_place(servers: &[Server; 2], owner: &mut Owner) -> bool {
+    let txid = *fastrand::choice(owner.states.keys()).unwrap();
+    let Ok(seal) = owner.stage_restore(RestoreTarget::Txid(txid)).await else {
+        return false;
+    };
+    assert!(owner.log.seal(owner.position.epoch, seal, 1).await.unwrap());
+    servers[0].check_reads(owner).await;
+    true
+}
+
 async fn run_schedule(initial: Pages) {
     let mut owner =
         Owner::import(&create_slow_store(LATENCY), "app", initial, Duration::ZERO).await;
@@ -82,8 +93,9 @@ async fn run_schedule(initial: Pages) {
     ];
     let mut snapshots = Vec::new();
     for _ in 0..STEP_COUNT {
-        let index = fastrand::usize(..2);
-        if fastrand::u8(..12) == 0 {
+        let is_restored = fastrand::u8(..15) == 0 && restore_in_place(&servers, &mut owner).await;
+        let index = if is_restored { 0 } else { fastrand::usize(..2) };
+        if is_restored || fastrand::u8(..12) == 0 {
             disks.extend([servers[index].copy_disk(), Disk::new()]);
             servers[index].volume.close(false).await;
             snapshots.retain(|(other, _)| *other != index);

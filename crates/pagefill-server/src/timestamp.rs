@@ -1,4 +1,7 @@
-//! The spellings of `--timestamp`.
+//! The spellings of a time, in `--timestamp` and in the admin API.
+
+use std::str::FromStr;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use jiff::Timestamp;
@@ -7,12 +10,37 @@ use jiff::fmt::rfc2822;
 /// Larger Unix times are in milliseconds: this is the year 5138 in seconds and 1973 in milliseconds.
 const MAX_UNIX_SECONDS: i64 = 100_000_000_000;
 
-/// Parses ISO 8601 or RFC 2822 with an offset, Unix time, or a duration followed by `ago`.
-pub fn parse_timestamp(text: &str) -> Result<Timestamp> {
-    let text = text.trim();
-    if let Some(age) = text.strip_suffix("ago") {
-        return Ok(Timestamp::now().checked_sub(humantime::parse_duration(age.trim())?)?);
+/// A point in time. An age counts back from the store's clock, which also labels the commits.
+#[derive(Clone, Copy, Debug)]
+pub enum TimeArgument {
+    Absolute(SystemTime),
+    Age(Duration),
+}
+
+impl TimeArgument {
+    pub fn resolve(self, now_ms: u64) -> SystemTime {
+        match self {
+            Self::Absolute(time) => time,
+            Self::Age(age) => UNIX_EPOCH + Duration::from_millis(now_ms).saturating_sub(age),
+        }
     }
+}
+
+impl FromStr for TimeArgument {
+    type Err = anyhow::Error;
+
+    /// Parses a duration followed by `ago`, or what `parse_timestamp` does.
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(match text.trim().strip_suffix("ago") {
+            Some(age) => Self::Age(humantime::parse_duration(age.trim())?),
+            None => Self::Absolute(parse_timestamp(text)?.try_into()?),
+        })
+    }
+}
+
+/// Parses ISO 8601 or RFC 2822 with an offset, or Unix time.
+fn parse_timestamp(text: &str) -> Result<Timestamp> {
+    let text = text.trim();
     if let Ok(time) = rfc2822::parse(text) {
         return Ok(time.timestamp());
     }
@@ -73,10 +101,9 @@ mod tests {
     }
 
     #[test]
-    fn age_is_subtracted_from_the_current_time() {
-        let before = Timestamp::now().as_second();
-        let actual = parse_timestamp("1h 30m ago").unwrap().as_second() + 5400;
-        assert!((before..=Timestamp::now().as_second()).contains(&actual));
+    fn age_is_subtracted_from_the_given_time() {
+        let time: TimeArgument = "1h 30m ago".parse().unwrap();
+        assert_eq!(time.resolve(5_401_000), UNIX_EPOCH + Duration::from_secs(1));
     }
 
     #[test]

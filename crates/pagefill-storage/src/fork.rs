@@ -1,0 +1,87 @@
+//! Creates a tenant that shares the layers of another.
+
+use std::collections::BTreeMap;
+
+use pagefill_format::{Epoch, ForkPin, LayerDescriptor, LayerId, Manifest, TenantName};
+use pagefill_store::{Priority, Store};
+
+use crate::{
+    BackupReport, Layer, LayerStack, RestoreTarget, StorageError, TenantBucket,
+    creation::create_tenant, history::History, reachability::Reachability,
+    restore::retry_collected, restore_plan::RestorePlan,
+};
+
+/// Returns, for each tenant that stores some of `layers` for `fork`, the pin that keeps them.
+pub(crate) fn group_pins<'a>(
+    fork: &TenantName,
+    fork_epoch: Epoch,
+    layers: impl Iterator<Item = &'a LayerDescriptor>,
+) -> BTreeMap<TenantName, ForkPin> {
+    let mut pins = BTreeMap::new();
+    for layer in layers {
+        let Some(origin) = &layer.origin else {
+            continue;
+        };
+        let pin = pins.entry(origin.clone()).or_insert_with(|| ForkPin {
+            fork: fork.clone(),
+            fork_epoch,
+            layer_ids: Vec::<LayerId>::new(),
+        });
+        if !pin.layer_ids.contains(&layer.id) {
+            pin.layer_ids.push(layer.id);
+        }
+    }
+    pins
+}
+
+/// Records in the manifest of `origin` that a fork references some of its layers.
+async fn pin_layers(origin: TenantBucket, pin: ForkPin) -> Result<(), StorageError> {
+    let add_pin = |manifest: &mut Manifest| {
+        Reachability::new(manifest).check_layers(&origin, pin.layer_ids.iter().copied())?;
+        if !manifest.pins.contains(&pin) {
+            manifest.pins.push(pin.clone());
+        }
+        Ok(())
+    };
+    origin.update_manifest(add_pin).await.map(drop)
+}
+
+/// Creates `tenant` at a restore point of `source`. It shares the source's layers and copies only
+/// the small commits that were still in the log.
+pub async fn fork_tenant(
+    store: &Store,
+    source: &TenantName,
+    tenant: &TenantName,
+    target: RestoreTarget,
+) -> Result<BackupReport, StorageError> {
+    let (source, bucket) = (
+        &TenantBucket::new(store, source),
+        &TenantBucket::new(store, tenant),
+    );
+    source.read_active_manifest(Priority::Commit).await?;
+    let build_layers = |fork_epoch| async move {
+        let plan = RestorePlan::new(History::read(source, target).await?, target).await?;
+        let state = plan.merge_commits(bucket, fork_epoch).await?;
+        let txid = state.txid;
+        let LayerStack {
+            page_size,
+            mut layers,
+        } = state.upload(txid).await?;
+        for layer in &mut layers {
+            let mut descriptor = layer.descriptor.clone();
+            if descriptor.origin.is_none() && layer.get_tenant() == &source.tenant {
+                descriptor.origin = Some(source.tenant.clone());
+                let trailer = Some(&layer.trailer);
+                *layer =
+                    Layer::load(bucket, page_size, &descriptor, trailer, Priority::Commit).await?;
+            }
+        }
+        let descriptors = layers.iter().map(|layer| &layer.descriptor);
+        for (origin, pin) in group_pins(tenant, fork_epoch, descriptors) {
+            pin_layers(TenantBucket::new(store, &origin), pin).await?;
+        }
+        Ok(LayerStack { page_size, layers })
+    };
+    let build_layers = |fork_epoch| retry_collected(move || build_layers(fork_epoch));
+    create_tenant(bucket, build_layers, |_| Ok(())).await
+}

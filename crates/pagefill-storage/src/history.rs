@@ -1,0 +1,109 @@
+//! Reads which states of a tenant the bucket retains.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use pagefill_format::{DeletedTenant, EpochEnd, LogRecord, Manifest, Position, Timeline};
+use pagefill_store::Priority;
+
+use crate::{LayerStack, Log, RestoreTarget, StorageError, TenantBucket, reachability::END_OF_LOG};
+
+/// A tenant's timeline, with what is needed to replay it.
+#[derive(Clone)]
+pub(crate) struct History {
+    pub bucket: TenantBucket,
+    pub timeline: Timeline,
+    pub epoch_ends: Arc<[EpochEnd]>,
+    /// The layers of the last state. Empty for a deleted tenant.
+    pub stack: Arc<LayerStack>,
+    pub may_have_unshipped_tail: bool,
+}
+
+/// Reads `log` to its end, and fails if a listing proves that records were lost before the end.
+///
+/// The log's own check covers one window of slots. This one covers a loss of any length, and a
+/// store that denies having a record which it lists.
+pub(crate) async fn read_to_listed_end(log: &Log) -> Result<(), StorageError> {
+    let bucket = &log.bucket;
+    let listing = bucket.list_records(log.get_position()..END_OF_LOG, Priority::Commit);
+    let (listed, _): (Vec<_>, Vec<_>) = listing.try_concat().await?.into_iter().unzip();
+    log.read_to_end(Priority::Commit).await?;
+    let (end, txid) = match log.lock_head() {
+        head if head.state.is_deleted => return Ok(()),
+        head => (head.state.position, head.state.txid),
+    };
+    let is_record_lost = match listed.last() {
+        Some(last) if last.epoch > end.epoch || listed.contains(&end) => true,
+        // An owner that fails with records in flight leaves a gap too, but does not count it as durable.
+        Some(&last) if last > end => matches!(
+            Log::read_record(bucket, last, Priority::Commit).await?,
+            Some(LogRecord::Commit(commit)) if commit.durable_slot_count > end.slot.get()
+        ),
+        _ => false,
+    };
+    let key = bucket.format_record_key(end);
+    match is_record_lost {
+        true => Err(StorageError::LogGap { key, txid }),
+        false => Ok(()),
+    }
+}
+
+impl History {
+    /// Reads the history of the active tenant, at least as far as `target`.
+    pub async fn read(bucket: &TenantBucket, target: RestoreTarget) -> Result<Self, StorageError> {
+        let log = Log::open(bucket.clone(), Priority::Commit).await?;
+        match (read_to_listed_end(&log).await, target) {
+            // A state before a lost record is still exact.
+            (Err(StorageError::LogGap { txid, .. }), RestoreTarget::Txid(target))
+                if target <= txid => {}
+            (result, _) => result?,
+        }
+        Self::from_log(&log)
+    }
+
+    /// Returns the history up to the head of `log`.
+    pub fn from_log(log: &Log) -> Result<Self, StorageError> {
+        let head = log.lock_head();
+        if head.state.is_deleted {
+            return Err(StorageError::TenantNotFound(log.bucket.tenant.clone()));
+        }
+        Ok(Self {
+            bucket: log.bucket.clone(),
+            timeline: head.manifest.get_timeline(&head.state),
+            epoch_ends: head.state.history.iter().copied().collect(),
+            stack: head.stack.clone(),
+            may_have_unshipped_tail: head.state.may_have_unshipped_tail(),
+        })
+    }
+
+    pub fn from_deleted(
+        bucket: &TenantBucket,
+        manifest: &Manifest,
+        deleted: &DeletedTenant,
+    ) -> Self {
+        Self {
+            bucket: bucket.clone(),
+            timeline: deleted.timeline.clone(),
+            epoch_ends: manifest.state.history.iter().copied().collect(),
+            stack: Arc::new(LayerStack {
+                page_size: deleted.timeline.page_size,
+                layers: Vec::new(),
+            }),
+            may_have_unshipped_tail: false,
+        }
+    }
+
+    /// Returns whether a seal at `position` is one that a stale successor created in the slot of a collected commit.
+    pub fn is_stale_seal(&self, position: Position) -> bool {
+        (self.epoch_ends.iter())
+            .any(|end| end.seal_position.epoch == position.epoch && end.seal_position != position)
+            || position.epoch == self.timeline.end.epoch
+    }
+
+    pub fn report_unshipped_tail(&self) -> StorageError {
+        StorageError::UnshippedTail {
+            tenant: self.bucket.tenant.clone(),
+            txid: self.timeline.txid,
+        }
+    }
+}

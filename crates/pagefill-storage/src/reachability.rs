@@ -1,0 +1,100 @@
+//! Computes which of a tenant's objects a manifest keeps.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use pagefill_format::{
+    Epoch, LayerId, LayerKind, Manifest, Position, Slot, TenantLifecycle, Timeline, Txid,
+};
+use pagefill_store::StoreError;
+
+use crate::{StorageError, TenantBucket};
+
+pub(crate) const END_OF_LOG: Position = Position {
+    epoch: Epoch::MAX,
+    slot: Slot::ZERO,
+};
+
+/// Consecutive log records that are retained.
+struct LogSpan {
+    positions: Range<Position>,
+    /// The first epoch in which one of its commits can have been uploaded.
+    first_epoch: Epoch,
+    /// The last transaction before it.
+    previous_txid: Txid,
+}
+
+pub(crate) struct Reachability {
+    layer_ids: BTreeSet<LayerId>,
+    /// In order, and disjoint.
+    spans: Vec<LogSpan>,
+    /// No record at or after this position is ever collected.
+    floor: Position,
+}
+
+fn list_spans(timeline: &Timeline, first_epoch: Epoch) -> impl Iterator<Item = LogSpan> {
+    (timeline.restore_points.iter().enumerate())
+        .filter(|(index, point)| *index == 0 || point.discontinuity.is_some())
+        .map(move |(index, point)| LogSpan {
+            positions: point.position..timeline.find_replay_end(index),
+            first_epoch: first_epoch.min(point.position.epoch),
+            previous_txid: point.txid,
+        })
+}
+
+impl Reachability {
+    pub fn new(manifest: &Manifest) -> Self {
+        let mut spans: Vec<_> = (manifest.deleted_tenants.iter())
+            .flat_map(|deleted| list_spans(&deleted.timeline, Epoch::MAX))
+            .collect();
+        if manifest.lifecycle == TenantLifecycle::Active {
+            let timeline = Timeline {
+                end: END_OF_LOG,
+                ..manifest.get_timeline(&manifest.state)
+            };
+            spans.extend(list_spans(&timeline, manifest.state.first_epoch));
+        }
+        spans.sort_by_key(|span| span.positions.start);
+        let pinned_ids = manifest.pins.iter().flat_map(|pin| &pin.layer_ids);
+        let retained_ids = manifest.iter_retained_layers().map(|layer| &layer.id);
+        Self {
+            layer_ids: retained_ids.chain(pinned_ids).copied().collect(),
+            spans,
+            floor: manifest.state.position,
+        }
+    }
+
+    /// Returns whether the manifest lists the layer, or a retained or future log record may.
+    pub fn keeps_layer(&self, id: LayerId) -> bool {
+        let may_be_in_span = |span: &LogSpan| {
+            (span.first_epoch..=span.positions.end.epoch).contains(&id.epoch)
+                && id.last_txid > span.previous_txid
+        };
+        self.layer_ids.contains(&id)
+            || (id.kind == LayerKind::Commit && self.spans.iter().any(may_be_in_span))
+    }
+
+    /// Fails if one of the layers has been released, and so may be deleted at any time.
+    pub fn check_layers(
+        &self,
+        bucket: &TenantBucket,
+        mut ids: impl Iterator<Item = LayerId>,
+    ) -> Result<(), StorageError> {
+        ids.find(|id| !self.keeps_layer(*id)).map_or(Ok(()), |id| {
+            let key = bucket.format_segment_key(id, 0);
+            Err(StoreError::NotFound { key }.into())
+        })
+    }
+
+    /// Returns the ranges of the log before the floor that nothing needs.
+    pub fn list_released_ranges(&self) -> Vec<Range<Position>> {
+        let mut start = Position::default();
+        let mut ranges = Vec::new();
+        let retained = self.spans.iter().map(|span| span.positions.clone());
+        for range in retained.chain([self.floor..END_OF_LOG]) {
+            ranges.push(start..range.start.min(self.floor));
+            start = start.max(range.end);
+        }
+        ranges.retain(|range| !range.is_empty());
+        ranges
+    }
+}

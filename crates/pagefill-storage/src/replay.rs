@@ -1,0 +1,135 @@
+//! Reads the commits that follow a restore point.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use pagefill_format::{LayerImage, LogRecord, LogState, Position, envelope::Envelope};
+use pagefill_store::{Priority, StoreError};
+
+use crate::{
+    StorageError, TenantBucket,
+    bucket::{report_corruption, retry_corrupt_read},
+    history::History,
+    task::to_unix_time_ms,
+};
+
+const READ_CONCURRENCY: usize = 256;
+/// The most by which a correct timestamp can exceed the store's: `Date` and `Last-Modified` have
+/// a resolution of one second each.
+const MAX_CLOCK_ERROR_MS: u64 = 2000;
+
+/// Returns `timestamp_ms`, or `bound_ms` if that proves it to come from a fast clock.
+pub(crate) fn correct_timestamp(timestamp_ms: u64, bound_ms: u64) -> u64 {
+    match timestamp_ms > bound_ms.saturating_add(MAX_CLOCK_ERROR_MS) {
+        true => bound_ms,
+        false => timestamp_ms,
+    }
+}
+
+/// A group of transactions.
+pub(crate) struct ReplayedCommit {
+    pub layer: LayerImage,
+    /// Never less than that of an earlier commit of the same replay.
+    pub timestamp_ms: u64,
+}
+
+/// A record, and the time at which the store received it unless the store does not say.
+type DatedRecord = (LogRecord, Option<u64>);
+
+async fn read_dated_record(
+    bucket: TenantBucket,
+    position: Position,
+) -> Result<DatedRecord, StorageError> {
+    let key = bucket.format_record_key(position);
+    retry_corrupt_read(|| async {
+        let object = bucket.store.get(&key, Priority::Bulk).await?;
+        let object = object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?;
+        let record = LogRecord::decode(&object.bytes).map_err(report_corruption(&key))?;
+        let modified_ms = to_unix_time_ms(object.modified);
+        Ok((record, (modified_ms > 0).then_some(modified_ms)))
+    })
+    .await
+}
+
+pub(crate) struct Replay {
+    history: Arc<History>,
+    state: LogState,
+    end: Position,
+    /// The most records that the caller can need, which limits the read-ahead.
+    window: usize,
+    /// The rest of the current epoch. The mutex only makes the stream `Sync`.
+    records: Option<parking_lot::Mutex<BoxStream<'static, Result<DatedRecord, StorageError>>>>,
+    commits: VecDeque<ReplayedCommit>,
+}
+
+impl Replay {
+    /// Starts at the restore point with `point_index`. The caller expects to read `commit_count` commits.
+    pub fn new(history: Arc<History>, point_index: usize, commit_count: u64) -> Self {
+        let point = &history.timeline.restore_points[point_index];
+        Self {
+            state: LogState {
+                position: point.position,
+                txid: point.txid,
+                ..LogState::default()
+            },
+            end: history.timeline.find_replay_end(point_index),
+            window: commit_count.saturating_add(4).min(READ_CONCURRENCY as u64) as usize,
+            history,
+            records: None,
+            commits: VecDeque::new(),
+        }
+    }
+
+    async fn read_record(&mut self) -> Result<DatedRecord, StorageError> {
+        let (start, end, history) = (self.state.position, self.end, &self.history);
+        let records = self.records.get_or_insert_with(|| {
+            let seal_position = (history.epoch_ends.iter().map(|end| end.seal_position))
+                .find(|position| position.epoch == start.epoch && *position >= start);
+            let end = seal_position.map_or(end, |position| end.min(position.add_slots(1)));
+            let positions = (0..).map(move |index| start.add_slots(index));
+            let bucket = history.bucket.clone();
+            stream::iter(positions.take_while(move |position| *position < end))
+                .map(move |position| read_dated_record(bucket.clone(), position))
+                .buffered(self.window)
+                .boxed()
+                .into()
+        });
+        match records.get_mut().try_next().await? {
+            Some((LogRecord::Seal(_), _)) if history.is_stale_seal(start) => None,
+            record => record,
+        }
+        .ok_or_else(|| {
+            let key = history.bucket.format_record_key(start);
+            StoreError::NotFound { key }.into()
+        })
+    }
+
+    /// Returns `None` at the end of the log, or at the next discontinuity.
+    pub async fn read_commit(&mut self) -> Result<Option<ReplayedCommit>, StorageError> {
+        while self.commits.is_empty() && self.state.position < self.end {
+            let (record, modified_ms) = self.read_record().await?;
+            for commit in record.get_commits() {
+                let mut commit = commit.clone();
+                commit.timestamp_ms =
+                    correct_timestamp(commit.timestamp_ms, modified_ms.unwrap_or(u64::MAX));
+                self.state.apply_transactions(&commit)?;
+                let timestamp_ms = self.state.timestamp_ms;
+                (self.commits).extend(commit.layer.map(|layer| ReplayedCommit {
+                    layer,
+                    timestamp_ms,
+                }));
+            }
+            self.state.position = match record {
+                LogRecord::Commit(_) => self.state.position.add_slots(1),
+                LogRecord::Seal(_) => {
+                    self.records = None;
+                    self.state.position.get_next_epoch()
+                }
+            };
+        }
+        Ok(self.commits.pop_front())
+    }
+}

@@ -1,0 +1,246 @@
+//! Restores in place, undeletion, purges and the listing of restore points.
+
+use std::time::Duration;
+
+use pagefill_format::{LogRecord, Seal, Successor, Txid, envelope::Envelope};
+use pagefill_storage::{
+    CompactionGoal,
+    RestoreTarget::{self, Latest},
+    StorageError, list_restore_points, purge_deleted_tenants,
+};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+fn at_txid(txid: u64) -> RestoreTarget {
+    RestoreTarget::Txid(Txid::new(txid))
+}
+
+async fn check_every_state(owner: &Owner) {
+    for (txid, pages) in &owner.states {
+        let restored = owner.restore(RestoreTarget::Txid(*txid)).await;
+        assert_eq!(restored.unwrap(), (*txid, pages.clone()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_in_place_can_be_undone_and_keeps_every_state() {
+    let mut owner = Owner::create(DAY).await;
+    owner.commit_small_writes(5).await;
+    let growth = owner.get_pages().generate_write(1, 600);
+    owner.commit(&growth, 1).await;
+    owner.commit_small_writes(3).await;
+    owner.rewrite_backup().await;
+    for (txid, expected_txid) in [(3, 11), (10, 14), (1, 17), (7, 20), (11, 23)] {
+        owner.restore_in_place(at_txid(txid)).await.unwrap();
+        assert_eq!(owner.verify().await.unwrap(), Txid::new(expected_txid));
+        assert_eq!(owner.get_pages(), &owner.states[&Txid::new(txid)]);
+        owner.commit_small_writes(2).await;
+        owner.rewrite_backup().await;
+    }
+    check_every_state(&owner).await;
+
+    sleep(2 * DAY).await;
+    owner.collect_garbage().await;
+    assert_eq!(owner.list_keys("layers/").await.len(), 1);
+    owner.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_in_place_and_fork_copy_no_large_commit() {
+    let mut owner = Owner::create(DAY).await;
+    let growth = owner.get_pages().generate_write(1, 5000);
+    owner.commit(&growth, 1).await;
+    owner.commit_small_writes(2).await;
+    let count_bytes = async |owner: &Owner| {
+        let entries = owner.store.list("", PRIORITY).await.unwrap().into_iter();
+        let segments = entries.filter(|entry| entry.key.contains("/layers/"));
+        segments.map(|entry| entry.size).sum::<u64>()
+    };
+    let byte_count = count_bytes(&owner).await;
+    let fork = owner.fork("fork", at_txid(3)).await.unwrap();
+    owner.restore_in_place(at_txid(3)).await.unwrap();
+    assert!(count_bytes(&owner).await < byte_count + byte_count / 10);
+
+    owner.delete().await;
+    purge_deleted_tenants(&owner.log.bucket).await.unwrap();
+    fork.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_takes_effect_exactly_if_its_seal_is_in_the_log() {
+    for is_sealed in [false, true] {
+        let mut owner = Owner::create(Duration::ZERO).await;
+        owner.commit_small_writes(4).await;
+        let reader = open_log(&owner.store, "app").await.unwrap();
+        let seal = LogRecord::Seal(owner.stage_restore(at_txid(2)).await.unwrap());
+        // A collection releases the restore point, and then the owner fails.
+        owner.rewrite_backup().await;
+        if is_sealed {
+            let bytes = seal.encode();
+            let creation = owner.log.create_record(owner.position, &bytes, PRIORITY);
+            assert_eq!(creation.await.unwrap(), None);
+        }
+        reader.catch_up(1, PRIORITY).await.unwrap();
+        let expected_txid = Txid::new(5 + u64::from(is_sealed));
+        assert_eq!(reader.lock_head().stack.get_txid(), expected_txid);
+        let successor = owner.start_successor().await;
+        assert_eq!(successor.get_txid(), expected_txid);
+        successor.check_backup().await;
+        successor.rewrite_backup().await;
+        assert_eq!(successor.list_keys("layers/").await.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_tenant_returns_with_its_history_until_retention_ends() {
+    let mut first = Owner::create(DAY).await;
+    let store = first.store.clone();
+    first.commit_small_writes(3).await;
+    first.compact(CompactionGoal::Tail).await;
+    first.commit_small_writes(3).await;
+    first.delete().await;
+    let mut second = Owner::import(&store, "app", Pages::generate(1024, 50), DAY).await;
+    second.commit_small_writes(2).await;
+    second.rewrite_backup().await;
+    sleep(DAY / 2).await;
+    sweep_all(&store).await;
+    assert!(matches!(
+        first.undelete().await,
+        Err(StorageError::TenantExists(_))
+    ));
+
+    second.delete().await;
+    let mut first = first.undelete().await.unwrap();
+    first.commit_small_writes(2).await;
+    first.rewrite_backup().await;
+    assert_eq!(first.get_txid(), Txid::new(9));
+    first.check_backup().await;
+    check_every_state(&first).await;
+    let tokens_valid_from_ms = first.log.lock_head().manifest.tokens_valid_from_ms;
+    assert!(
+        tokens_valid_from_ms > second.timestamp_ms,
+        "the second tenant's tokens are refused"
+    );
+
+    first.delete().await;
+    sleep(DAY).await;
+    sweep_all(&store).await;
+    for deleted in [first, second] {
+        let result = deleted.undelete().await;
+        assert!(matches!(
+            result,
+            Err(StorageError::DeletedTenantNotFound { .. })
+        ));
+    }
+    for pattern in ["/layers/", "deleted/"] {
+        assert_eq!(list_keys(&store, pattern).await, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_leaves_no_page_of_the_deleted_tenant_and_spares_the_active_one() {
+    let mut deleted = Owner::create(DAY).await;
+    let (store, bucket) = (deleted.store.clone(), deleted.log.bucket.clone());
+    let result = purge_deleted_tenants(&bucket).await;
+    assert!(matches!(
+        result,
+        Err(StorageError::DeletedTenantNotFound { .. })
+    ));
+    deleted.commit_small_writes(3).await;
+    let (_, last_record) = deleted.prepare_small_record().await;
+    let seal = Seal {
+        commits: last_record.get_commits().to_vec(),
+        ..Seal::new(Successor::Deleted)
+    };
+    assert!(
+        deleted
+            .log
+            .seal(deleted.position.epoch, seal, 1)
+            .await
+            .unwrap()
+    );
+    let old_keys = deleted.list_keys("l").await;
+    let mut active = Owner::import(&store, "app", Pages::generate(1024, 50), DAY).await;
+    active.commit_small_writes(2).await;
+
+    purge_deleted_tenants(&bucket).await.unwrap();
+    for key in old_keys {
+        if let Some(object) = store.get(&key, PRIORITY).await.unwrap() {
+            assert_eq!(
+                LogRecord::decode(&object.bytes).unwrap().get_commits(),
+                [],
+                "{key}"
+            );
+        }
+    }
+    check_every_state(&active).await;
+    assert_eq!(list_keys(&store, "deleted/").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_has_each_commit_and_restore_once() {
+    let mut owner = Owner::create(DAY).await;
+    owner.commit_small_writes(3).await;
+    owner.compact(CompactionGoal::Tail).await;
+    let group = owner.get_pages().generate_write(1, 300);
+    owner.commit(&group, 2).await;
+    owner.restore_in_place(at_txid(2)).await.unwrap();
+    owner.commit_small_writes(1).await;
+    owner.delete().await;
+    let bucket = owner.log.bucket.clone();
+    let listing = list_restore_points(&bucket, Latest, 9).await.unwrap();
+    assert!(listing.states.is_empty());
+    assert_eq!(listing.deleted_tenants[0].timeline.txid, Txid::new(8));
+    owner.undelete().await.unwrap().commit_small_writes(1).await;
+
+    let list = async |target, limit| {
+        let states = list_restore_points(&bucket, target, limit)
+            .await
+            .unwrap()
+            .states;
+        let txids: Vec<_> = states.iter().map(|state| state.txid.get()).collect();
+        (txids, states)
+    };
+    let (txids, states) = list(Latest, 100).await;
+    assert_eq!(txids, [1, 2, 3, 4, 6, 7, 8, 9]);
+    assert_eq!(states[4].changed_page_count, Some(group.pages.len() as u64));
+    assert_eq!(states[5].restored_txid, Some(Txid::new(2)));
+    assert_eq!(list(Latest, 3).await.0, [7, 8, 9]);
+    assert_eq!(list(at_txid(5), 2).await.0, [3, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn state_that_may_precede_an_unshipped_tail_is_never_the_latest() {
+    let mut owner = Owner::create(DAY).await;
+    let mut seal = generate_seal();
+    if let Successor::Owned(ownership) = &mut seal.successor {
+        ownership.is_replicated = true;
+    }
+    assert!(owner.log.seal(owner.position.epoch, seal, 1).await.unwrap());
+    owner.position = owner.log.get_position();
+    owner.commit_small_writes(2).await;
+    let at_time = RestoreTarget::from_unix_time_ms;
+    for target in [Latest, at_txid(4), at_time(owner.timestamp_ms)] {
+        for error in [
+            owner.restore(target).await.err(),
+            owner.fork("fork", target).await.err(),
+        ] {
+            assert!(
+                matches!(error, Some(StorageError::UnshippedTail { .. })),
+                "{target}"
+            );
+        }
+    }
+    assert!(matches!(
+        owner.verify().await,
+        Err(StorageError::UnshippedTail { .. })
+    ));
+    for (target, txid) in [
+        (RestoreTarget::Shipped, 3),
+        (at_txid(3), 3),
+        (at_time(owner.timestamp_ms - 1), 2),
+    ] {
+        assert_eq!(owner.restore(target).await.unwrap().0, Txid::new(txid));
+    }
+}
