@@ -18,17 +18,15 @@ fn decode_change(layer: &Layer) -> Option<Arc<Change>> {
 
 impl Volume {
     /// Makes `layer`, another server's commit that is announced but not known to be durable, the
-    /// next change. Returns false if it does not start at the txid after the head, is
-    /// from an earlier epoch than the log's head, or is not resident.
+    /// next change. Returns false if it does not start at the txid after the head, or is not resident.
     ///
-    /// The change becomes durable when the log's head reaches it within the layer's epoch. If the
-    /// log leaves that epoch first, or ends a layer inside this one, `observe_head` discards every
-    /// undurable change and applies the log's own layers.
+    /// The change becomes durable when the log's head reaches its txid. So the caller must call
+    /// `discard_undurable_changes` before any head that holds other transactions under its txids,
+    /// or that ends inside it.
     pub fn accept_announced_layer(self: &Arc<Self>, layer: &Layer) -> bool {
-        let (snapshot, epoch) = (self.begin_snapshot(), layer.get_id().epoch);
+        let snapshot = self.begin_snapshot();
         layer.descriptor.first_txid == snapshot.txid + 1
-            && decode_change(layer)
-                .is_some_and(|change| snapshot.append_change(change, Some(epoch)).is_ok())
+            && decode_change(layer).is_some_and(|change| snapshot.append_change(change).is_ok())
     }
 }
 
@@ -38,9 +36,6 @@ impl LogObserver for Volume {
         let target = DurableState::from(head);
         loop {
             let mut state = self.state.write();
-            if state.contradicts_announcements(&target) {
-                state.discard_undurable_changes();
-            }
             let start = (state.get_head().0, state.generation);
             // The first layer may repeat txids that the volume has. It holds their newest pages.
             let layers = head.stack.get_layers_after(start.0);
@@ -59,7 +54,7 @@ impl LogObserver for Volume {
                     for change in changes {
                         state.push_change(change);
                     }
-                    state.push_checkpoint(target);
+                    state.checkpoints.push_back(target);
                     self.checkpoint_due.notify_one();
                 }
                 None => {

@@ -3,14 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use pagefill_format::{Epoch, PageNumber, TenantName, Txid};
+use pagefill_format::{PageNumber, TenantName, Txid};
 
 use parking_lot::RwLockReadGuard;
 
-use crate::{
-    Volume, VolumeError,
-    state::{Announcement, State},
-};
+use crate::{Volume, VolumeError, state::State};
 
 /// Bytes of page 1 that change without changing any query's result: the change counter, the page
 /// count and the freelist, and then the two version fields.
@@ -203,16 +200,11 @@ impl Snapshot {
             page_count,
             pages: pages.into_iter().collect(),
         });
-        self.append_change(change.clone(), None).map(|()| change)
+        self.append_change(change.clone()).map(|()| change)
     }
 
     /// Makes `change` the next one, unless this snapshot is no longer the newest.
-    /// `announced_epoch` is that of its writer, if that is another server.
-    pub(crate) fn append_change(
-        &self,
-        change: Arc<Change>,
-        announced_epoch: Option<Epoch>,
-    ) -> Result<(), VolumeError> {
+    pub(crate) fn append_change(&self, change: Arc<Change>) -> Result<(), VolumeError> {
         let mut old_header = vec![0; self.volume.page_size.get()];
         let is_header_known = self.read_page(1, &mut old_header)?.is_some();
         let header = change
@@ -228,9 +220,7 @@ impl Snapshot {
 
         let mut state = self.volume.state.write();
         self.check_validity(&state)?;
-        let is_sealed =
-            announced_epoch.is_some_and(|epoch| epoch < state.get_durable_state().epoch);
-        if state.get_head().0 != self.txid || is_sealed {
+        if state.get_head().0 != self.txid {
             return Err(VolumeError::SnapshotExpired);
         }
         if changes_header {
@@ -239,8 +229,6 @@ impl Snapshot {
         if changes_allocation {
             state.allocation_txid = change.txid;
         }
-        let txids = self.txid + 1..=change.txid;
-        (state.announcements).extend(announced_epoch.map(|epoch| Announcement { txids, epoch }));
         state.push_change(change);
         Ok(())
     }

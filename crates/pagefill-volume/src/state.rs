@@ -2,12 +2,11 @@
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
-    ops::RangeInclusive,
     sync::Arc,
 };
 
 use bytes::Bytes;
-use pagefill_format::{Epoch, HistoryMark, LayerId, PageNumber, Txid};
+use pagefill_format::{HistoryMark, LayerId, PageNumber, Txid};
 use pagefill_storage::{LayerStack, LogHead};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -23,7 +22,6 @@ use crate::{
 pub(crate) struct DurableState {
     pub stack: Arc<LayerStack>,
     pub mark: HistoryMark,
-    pub epoch: Epoch,
     /// The last transaction that restored an earlier state. Its layer does not hold what it changed.
     pub restored_txid: Txid,
 }
@@ -34,15 +32,8 @@ impl From<&LogHead> for DurableState {
             stack: head.stack.clone(),
             mark: head.state.get_mark(),
             restored_txid: head.state.restored_txid,
-            epoch: head.state.position.epoch,
         }
     }
-}
-
-/// A change of another server that is not known to be durable.
-pub(crate) struct Announcement {
-    pub txids: RangeInclusive<Txid>,
-    pub epoch: Epoch,
 }
 
 /// A move of the base that has begun. Valid snapshots find its pages in memory until it is finished.
@@ -81,8 +72,6 @@ pub(crate) struct State {
     /// Every change after the base, oldest first.
     pub changes: VecDeque<Arc<Change>>,
     pub change_charge: Charge,
-    /// Oldest first.
-    pub announcements: VecDeque<Announcement>,
     /// For each page, the changes that wrote it, oldest first.
     versions: HashMap<PageNumber, VecDeque<(Txid, Bytes)>>,
     /// The last txid that changed more of page 1 than its counters.
@@ -107,7 +96,6 @@ impl State {
             checkpoints: VecDeque::new(),
             changes: VecDeque::new(),
             change_charge: Charge::new(&memory.changes),
-            announcements: VecDeque::new(),
             versions: HashMap::new(),
             header_txid: Txid::ZERO,
             allocation_txid: Txid::ZERO,
@@ -131,25 +119,6 @@ impl State {
 
     pub fn get_durable_txid(&self) -> Txid {
         self.get_durable_state().mark.txid
-    }
-
-    /// Returns whether `target` may hold other transactions than the announced ones, or ends inside one.
-    pub fn contradicts_announcements(&self, target: &DurableState) -> bool {
-        let txid = target.mark.txid;
-        let is_contradicted = |Announcement { txids, epoch }: &Announcement| {
-            if txid < *txids.start() {
-                *epoch < target.epoch
-            } else {
-                *epoch != target.epoch || txid < *txids.end()
-            }
-        };
-        self.announcements.iter().any(is_contradicted)
-    }
-
-    /// Makes every change up to `target` durable.
-    pub fn push_checkpoint(&mut self, target: DurableState) {
-        (self.announcements).retain(|announcement| *announcement.txids.end() > target.mark.txid);
-        self.checkpoints.push_back(target);
     }
 
     pub fn count_missing_pages(&self) -> u64 {
@@ -222,7 +191,6 @@ impl State {
     pub fn discard_undurable_changes(&mut self) {
         let durable_txid = self.get_durable_txid();
         self.retain_changes(|txid| txid <= durable_txid);
-        self.announcements.clear();
         self.header_txid = self.header_txid.min(durable_txid);
         self.allocation_txid = self.allocation_txid.min(durable_txid);
         self.generation += 1;
@@ -295,7 +263,6 @@ impl State {
             drop_changed_pages(&mut self.present, &target.stack, self.base.mark.txid);
         }
         self.retain_changes(|_| false);
-        self.announcements.clear();
         self.staged.truncate(0);
         self.base_revision += 1;
         self.checkpoints.clear();

@@ -190,6 +190,11 @@ impl Volume {
             .any(|layer| layer.find_subtree(page_number).is_some())
     }
 
+    /// Returns the newest txid, durable or not.
+    pub fn get_head_txid(&self) -> Txid {
+        self.state.read().get_head().0
+    }
+
     pub fn count_missing_pages(&self) -> u64 {
         self.state.read().count_missing_pages()
     }

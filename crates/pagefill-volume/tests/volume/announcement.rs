@@ -96,22 +96,20 @@ async fn bucket_may_group_announced_commits_differently() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn announced_commit_that_the_log_contradicts_is_discarded() {
-    for has_successor in [false, true] {
-        let (mut owner, server) = start_servers().await;
-        // Without a successor the bucket gets only the first transaction of two.
-        let txid_count = if has_successor { 1 } else { 2 };
-        let write = flip_byte(&owner, 20, 100);
-        let record = owner.clone().prepare_record(&write, txid_count).await;
-        assert!(announce_record(&server, &record));
-        if has_successor {
-            owner = owner.start_successor().await;
-            server.log.catch_up(4, PRIORITY).await.unwrap();
-            assert!(!announce_record(&server, &record));
-        }
-        owner.commit(&flip_byte(&owner, 21, 100), 1).await;
-        server.log.catch_up(4, PRIORITY).await.unwrap();
-        server.check_reads(&owner).await;
-        server.check_filled_file(&owner).await;
-    }
+async fn announced_commit_survives_a_seal_until_it_is_discarded() {
+    let (mut owner, server) = start_servers().await;
+    let mut announcer = owner.clone();
+    let record = announcer
+        .prepare_record(&flip_byte(&owner, 20, 100), 1)
+        .await;
+    assert!(announce_record(&server, &record));
+    owner = owner.start_successor().await;
+    server.log.catch_up(4, PRIORITY).await.unwrap();
+    server.check_reads(&announcer).await;
+
+    server.volume.discard_undurable_changes();
+    assert_eq!(server.volume.get_head_txid(), owner.get_txid());
+    owner.commit(&flip_byte(&owner, 21, 100), 1).await;
+    server.log.catch_up(4, PRIORITY).await.unwrap();
+    server.check_filled_file(&owner).await;
 }
