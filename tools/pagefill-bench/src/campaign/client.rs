@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
-use pagefill_testkit::{StoreClient, StoreLocation, wait_until};
+use pagefill_testkit::{StoreClient, StoreLocation, build_http_client, wait_until};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -104,12 +104,25 @@ pub async fn run(
     clock: &Clock,
     index: usize,
 ) -> Result<Report> {
+    let plans = arguments.list_servers();
+    let urls: Vec<_> = (plans.iter())
+        .map(|plan| format!("http://{}:{}", plan.host, plan.port))
+        .collect();
+    // Servers probe the store when they start, and exit if the cloning of tenants delays that.
+    let http = build_http_client(SECOND);
+    for url in &urls {
+        let check = || async {
+            Ok(http
+                .get(format!("{url}/health"))
+                .send()
+                .await
+                .map(|_| Some(()))?)
+        };
+        wait_until(&format!("{url} answers"), START_TIMEOUT, check).await?;
+    }
+    tracing::info!("every server answers");
     let tenants = create_tenants(options, arguments, index).await?;
     let tokens = Tokens::create(options, &arguments.key_file, &tenants).await?;
-    let plans = arguments.list_servers();
-    let urls = plans
-        .iter()
-        .map(|plan| format!("http://{}:{}", plan.host, plan.port));
     let concurrency = SETUP_CONCURRENCY.div_ceil(arguments.client_hosts.len());
     let servers = Servers::new(urls, options, &tokens)?.with_max_concurrency(concurrency);
     wait_until("every server has joined", START_TIMEOUT, || async {

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use pagefill_testkit::{Process, StoreClient, StoreLocation, wait_until};
+use pagefill_testkit::{Process, StoreClient, StoreLocation, build_http_client, wait_until};
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::clock::Clock;
 use super::timetable::{BURST_DURATION, Loss};
@@ -22,6 +22,8 @@ use crate::tenant::get_unix_microseconds;
 use crate::traffic::sleep_until_precisely;
 
 pub const START_TIMEOUT: Duration = Duration::from_secs(180);
+/// Hosts start their servers one after another, with this much time for each server.
+const START_INTERVAL: Duration = Duration::from_millis(20);
 /// The clock is read again this long before each fault.
 pub const SYNCHRONIZATION_LEAD: Duration = Duration::from_secs(4);
 /// CPU use before a fault is measured over this interval.
@@ -157,9 +159,35 @@ impl Host<'_> {
         Process::spawn(&mut command, &log_path)
     }
 
+    /// Starts `server` as a supervisor would: again if it exits, until it answers.
+    async fn supervise_start(
+        &self,
+        server: &ServerPlan,
+        endpoint: &str,
+        start_count: usize,
+    ) -> Result<Process> {
+        let url = format!("http://{}:{}/health", server.host, server.port);
+        let http = build_http_client(START_TIMEOUT);
+        let process = Mutex::new(self.start_server(server, endpoint, start_count)?);
+        wait_until(&format!("{url} answers"), START_TIMEOUT, || async {
+            let exit_status = process.lock().get_exit_status();
+            if let Some(status) = exit_status {
+                tracing::warn!("restarting {} after {status}", server.node_id);
+                *process.lock() = self.start_server(server, endpoint, start_count)?;
+            }
+            Ok(http.get(&url).send().await.map(|_| Some(()))?)
+        })
+        .await?;
+        Ok(process.into_inner())
+    }
+
     pub async fn run_servers(&self) -> Result<Report> {
         let arguments = self.arguments;
         let mut servers = arguments.list_servers();
+        let earlier_count = servers
+            .iter()
+            .take_while(|server| server.host != arguments.host)
+            .count();
         servers.retain(|server| server.host == arguments.host);
         let port = arguments.get_gateway_port();
         let _gateway = self.start_store(
@@ -177,11 +205,16 @@ impl Host<'_> {
             _ => format!("http://127.0.0.1:{port}"),
         };
         wait_for_store(&endpoint).await?;
+        sleep(START_INTERVAL * earlier_count as u32).await;
         let start_servers = |start_count| {
-            let start = |server| self.start_server(server, &endpoint, start_count);
-            servers.iter().map(start).collect::<Result<Vec<_>>>()
+            let endpoint = &endpoint;
+            try_join_all(
+                servers
+                    .iter()
+                    .map(move |server| self.supervise_start(server, endpoint, start_count)),
+            )
         };
-        let processes = Mutex::new(start_servers(0)?);
+        let processes = Mutex::new(start_servers(0).await?);
         let rack = servers[0].rack;
 
         let reports = try_join_all(arguments.losses.iter().map(async |loss| {
@@ -195,7 +228,8 @@ impl Host<'_> {
                 sleep_until(fault_time + (loss.end - loss.start)).await;
                 processes.lock().clear();
                 let start_count = (loss.number - 1) / arguments.racks;
-                *processes.lock() = start_servers(start_count + 1)?;
+                let restarted = start_servers(start_count + 1).await?;
+                *processes.lock() = restarted;
                 for server in &servers {
                     tokio::fs::remove_dir_all(self.get_data_directory(server, start_count)).await?;
                 }
