@@ -3,15 +3,21 @@
 //! The server that receives a request verifies the token's signature. The one that executes it
 //! checks the issue time, because only that server knows which tenant of the name it is serving.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
+use futures::future::join_all;
+use pagefill_format::{NodeIdentity, TenantName};
 use pagefill_hrana::Access;
+use pagefill_storage::{Log, TenantBucket};
+use pagefill_store::Priority;
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorKind, Node, RequestError, replica::Replica};
+use crate::{ErrorKind, Node, RequestError, message::Route, replica::Replica, wire::Message};
 
 /// A token from further in the future is refused, since a revocation would not cover it.
 const MAX_ISSUER_CLOCK_SKEW: Duration = Duration::from_secs(2);
+/// The end of the year 9999, after which RFC 3339 has no form.
+const MAX_FORMATTED_MS: u64 = 253_402_300_799_999;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
@@ -43,6 +49,62 @@ impl Node {
                  of the machine that issued it"
             )));
         }
+        let valid_from_ms = replica.log.lock_head().manifest.tokens_valid_from_ms;
+        if issued_at_ms < valid_from_ms {
+            let time = UNIX_EPOCH + Duration::from_millis(valid_from_ms.min(MAX_FORMATTED_MS));
+            return Err(ErrorKind::TokenRejected.with_message(format!(
+                "tokens for tenant {tenant} that were issued before {} are revoked, or belong to a deleted tenant of that name",
+                humantime::format_rfc3339_millis(time)
+            )));
+        }
         Ok(())
+    }
+
+    pub(crate) async fn refresh_manifest(&self, tenant: &TenantName) -> Result<(), RequestError> {
+        // An open that is in progress may have read the previous manifest.
+        drop(self.lock_directory(tenant).await);
+        match self.find_replica(tenant) {
+            Some(replica) => Ok(replica.log.refresh_manifest(Priority::Commit).await?),
+            None => Ok(()),
+        }
+    }
+
+    /// Revokes the tenant's tokens that were issued before `issued_before_ms`, by default now.
+    /// Returns that time once the tenant's owner and standby enforce it.
+    pub async fn revoke_tokens(
+        &self,
+        tenant: &TenantName,
+        issued_before_ms: Option<u64>,
+    ) -> Result<u64, RequestError> {
+        let now_ms = self.store.get_unix_time_ms();
+        let issued_before_ms = issued_before_ms.unwrap_or(now_ms);
+        if Duration::from_millis(issued_before_ms.saturating_sub(now_ms)) > MAX_ISSUER_CLOCK_SKEW {
+            return Err(ErrorKind::InvalidRequest.with_message(format!(
+                "the revocation time {issued_before_ms} ms is in the future, and would refuse new tokens too; it is now {now_ms} ms"
+            )));
+        }
+        (TenantBucket::new(&self.store, tenant).revoke_tokens(issued_before_ms)).await?;
+        let notify = async |member: &NodeIdentity| {
+            let message = Message::RefreshManifest(tenant.clone());
+            let error = self.peers.send_live(member, message).await.err()?;
+            Some((member.clone(), error))
+        };
+        let failures = join_all(self.get_members().iter().map(notify)).await;
+        let mut failures = failures.into_iter().flatten().peekable();
+        // Any other server reads the manifest before it answers.
+        if failures.peek().is_some() {
+            let log = Log::open_current(TenantBucket::new(&self.store, tenant), Priority::Commit);
+            let route = Route::from(&log.await?.lock_head().state);
+            let serving = [route.get_owner(), route.get_standby()];
+            if let Some((member, error)) =
+                failures.find(|(member, _)| serving.contains(&Some(member)))
+            {
+                return Err(ErrorKind::Unavailable.with_message(format!(
+                    "the revocation is stored, but server {} has not confirmed it ({error}); repeat the request",
+                    member.id
+                )));
+            }
+        }
+        Ok(issued_before_ms)
     }
 }

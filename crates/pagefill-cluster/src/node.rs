@@ -5,7 +5,7 @@ use std::{
     fs::File,
     panic::AssertUnwindSafe,
     path::PathBuf,
-    sync::{Arc, Weak, atomic::AtomicU32},
+    sync::{Arc, OnceLock, Weak, atomic::AtomicU32},
     time::Duration,
 };
 
@@ -23,7 +23,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ErrorKind, Failover, NodeOptions, RequestError, Transport, VersionError,
+    ErrorKind, Failover, KeySource, NodeOptions, RequestError, Transport, VersionError,
+    keys::KeyRing,
     leases::LeaseTable,
     message::{Reply, Request, TenantRequest},
     owner::Owner,
@@ -54,6 +55,8 @@ pub enum StartError {
         address: std::net::SocketAddr,
         cause: String,
     },
+    #[error("{0}")]
+    Keys(String),
     #[error("--node-id {node_id} is in use by the running server at {address}")]
     DuplicateNodeId { node_id: String, address: String },
     #[error(
@@ -87,6 +90,8 @@ pub struct Node {
     /// What pings report, and when it was measured.
     pub(crate) load: Mutex<(Load, Option<Instant>)>,
     pub(crate) incoming_tenants: Mutex<IncomingTenants>,
+    /// Empty if the transport needs no keys.
+    pub(crate) key_ring: OnceLock<Arc<KeyRing>>,
     pub(crate) write_version: AtomicU32,
     /// Why this server had to leave the cluster.
     pub(crate) eviction: SetOnce<Arc<StartError>>,
@@ -115,12 +120,13 @@ fn lock_data_directory(options: &mut NodeOptions) -> std::io::Result<File> {
 }
 
 impl Node {
-    /// Listens for peers and joins the cluster. Peers must hold the same `cluster_key`.
+    /// Listens for peers and joins the cluster. Peers must have a key in common.
     pub async fn start(
         store: Store,
         options: NodeOptions,
-        cluster_key: [u8; 32],
+        keys: Arc<dyn KeySource>,
     ) -> Result<Arc<Self>, StartError> {
+        let key_ring = Arc::new(KeyRing::load(keys).map_err(StartError::Keys)?);
         let reject = |cause: String| StartError::PeerListener {
             address: options.peer_listen,
             cause,
@@ -144,9 +150,11 @@ impl Node {
             }
             None => bound.to_string(),
         };
-        let transport =
-            Arc::new(TcpTransport::new(cluster_key).map_err(|error| reject(error.to_string()))?);
+        let transport = Arc::new(
+            TcpTransport::new(key_ring.clone()).map_err(|error| reject(error.to_string()))?,
+        );
         let node = Self::new(store, options.clone(), address, transport.clone())?;
+        node.key_ring.get_or_init(|| key_ring);
         transport
             .serve(listener, node.clone())
             .map_err(|error| reject(error.to_string()))?;
@@ -196,6 +204,7 @@ impl Node {
             directory_locks: Mutex::default(),
             load: Mutex::default(),
             incoming_tenants: Mutex::default(),
+            key_ring: OnceLock::new(),
             write_version: AtomicU32::default(),
             eviction: SetOnce::new(),
             failovers: Mutex::default(),

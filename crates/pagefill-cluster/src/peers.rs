@@ -189,8 +189,7 @@ impl Peers {
     ) -> Result<Reply, RequestError> {
         match self.send_live(peer, Message::Request(request)).await? {
             Response::Reply(reply) => Ok(reply),
-            response => Err(ErrorKind::Internal
-                .with_message(format!("unexpected response {response:?} from {}", peer.id))),
+            response => Err(response.report_unexpected(peer)),
         }
     }
 

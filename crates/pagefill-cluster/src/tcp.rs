@@ -1,9 +1,9 @@
-//! The peer transport: multiplexed calls over TLS, where both ends prove that they hold the cluster key.
+//! The peer transport: multiplexed calls over TLS, where both ends prove that they hold a cluster key.
 //!
 //! The control lane runs on a thread of its own. The kernel wakes that idle thread promptly, so a
 //! server whose workers are saturated still answers pings and is not taken for dead.
 
-use std::{collections::HashMap, error::Error, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -14,30 +14,24 @@ use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
     sync::{mpsc, oneshot},
-    time::timeout,
+    time::{sleep, timeout},
 };
-use tokio_rustls::{
-    TlsAcceptor, TlsConnector,
-    rustls::{
-        ClientConfig, RootCertStore, ServerConfig, crypto,
-        pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer, ServerName},
-        server::WebPkiClientVerifier,
-        version::TLS13,
-    },
-};
+use tokio_rustls::{client::TlsStream, rustls::pki_types::ServerName};
 use tokio_util::{
     codec::{Framed, LengthDelimitedCodec},
-    task::AbortOnDropHandle,
+    sync::CancellationToken,
 };
 
-use crate::{CallError, Lane, Node, Transport, peers::PING_TIMEOUT};
+use crate::{
+    CallError, Lane, Node, Transport,
+    keys::{KeyId, KeyRing, PeerKey, SERVER_NAME},
+    peers::PING_TIMEOUT,
+};
 
-/// Names the framing and the envelope. The version of the messages is negotiated inside it.
-const PROTOCOL: &[u8] = b"pagefill/2";
-const SERVER_NAME: &str = "pagefill";
-/// The DER that precedes the seed in an Ed25519 private key (RFC 8410).
-const ED25519_KEY_PREFIX: &[u8] =
-    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+/// A frame with this call id asks the client to send its further calls on a new connection.
+const GO_AWAY_CALL_ID: u64 = 0;
+/// The calls in flight on a connection whose key was retired have this long to finish.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const MAX_FRAME_BYTES: usize = 1 << 30;
@@ -48,12 +42,13 @@ type Call = (Bytes, ReplySender);
 
 struct Link {
     calls: mpsc::UnboundedSender<Call>,
-    _task: AbortOnDropHandle<()>,
+    /// Cancelled when the link takes no more calls.
+    draining: CancellationToken,
+    closing: CancellationToken,
 }
 
 pub(crate) struct TcpTransport {
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    key_ring: Arc<KeyRing>,
     control_runtime: Handle,
     links: Mutex<HashMap<(String, Lane), Link>>,
 }
@@ -104,30 +99,41 @@ async fn exchange_frames(
     }
 }
 
-async fn run_link(
-    connector: TlsConnector,
-    address: String,
+/// Connects with the newest key that the peer has too.
+async fn connect(
+    key_ring: &KeyRing,
+    address: &str,
     lane: Lane,
-    mut calls: mpsc::UnboundedReceiver<Call>,
-) {
-    let connect = async {
-        let mut stream = TcpStream::connect(&address).await?;
+) -> io::Result<(TlsStream<TcpStream>, PeerKey)> {
+    let mut keys = key_ring.list_keys().into_iter();
+    loop {
+        let key = keys.next().ok_or(io::ErrorKind::InvalidData)?;
+        let mut stream = TcpStream::connect(address).await?;
         configure_stream(&stream)?;
         // Pings also use the data lane, so their timeout would never close a stuck control connection.
         socket2::SockRef::from(&stream)
             .set_tcp_user_timeout((lane == Lane::Control).then_some(PING_TIMEOUT))?;
-        stream.write_u8(lane as u8).await?;
-        connector
-            .connect(
-                ServerName::try_from(SERVER_NAME).expect("the name is valid"),
-                stream,
-            )
-            .await
-    };
+        let preamble = [&[lane as u8][..], &key.id.0.to_be_bytes()].concat();
+        stream.write_all(&preamble).await?;
+        let name = ServerName::try_from(SERVER_NAME).expect("the name is valid");
+        match key.connector.connect(name, stream).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && keys.len() > 0 => {}
+            result => return Ok((result?, key)),
+        }
+    }
+}
+
+async fn run_link(
+    key_ring: Arc<KeyRing>,
+    address: String,
+    lane: Lane,
+    mut calls: mpsc::UnboundedReceiver<Call>,
+    draining: CancellationToken,
+) {
     let pending = Mutex::new(HashMap::<u64, ReplySender>::new());
     let result = async {
-        let stream = timeout(CONNECT_TIMEOUT, connect).await??;
-        let mut call_id = 0;
+        let (stream, key) = timeout(CONNECT_TIMEOUT, connect(&key_ring, &address, lane)).await??;
+        let mut call_id = GO_AWAY_CALL_ID;
         let outgoing = futures::stream::poll_fn(|context| calls.poll_recv(context)).filter_map(
             |(message, reply)| {
                 call_id += 1;
@@ -138,20 +144,27 @@ async fn run_link(
                 std::future::ready(is_awaited.then_some((call_id, message)))
             },
         );
-        exchange_frames(stream, outgoing, |call_id, reply| {
-            _ = pending
-                .lock()
-                .remove(&call_id)
-                .map(|sender| sender.send(Ok(reply)))
-        })
-        .await
+        let outgoing = outgoing.chain(futures::stream::pending());
+        let exchange = exchange_frames(stream, outgoing, |call_id, reply| {
+            if call_id == GO_AWAY_CALL_ID {
+                draining.cancel();
+            } else if let Some(sender) = pending.lock().remove(&call_id) {
+                _ = sender.send(Ok(reply));
+            }
+        });
+        let drain = async {
+            draining.run_until_cancelled(key.retired.cancelled()).await;
+            draining.cancel();
+            sleep(DRAIN_TIMEOUT).await;
+        };
+        tokio::select! { result = exchange => result, () = drain => Ok(()) }
     };
     match result.await {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             tracing::warn!(
                 address,
                 %error,
-                "a peer was rejected; check that both servers have the same key file"
+                "a peer was rejected; check that both servers have a key in common"
             );
         }
         result => tracing::debug!(address, ?result, "a peer connection ended"),
@@ -163,39 +176,7 @@ async fn run_link(
 }
 
 impl TcpTransport {
-    /// Every server derives the same key pair from `cluster_key`, and trusts that key alone.
-    pub fn new(cluster_key: [u8; 32]) -> Result<Self, Box<dyn Error>> {
-        let key = PrivatePkcs8KeyDer::from([ED25519_KEY_PREFIX, &cluster_key].concat());
-        let key_pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
-        let chain = vec![
-            rcgen::CertificateParams::new([SERVER_NAME.to_owned()])?
-                .self_signed(&key_pair)?
-                .der()
-                .clone(),
-        ];
-        let mut roots = RootCertStore::empty();
-        roots.add(chain[0].clone())?;
-        let (roots, key, provider) = (
-            Arc::new(roots),
-            PrivateKeyDer::from(key),
-            Arc::new(crypto::aws_lc_rs::default_provider()),
-        );
-
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        let server = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&TLS13])?;
-        let mut server = server
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(chain.clone(), key.clone_key())?;
-        let client =
-            ClientConfig::builder_with_provider(provider).with_protocol_versions(&[&TLS13])?;
-        let mut client = client
-            .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)?;
-        (server.alpn_protocols, client.alpn_protocols) =
-            (vec![PROTOCOL.into()], vec![PROTOCOL.into()]);
-        server.send_tls13_tickets = 0;
+    pub fn new(key_ring: Arc<KeyRing>) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
@@ -204,8 +185,7 @@ impl TcpTransport {
             .name("peer-control".into())
             .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         Ok(Self {
-            connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
+            key_ring,
             control_runtime,
             links: Mutex::default(),
         })
@@ -223,6 +203,7 @@ impl TcpTransport {
     }
 
     /// The first byte of a connection names its lane, which decides the runtime that serves it.
+    /// The next four name the client's key.
     async fn dispatch_connection(
         self: Arc<Self>,
         mut stream: TcpStream,
@@ -272,9 +253,13 @@ impl TcpTransport {
         stream: std::net::TcpStream,
         node: Arc<Node>,
     ) -> io::Result<()> {
-        let stream = TcpStream::from_std(stream)?;
+        let mut stream = TcpStream::from_std(stream)?;
         configure_stream(&stream)?;
-        let stream = timeout(CONNECT_TIMEOUT, self.acceptor.accept(stream)).await??;
+        let key_id = KeyId(timeout(CONNECT_TIMEOUT, stream.read_u32()).await??);
+        let keys = self.key_ring.list_keys();
+        // With any other key the handshake fails, which tells the client to try its next one.
+        let key = keys.iter().find(|key| key.id == key_id).unwrap_or(&keys[0]);
+        let stream = timeout(CONNECT_TIMEOUT, key.acceptor.accept(stream)).await??;
         let (reply_sender, mut replies) = mpsc::unbounded_channel();
         let handle_message = |call_id, message| {
             let (node, reply_sender) = (node.clone(), reply_sender.clone());
@@ -282,12 +267,33 @@ impl TcpTransport {
                 _ = reply_sender.send((call_id, node.handle_message(message).await))
             });
         };
-        exchange_frames(
-            stream,
-            futures::stream::poll_fn(|context| replies.poll_recv(context)),
-            handle_message,
-        )
-        .await
+        let outgoing = futures::stream::poll_fn(|context| replies.poll_recv(context));
+        let drain = async {
+            key.retired.cancelled().await;
+            _ = reply_sender.send((GO_AWAY_CALL_ID, Bytes::new()));
+            sleep(DRAIN_TIMEOUT).await;
+        };
+        tokio::select! {
+            result = exchange_frames(stream, outgoing, handle_message) => result,
+            () = drain => Ok(()),
+        }
+    }
+
+    fn open_link(&self, address: &str, lane: Lane) -> Link {
+        let (calls, receiver) = mpsc::unbounded_channel();
+        let (draining, closing) = (CancellationToken::new(), CancellationToken::new());
+        let runtime = match lane {
+            Lane::Control => self.control_runtime.clone(),
+            Lane::Data => Handle::current(),
+        };
+        let (key_ring, address) = (self.key_ring.clone(), address.to_owned());
+        let task = run_link(key_ring, address, lane, receiver, draining.clone());
+        runtime.spawn(closing.clone().run_until_cancelled_owned(task));
+        Link {
+            calls,
+            draining,
+            closing,
+        }
     }
 }
 
@@ -298,25 +304,9 @@ impl Transport for TcpTransport {
         {
             let mut links = self.links.lock();
             let key = (address.to_owned(), lane);
-            if links.get(&key).is_none_or(|link| link.calls.is_closed()) {
-                let (calls, receiver) = mpsc::unbounded_channel();
-                let runtime = match lane {
-                    Lane::Control => self.control_runtime.clone(),
-                    Lane::Data => Handle::current(),
-                };
-                let task = runtime.spawn(run_link(
-                    self.connector.clone(),
-                    address.to_owned(),
-                    lane,
-                    receiver,
-                ));
-                links.insert(
-                    key.clone(),
-                    Link {
-                        calls,
-                        _task: AbortOnDropHandle::new(task),
-                    },
-                );
+            let is_ending = |link: &Link| link.calls.is_closed() || link.draining.is_cancelled();
+            if links.get(&key).is_none_or(is_ending) {
+                links.insert(key.clone(), self.open_link(address, lane));
             }
             links[&key]
                 .calls
@@ -327,8 +317,10 @@ impl Transport for TcpTransport {
     }
 
     fn disconnect(&self, address: &str) {
-        self.links
-            .lock()
-            .retain(|(link_address, _), _| link_address != address);
+        for lane in [Lane::Control, Lane::Data] {
+            if let Some(link) = self.links.lock().remove(&(address.to_owned(), lane)) {
+                link.closing.cancel();
+            }
+        }
     }
 }

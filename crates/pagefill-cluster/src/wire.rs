@@ -9,7 +9,7 @@ use pagefill_format::{NodeIdentity, TenantName};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ErrorKind, Node, VersionRange,
+    ErrorKind, KeyId, Node, RequestError, VersionRange,
     membership::Standing,
     message::{Reply, Request},
     placement::Load,
@@ -55,6 +55,10 @@ pub(crate) enum Message {
         load: Load,
         mean_cost: Option<u64>,
     },
+    ListKeys,
+    ReloadKeys,
+    /// The tenant's tokens were revoked.
+    RefreshManifest(TenantName),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +71,17 @@ pub(crate) enum Response {
     Load(Load),
     Reply(Reply),
     MovePlanned(TenantName, Load),
+    Keys(Vec<KeyId>),
+}
+
+impl Response {
+    fn from_error(error: RequestError) -> Self {
+        Self::Reply(Reply::Failed(error))
+    }
+
+    pub fn report_unexpected(&self, peer: &NodeIdentity) -> RequestError {
+        ErrorKind::Internal.with_message(format!("unexpected response {self:?} from {}", peer.id))
+    }
 }
 
 pub(crate) fn encode_message(message: &impl Serialize) -> Bytes {
@@ -77,7 +92,7 @@ pub(crate) fn encode_message(message: &impl Serialize) -> Bytes {
 
 fn report_malformed_message(error: postcard::Error) -> Response {
     let message = format!("a peer message is malformed: {error}");
-    Response::Reply(Reply::Failed(ErrorKind::Internal.with_message(message)))
+    Response::from_error(ErrorKind::Internal.with_message(message))
 }
 
 impl Node {
@@ -151,6 +166,13 @@ impl Node {
                 let handler = self.clone().spawn_handler(request);
                 Response::Reply(handler.await.unwrap_or(Reply::Interrupted))
             }
+            Message::ListKeys => Response::Keys(self.list_key_ids()),
+            Message::ReloadKeys => match self.reload_keys().await {
+                Ok(()) => Response::Keys(self.list_key_ids()),
+                Err(error) => Response::from_error(error),
+            },
+            Message::RefreshManifest(tenant) => (self.refresh_manifest(&tenant).await)
+                .map_or_else(Response::from_error, |()| Response::Done),
             Message::RequestTenant {
                 target,
                 load,

@@ -25,8 +25,8 @@ const OPERATIONS: [(&str, Operation); 6] = [
     ("fill/resume", Operation::ResumeFill),
 ];
 
-type NodeState = State<Arc<Node>>;
-type JsonResult<T> = Result<Json<T>, ApiError>;
+pub(crate) type NodeState = State<Arc<Node>>;
+pub(crate) type JsonResult<T> = Result<Json<T>, ApiError>;
 
 /// Returns the endpoints for operators. All except `/health` require an admin token.
 pub fn build_admin_router(
@@ -51,6 +51,7 @@ pub fn build_admin_router(
         .route("/admin/v1/settings", build_settings_route())
         .route("/admin/v1/nodes", get(list_nodes))
         .route("/admin/v1/nodes/{node_id}/drain", post(drain_node))
+        .merge(crate::credentials::build_router())
         .route("/metrics", get(async move || metrics.render()))
         .route_layer(from_fn_with_state(authenticator, require_admin_token))
         .route("/health", get(check_health))
@@ -72,7 +73,7 @@ async fn require_admin_token(
 }
 
 /// The validated `{tenant}` segment of a path.
-struct TenantPath(TenantName);
+pub(crate) struct TenantPath(pub TenantName);
 
 impl<S: Send + Sync> FromRequestParts<S> for TenantPath {
     type Rejection = ApiError;

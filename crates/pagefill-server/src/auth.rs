@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::http::{HeaderMap, StatusCode, header};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
-use pagefill_cluster::Grant;
+use pagefill_cluster::{ClusterKey, Grant};
 use pagefill_format::TenantName;
 use pagefill_hrana::Access;
 use parking_lot::RwLock;
@@ -45,20 +45,23 @@ pub struct Claims {
 
 /// Decides what a request's token permits.
 #[derive(Clone)]
-pub struct Authenticator(Option<Arc<Verifier>>);
+pub struct Authenticator(Option<Arc<RwLock<Arc<Verifier>>>>);
 
 impl Authenticator {
     pub fn new(key: &RootKey) -> Self {
-        let mut validation = Validation::new(Algorithm::EdDSA);
-        validation.required_spec_claims.clear();
-        // `verify_token` checks the expiry on every use, cached tokens included.
-        validation.validate_exp = false;
-        let key = key.derive_decoding_key();
-        Self(Some(Arc::new(Verifier {
-            key,
-            validation,
-            cache: RwLock::default(),
-        })))
+        let verifier = Arc::new(Verifier::new(&[key.derive_cluster_key()]));
+        Self(Some(Arc::new(verifier.into())))
+    }
+
+    /// From now on accepts only tokens that one of `keys` signed, unless it is disabled.
+    pub(crate) fn replace_keys(&self, keys: &[ClusterKey]) {
+        if let Some(verifier) = &self.0 {
+            *verifier.write() = Arc::new(Verifier::new(keys));
+        }
+    }
+
+    fn get_verifier(&self) -> Option<Arc<Verifier>> {
+        self.0.as_ref().map(|verifier| verifier.read().clone())
     }
 
     /// Returns an authenticator that permits every request.
@@ -78,7 +81,7 @@ impl Authenticator {
         token: Option<&str>,
         tenant: &TenantName,
     ) -> Result<Grant, ApiError> {
-        let Some(verifier) = &self.0 else {
+        let Some(verifier) = self.get_verifier() else {
             return Ok(Access::ReadWrite.into());
         };
         let claims = verifier.verify_token(token)?;
@@ -104,7 +107,7 @@ impl Authenticator {
         token: Option<&str>,
         required: Permission,
     ) -> Result<(), ApiError> {
-        let Some(verifier) = &self.0 else {
+        let Some(verifier) = self.get_verifier() else {
             return Ok(());
         };
         match verifier.verify_token(token)?.admin_permission {
@@ -130,12 +133,25 @@ pub fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
 }
 
 struct Verifier {
-    key: DecodingKey,
+    keys: Vec<DecodingKey>,
     validation: Validation,
     cache: RwLock<HashMap<String, Arc<Claims>>>,
 }
 
 impl Verifier {
+    fn new(keys: &[ClusterKey]) -> Self {
+        let mut validation = Validation::new(Algorithm::EdDSA);
+        validation.required_spec_claims.clear();
+        // `verify_token` checks the expiry on every use, cached tokens included.
+        validation.validate_exp = false;
+        let convert = |key: &ClusterKey| DecodingKey::from_ed_der(&key.token_public_key);
+        Self {
+            keys: keys.iter().map(convert).collect(),
+            validation,
+            cache: RwLock::default(),
+        }
+    }
+
     fn verify_token(&self, token: Option<&str>) -> Result<Arc<Claims>, ApiError> {
         let create_error = |code, message| ApiError::new(StatusCode::UNAUTHORIZED, code, message);
         let token = token.ok_or_else(|| {
@@ -160,7 +176,8 @@ impl Verifier {
         if let Some(claims) = self.cache.read().get(token) {
             return Some(claims.clone());
         }
-        let decoded = jsonwebtoken::decode::<Claims>(token, &self.key, &self.validation).ok()?;
+        let decode = |key| jsonwebtoken::decode::<Claims>(token, key, &self.validation).ok();
+        let decoded = self.keys.iter().find_map(decode)?;
         let claims = Arc::new(decoded.claims);
         let mut cache = self.cache.write();
         if cache.len() >= MAX_CACHED_TOKEN_COUNT {

@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
 use pagefill_hrana::Access;
-use pagefill_server::{Authenticator, Claims, Permission, RootKey};
+use pagefill_server::{Authenticator, Claims, KeyFile, Permission, RootKey};
 
 fn create_tenant_claims(permission: Option<Permission>) -> Claims {
     Claims {
@@ -142,29 +142,46 @@ fn cached_token_expires() {
 fn key_file_is_private_never_overwritten_and_tolerates_windows_editors() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("cluster.key");
-    RootKey::generate_file(&path).unwrap();
+    let file = KeyFile::new(&path);
+    let list_ids = || {
+        Vec::from_iter(
+            file.read_keys()
+                .unwrap()
+                .iter()
+                .map(|key| key.derive_cluster_key().id),
+        )
+    };
+    file.create().unwrap();
     assert_eq!(
         fs::metadata(&path).unwrap().permissions().mode() & 0o777,
         0o600
     );
-    let expected = RootKey::read_file(&path).unwrap().derive_cluster_key();
-    assert!(RootKey::generate_file(&path).is_err());
+    let expected = list_ids();
+    assert!(file.create().is_err());
 
     let secret = fs::read_to_string(&path).unwrap().trim().to_owned();
     for text in [secret.clone(), format!("\u{feff}{secret}\r\n\r\n")] {
         fs::write(&path, text).unwrap();
-        assert_eq!(
-            RootKey::read_file(&path).unwrap().derive_cluster_key(),
-            expected
-        );
+        assert_eq!(list_ids(), expected);
     }
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    file.add_key().unwrap();
+    let ids = list_ids();
+    assert_eq!(ids[1..], expected);
+    file.retire_old_keys().unwrap();
+    assert_eq!(list_ids(), ids[..1]);
+    assert_eq!(
+        fs::metadata(&path).unwrap().permissions().mode() & 0o777,
+        0o640
+    );
+
     for text in [
         String::new(),
         secret[..20].to_owned(),
-        format!("{secret}\n{secret}"),
+        format!("{secret}\n{secret} # old"),
     ] {
         fs::write(&path, text).unwrap();
-        let message = format!("{:#}", RootKey::read_file(&path).err().unwrap());
-        assert!(message.contains("one line of at least 32") && !message.contains(&secret[..20]));
+        let message = format!("{:#}", file.read_keys().err().unwrap());
+        assert!(message.contains("each of at least 32") && !message.contains(&secret[..20]));
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use pagefill_server::{Claims, Permission, RootKey};
-use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
+use pagefill_server::{Claims, KeyFile, Permission};
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
 use crate::token::compute_expiry;
@@ -69,11 +69,19 @@ impl AdminOptions {
             .request(method, self.build_url(segments)?))
     }
 
-    async fn execute(&self, mut request: RequestBuilder) -> Result<Response> {
-        if let Some(token) = self.get_token()? {
-            request = request.bearer_auth(token);
-        }
-        let response = request.send().await?;
+    async fn execute(&self, request: RequestBuilder) -> Result<Response> {
+        let mut tokens = self.list_tokens()?.into_iter();
+        // During a rotation the server may have loaded only some keys of the file.
+        let response = loop {
+            let mut request = request.try_clone().expect("the body is no stream");
+            if let Some(token) = tokens.next() {
+                request = request.bearer_auth(token);
+            }
+            let response = request.send().await?;
+            if response.status() != StatusCode::UNAUTHORIZED || tokens.len() == 0 {
+                break response;
+            }
+        };
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -126,15 +134,20 @@ impl AdminOptions {
         Ok(builder.build()?)
     }
 
-    fn get_token(&self) -> Result<Option<String>> {
+    fn list_tokens(&self) -> Result<Vec<String>> {
         let (None, Some(key_path)) = (&self.token, &self.key_file) else {
-            return Ok(self.token.as_deref().map(|token| token.trim().to_owned()));
+            return Ok(self
+                .token
+                .iter()
+                .map(|token| token.trim().to_owned())
+                .collect());
         };
         let claims = Claims {
             admin_permission: Some(Permission::ReadWrite),
             expiry_unix_seconds: Some(compute_expiry(REQUEST_TIMEOUT)),
             ..Claims::default()
         };
-        RootKey::read_file(key_path)?.sign_token(&claims).map(Some)
+        let keys = KeyFile::new(key_path).read_keys()?;
+        keys.iter().map(|key| key.sign_token(&claims)).collect()
     }
 }

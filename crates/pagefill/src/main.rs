@@ -67,6 +67,11 @@ enum Command {
     Keygen(token::KeygenArgs),
     /// Print a token for a tenant or for the admin API
     Token(token::TokenArgs),
+    /// Revoke the tokens of a tenant
+    Revoke(token::RevokeArgs),
+    /// Rotate the cluster key
+    #[command(subcommand)]
+    Key(token::KeyCommand),
 }
 
 impl Command {
@@ -88,16 +93,23 @@ impl Command {
             Self::Settings(args) => args.run().await,
             Self::Keygen(args) => args.run(),
             Self::Token(args) => args.run(),
+            Self::Revoke(args) => args.run().await,
+            Self::Key(command) => command.run().await,
         }
     }
+}
+
+/// A variable can hold a secret, so `--help` shows no variable's value.
+fn hide_variable_values(command: clap::Command) -> clap::Command {
+    command
+        .mut_args(|arg| arg.hide_env_values(true))
+        .mut_subcommands(hide_variable_values)
 }
 
 fn main() -> ExitCode {
     // SAFETY: no other thread exists yet.
     unsafe { pagefill_sqlite::install_allocator() }.expect("SQLite is not initialized yet");
-    // A variable can hold a secret, so `--help` shows no variable's value.
-    let hide_values = |command: clap::Command| command.mut_args(|arg| arg.hide_env_values(true));
-    let matches = Cli::command().mut_subcommands(hide_values).get_matches();
+    let matches = hide_variable_values(Cli::command()).get_matches();
     let Cli { command, process } =
         Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let is_daemon = matches!(command, Command::Serve(_) | Command::Store(_));

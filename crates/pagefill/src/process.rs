@@ -96,6 +96,8 @@ impl ProcessOptions {
             EnvFilter::try_new(filter).with_context(|| format!("invalid --log {filter:?}"))?;
         let subscriber = tracing_subscriber::fmt()
             .with_env_filter(filter)
+            // Reporting a failed write would panic, as after the terminal has closed.
+            .log_internal_errors(false)
             .with_writer(io::stderr);
         match self.log_format {
             LogFormat::Text if io::stderr().is_terminal() => subscriber.init(),

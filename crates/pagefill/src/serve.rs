@@ -2,17 +2,20 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use clap::builder::BoolishValueParser;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
-use pagefill_cluster::{Node, NodeOptions, resolve_address};
+use pagefill_cluster::{KeySource, Node, NodeOptions, resolve_address};
 use pagefill_server::{
-    AppState, Authenticator, Listener, RootKey, build_admin_router, build_router,
+    AppState, Authenticator, KeyFile, Listener, RootKey, ServerKeys, build_admin_router,
+    build_router,
 };
 use pagefill_store::{Store, StoreOptions};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::process::StopSignals;
 
@@ -57,7 +60,7 @@ pub struct ServeArgs {
 #[derive(Args)]
 #[command(next_help_heading = "Security options")]
 struct SecurityOptions {
-    /// Cluster key from `pagefill keygen`, the same on every server
+    /// Cluster key from `pagefill keygen`, the same on every server; SIGHUP reloads it
     #[arg(long, env = "PAGEFILL_KEY_FILE", value_name = "FILE")]
     key_file: Option<PathBuf>,
 
@@ -89,17 +92,12 @@ struct SecurityOptions {
 }
 
 impl SecurityOptions {
-    /// Returns the root key and the authenticator, unless the options leave an address exposed.
+    /// Returns the keys and the authenticator, unless the options leave an address exposed.
     fn load_credentials(
         &self,
         listen: SocketAddr,
         peer_listen: SocketAddr,
-    ) -> Result<(RootKey, Authenticator)> {
-        let key = self
-            .key_file
-            .as_deref()
-            .map(RootKey::read_file)
-            .transpose()?;
+    ) -> Result<(Arc<dyn KeySource>, Authenticator)> {
         if self.no_auth {
             for (flag, address) in [("--listen", listen), ("--peer-listen", peer_listen)] {
                 ensure!(
@@ -107,16 +105,24 @@ impl SecurityOptions {
                     "--no-auth requires loopback addresses, but {flag} is {address}"
                 );
             }
-            return Ok((
-                key.unwrap_or_else(|| RootKey::from_secret(b"")),
-                Authenticator::disabled(),
-            ));
         }
-        let key = key.context(
-            "no --key-file: create one with `pagefill keygen FILE`, or pass --no-auth on loopback addresses",
-        )?;
-        let authenticator = Authenticator::new(&key);
-        Ok((key, authenticator))
+        let Some(file) = self.key_file.as_deref().map(KeyFile::new) else {
+            ensure!(
+                self.no_auth,
+                "no --key-file: create one with `pagefill keygen FILE`, or pass --no-auth on loopback addresses"
+            );
+            let key = RootKey::from_secret(b"").derive_cluster_key();
+            return Ok((Arc::new(key), Authenticator::disabled()));
+        };
+        let authenticator = match self.no_auth {
+            true => Authenticator::disabled(),
+            false => Authenticator::new(&file.read_keys()?[0]),
+        };
+        let keys = ServerKeys {
+            file,
+            authenticator: authenticator.clone(),
+        };
+        Ok((Arc::new(keys), authenticator))
     }
 
     fn bind_listener(&self, listen: SocketAddr) -> Result<Listener> {
@@ -135,7 +141,8 @@ impl SecurityOptions {
 
 impl ServeArgs {
     pub async fn run(self) -> Result<()> {
-        let (key, authenticator) = self
+        let hangups = signal(SignalKind::hangup())?;
+        let (keys, authenticator) = self
             .security
             .load_credentials(self.listen, self.node.peer_listen)?;
         let listener = self.security.bind_listener(self.listen)?;
@@ -143,7 +150,8 @@ impl ServeArgs {
         pagefill_sqlite::set_heap_limit(self.node.limits.max_sqlite_heap_size.as_u64());
         let metrics = install_metrics_recorder()?;
         let store = Store::connect(&self.store, self.node.get_store_tuning())?;
-        let node = Node::start(store, self.node, key.derive_cluster_key()).await?;
+        let node = Node::start(store, self.node, keys).await?;
+        tokio::spawn(reload_keys_on_hangup(hangups, node.clone()));
         let mut signals = StopSignals::register()?;
 
         let admin_router = build_admin_router(node.clone(), authenticator.clone(), metrics);
@@ -177,6 +185,14 @@ impl ServeArgs {
         }
         tracing::info!("shut down");
         eviction.map_or(Ok(()), |cause| Err(cause.into()))
+    }
+}
+
+async fn reload_keys_on_hangup(mut hangups: Signal, node: Arc<Node>) {
+    while hangups.recv().await.is_some() {
+        if let Err(error) = node.reload_keys().await {
+            tracing::error!(%error, "cannot reload the keys; the previous ones stay in effect");
+        }
     }
 }
 

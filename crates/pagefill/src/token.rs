@@ -1,14 +1,19 @@
-//! `pagefill keygen` and `pagefill token`.
+//! `pagefill keygen`, `key`, `token` and `revoke`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
-use clap::Args;
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use jiff::Timestamp;
+use pagefill_cluster::KeyStatus;
 use pagefill_format::TenantName;
-use pagefill_server::{Claims, Permission, RootKey};
+use pagefill_server::{Claims, KeyFile, Permission, TimeArgument};
+use reqwest::Method;
+use serde_json::json;
 
-use crate::output::print_line;
+use crate::admin_client::AdminOptions;
+use crate::output::{create_table, print_line, print_result};
 
 #[derive(Args)]
 pub struct KeygenArgs {
@@ -18,11 +23,106 @@ pub struct KeygenArgs {
 
 impl KeygenArgs {
     pub fn run(self) -> Result<()> {
-        RootKey::generate_file(&self.file)?;
+        KeyFile::new(&self.file).create()?;
         print_line(format!(
             "Wrote {}. Pass it to every server as --key-file.",
             self.file.display()
         ))
+    }
+}
+
+#[derive(Subcommand)]
+pub enum KeyCommand {
+    /// Add a key to a key file; it signs new tokens, and the others stay valid
+    Add {
+        /// Key file to change
+        file: PathBuf,
+    },
+    /// Remove all keys but the newest from a key file
+    Retire {
+        /// Key file to change
+        file: PathBuf,
+    },
+    /// Make every server read its key file again
+    Reload(AdminOptions),
+    /// Show the keys that each server has loaded
+    List(AdminOptions),
+}
+
+impl KeyCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Add { file } => change_key_file(&file, KeyFile::add_key),
+            Self::Retire { file } => change_key_file(&file, KeyFile::retire_old_keys),
+            Self::Reload(admin) => print_keys(&admin, Method::POST, &["keys", "reload"]).await,
+            Self::List(admin) => print_keys(&admin, Method::GET, &["keys"]).await,
+        }
+    }
+}
+
+fn change_key_file(path: &Path, change: impl FnOnce(&KeyFile) -> Result<()>) -> Result<()> {
+    let file = KeyFile::new(path);
+    change(&file)?;
+    let keys = file.read_keys()?.into_iter();
+    let ids: Vec<_> = keys
+        .map(|key| key.derive_cluster_key().id.to_string())
+        .collect();
+    print_line(format!(
+        "Keys in {}: {}. Copy it to every server, then run `pagefill key reload`.",
+        path.display(),
+        ids.join(", ")
+    ))
+}
+
+async fn print_keys(admin: &AdminOptions, method: Method, segments: &[&str]) -> Result<()> {
+    let statuses: Vec<KeyStatus> = admin.send_request(method, segments).await?.json().await?;
+    let mut table = create_table(["SERVER", "KEYS"]);
+    for status in &statuses {
+        let keys = (status.error.clone()).unwrap_or_else(|| status.key_ids.join(", "));
+        table.add_row([&status.node_id, &keys]);
+    }
+    print_result(admin.json, json!(statuses), table.trim_fmt())?;
+    let failure_count = statuses
+        .iter()
+        .filter(|status| status.error.is_some())
+        .count();
+    ensure!(
+        failure_count == 0,
+        "{failure_count} of {} servers failed",
+        statuses.len()
+    );
+    Ok(())
+}
+
+#[derive(Args)]
+pub struct RevokeArgs {
+    /// Tenant whose tokens are revoked
+    tenant: TenantName,
+
+    /// Keep the tokens issued since this time, such as 2027-01-07T13:05:00Z or "10m ago" [default: now]
+    #[arg(long, value_name = "TIME")]
+    issued_before: Option<TimeArgument>,
+
+    #[command(flatten)]
+    admin: AdminOptions,
+}
+
+impl RevokeArgs {
+    pub async fn run(self) -> Result<()> {
+        let Self {
+            tenant,
+            issued_before,
+            admin,
+        } = self;
+        // Tokens are dated by the clock of the machine that issues them, which is likely this one.
+        let now_ms = Timestamp::now().as_millisecond() as u64;
+        let time = issued_before.map(|time| Timestamp::try_from(time.resolve(now_ms)));
+        let body = json!({"issued_before_ms": time.transpose()?.map(Timestamp::as_millisecond)});
+        let segments = ["tenants", tenant.as_str(), "revoke"];
+        let result: serde_json::Value = admin.send_json(Method::POST, &segments, body).await?;
+        let time = Timestamp::from_millisecond(result["issued_before_ms"].as_i64().unwrap_or(0))?;
+        let message = format!("Revoked the tokens of {tenant} that were issued before {time}.");
+        print_result(admin.json, result, message)
     }
 }
 
@@ -67,9 +167,9 @@ impl TokenArgs {
             expiry_unix_seconds: self.expires_in.map(|lifetime| compute_expiry(*lifetime)),
             issued_at_unix_seconds: Some(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1000.0),
         };
-        let token = RootKey::read_file(&self.key_file)?.sign_token(&claims)?;
+        let token = KeyFile::new(&self.key_file).read_keys()?[0].sign_token(&claims)?;
         if self.json {
-            return print_line(serde_json::json!({"token": token, "claims": claims}));
+            return print_line(json!({"token": token, "claims": claims}));
         }
         print_line(token)
     }

@@ -11,7 +11,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use clap::Parser;
 use object_store::{memory::InMemory, throttle::ThrottledStore};
-use pagefill_cluster::{CallError, Lane, Node, NodeOptions, RequestError, Transport};
+use pagefill_cluster::{
+    CallError, Lane, Node, NodeOptions, RequestError, StartError, Transport, VersionRange,
+};
 use pagefill_format::TenantName;
 use pagefill_hrana::Access;
 use pagefill_store::Store;
@@ -33,6 +35,9 @@ pub struct Network {
     pub silent_ids: Mutex<BTreeSet<String>>,
     /// Calls to these servers arrive 20 to 70 ms late.
     pub slow_ids: Mutex<BTreeSet<String>>,
+    /// Calls on the control lane take this long, as after a lost packet.
+    pub control_delay: Mutex<Duration>,
+    bucket: Arc<InMemory>,
     /// Each server's path to the shared store.
     pub stores: Mutex<BTreeMap<String, Arc<ThrottledStore<Arc<InMemory>>>>>,
 }
@@ -44,7 +49,7 @@ struct NodeTransport {
 
 #[async_trait]
 impl Transport for NodeTransport {
-    async fn call(&self, address: &str, _: Lane, message: Bytes) -> Result<Bytes, CallError> {
+    async fn call(&self, address: &str, lane: Lane, message: Bytes) -> Result<Bytes, CallError> {
         let network = &self.network;
         let node = network.nodes.lock().get(address).and_then(Weak::upgrade);
         let node = node.ok_or(CallError::NotSent)?;
@@ -57,40 +62,60 @@ impl Transport for NodeTransport {
             let delay_ms = 20 + network.messages.lock().len() as u64 % 50;
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
         }
+        let control_delay = *network.control_delay.lock();
+        if lane == Lane::Control && !control_delay.is_zero() {
+            tokio::time::sleep(control_delay).await;
+        }
         Ok(node.handle_message(message).await)
     }
 
     fn disconnect(&self, _: &str) {}
 }
 
-/// Starts `node_count` servers, named by their indexes, each in a rack of its own.
-pub async fn start_cluster(directory: &Path, node_count: usize) -> (Arc<Network>, Vec<Arc<Node>>) {
-    let (bucket, network) = (Arc::new(InMemory::new()), Arc::new(Network::default()));
-    let mut nodes = Vec::new();
-    for id in (0..node_count).map(|index| index.to_string()) {
-        let data_directory = directory.join(&id);
+impl Network {
+    /// Starts a server in a rack of its own, with an empty disk.
+    pub async fn start_node(
+        self: &Arc<Self>,
+        directory: &Path,
+        id: &str,
+        versions: VersionRange,
+    ) -> Result<Arc<Node>, StartError> {
+        let data_directory = tempfile::tempdir_in(directory).unwrap().keep();
         let data_directory = data_directory.to_str().unwrap();
         let arguments = [
             "test",
             "--node-id",
-            &id,
+            id,
             "--rack",
-            &id,
+            id,
             "--data-dir",
             data_directory,
         ];
-        let options = Arguments::parse_from(arguments).options;
+        let options = NodeOptions {
+            versions,
+            ..Arguments::parse_from(arguments).options
+        };
         let transport = Arc::new(NodeTransport {
-            network: network.clone(),
-            id: id.clone(),
+            network: self.clone(),
+            id: id.to_owned(),
         });
-        let backend = Arc::new(ThrottledStore::new(bucket.clone(), Default::default()));
-        network.stores.lock().insert(id.clone(), backend.clone());
+        let backend = Arc::new(ThrottledStore::new(self.bucket.clone(), Default::default()));
+        self.stores.lock().insert(id.to_owned(), backend.clone());
         let store = Store::from_object_store(backend, Default::default());
-        let node = Node::new(store, options, id.clone(), transport).unwrap();
-        network.nodes.lock().insert(id, Arc::downgrade(&node));
-        node.join().await.unwrap();
-        nodes.push(node);
+        let node = Node::new(store, options, id.to_owned(), transport)?;
+        self.nodes
+            .lock()
+            .insert(id.to_owned(), Arc::downgrade(&node));
+        node.join().await.map(|()| node)
+    }
+}
+
+/// Starts `node_count` servers, named by their indexes.
+pub async fn start_cluster(directory: &Path, node_count: usize) -> (Arc<Network>, Vec<Arc<Node>>) {
+    let (network, mut nodes) = (Arc::new(Network::default()), Vec::new());
+    for id in (0..node_count).map(|index| index.to_string()) {
+        let node = network.start_node(directory, &id, VersionRange::default());
+        nodes.push(node.await.unwrap());
     }
     (network, nodes)
 }

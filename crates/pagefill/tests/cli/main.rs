@@ -1,10 +1,13 @@
 //! Runs the `pagefill` binary as a user does.
 
 mod backup;
+mod credentials;
 mod dev;
 mod fixture;
 mod import;
 mod limits;
+mod membership;
 mod operate;
 mod retention;
 mod security;
+mod writers;

@@ -1,0 +1,241 @@
+//! The cluster's keys, the TLS configuration derived from each, and their rotation.
+
+use std::{error::Error, fmt, sync::Arc};
+
+use futures::future::{BoxFuture, join_all};
+use pagefill_format::NodeIdentity;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio_rustls::{
+    TlsAcceptor, TlsConnector,
+    rustls::{
+        ClientConfig, RootCertStore, ServerConfig, crypto,
+        pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer},
+        server::WebPkiClientVerifier,
+        version::TLS13,
+    },
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    ErrorKind, Node, RequestError,
+    wire::{Message, Response},
+};
+
+/// Names the framing and the envelope. The version of the messages is negotiated inside it.
+const PROTOCOL: &[u8] = b"pagefill/2";
+pub(crate) const SERVER_NAME: &str = "pagefill";
+/// The DER that precedes the seed in an Ed25519 private key (RFC 8410).
+const ED25519_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Names a key, and is not secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyId(pub u32);
+
+impl fmt::Display for KeyId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:08x}", self.0)
+    }
+}
+
+/// What a server derives from one line of its key file. It deliberately does not implement `Debug`.
+#[derive(Clone, PartialEq, Eq)]
+pub struct ClusterKey {
+    pub id: KeyId,
+    /// The Ed25519 seed with which both ends of a peer connection authenticate.
+    pub peer_secret: [u8; 32],
+    pub token_public_key: Vec<u8>,
+}
+
+/// Supplies a server's keys, newest first.
+pub trait KeySource: Send + Sync {
+    fn read_keys(&self) -> Result<Vec<ClusterKey>, String>;
+    /// Called when `keys` take effect.
+    fn adopt_keys(&self, keys: &[ClusterKey]);
+}
+
+/// A fixed key.
+impl KeySource for ClusterKey {
+    fn read_keys(&self) -> Result<Vec<ClusterKey>, String> {
+        Ok(vec![self.clone()])
+    }
+
+    fn adopt_keys(&self, _: &[ClusterKey]) {}
+}
+
+#[derive(Clone)]
+pub(crate) struct PeerKey {
+    pub id: KeyId,
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+    /// Cancelled when the key is no longer in the key file.
+    pub retired: CancellationToken,
+}
+
+impl PeerKey {
+    /// Every server derives the same key pair from `cluster_key`, and trusts that key alone.
+    fn new(cluster_key: &ClusterKey) -> Result<Self, Box<dyn Error>> {
+        let key = PrivatePkcs8KeyDer::from([ED25519_KEY_PREFIX, &cluster_key.peer_secret].concat());
+        let key_pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
+        let chain = vec![
+            rcgen::CertificateParams::new([SERVER_NAME.to_owned()])?
+                .self_signed(&key_pair)?
+                .der()
+                .clone(),
+        ];
+        let mut roots = RootCertStore::empty();
+        roots.add(chain[0].clone())?;
+        let (roots, key, provider) = (
+            Arc::new(roots),
+            PrivateKeyDer::from(key),
+            Arc::new(crypto::aws_lc_rs::default_provider()),
+        );
+
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?;
+        let mut server = server
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        let client =
+            ClientConfig::builder_with_provider(provider).with_protocol_versions(&[&TLS13])?;
+        let mut client = client
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        (server.alpn_protocols, client.alpn_protocols) =
+            (vec![PROTOCOL.into()], vec![PROTOCOL.into()]);
+        server.send_tls13_tickets = 0;
+        Ok(Self {
+            id: cluster_key.id,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+            retired: CancellationToken::new(),
+        })
+    }
+}
+
+pub(crate) struct KeyRing {
+    source: Arc<dyn KeySource>,
+    keys: Mutex<Vec<PeerKey>>,
+    reload_lock: tokio::sync::Mutex<()>,
+}
+
+impl KeyRing {
+    pub fn load(source: Arc<dyn KeySource>) -> Result<Self, String> {
+        let ring = Self {
+            source,
+            keys: Mutex::default(),
+            reload_lock: Default::default(),
+        };
+        ring.replace_keys(&ring.source.read_keys()?)?;
+        Ok(ring)
+    }
+
+    /// Returns at least one key, newest first.
+    pub fn list_keys(&self) -> Vec<PeerKey> {
+        self.keys.lock().clone()
+    }
+
+    fn list_ids(&self) -> Vec<KeyId> {
+        self.keys.lock().iter().map(|key| key.id).collect()
+    }
+
+    fn replace_keys(&self, cluster_keys: &[ClusterKey]) -> Result<(), String> {
+        let mut keys = self.keys.lock();
+        let reuse_or_derive = |cluster_key: &ClusterKey| {
+            let current = keys.iter().find(|key| key.id == cluster_key.id).cloned();
+            current.map_or_else(|| PeerKey::new(cluster_key), Ok)
+        };
+        let replacements: Result<Vec<_>, _> = cluster_keys.iter().map(reuse_or_derive).collect();
+        let replacements = replacements.map_err(|error| error.to_string())?;
+        if replacements.is_empty() {
+            return Err("there is no cluster key".to_owned());
+        }
+        for previous in std::mem::replace(&mut *keys, replacements) {
+            if keys.iter().all(|key| key.id != previous.id) {
+                previous.retired.cancel();
+            }
+        }
+        self.source.adopt_keys(cluster_keys);
+        Ok(())
+    }
+}
+
+/// The keys that one server has loaded, newest first, or why they are not known or not reloaded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyStatus {
+    pub node_id: String,
+    pub key_ids: Vec<String>,
+    pub error: Option<String>,
+}
+
+impl Node {
+    pub(crate) fn list_key_ids(&self) -> Vec<KeyId> {
+        self.key_ring
+            .get()
+            .map_or(Vec::new(), |ring| ring.list_ids())
+    }
+
+    async fn collect_key_ids(
+        &self,
+        message: Message,
+    ) -> Vec<(NodeIdentity, Result<Vec<KeyId>, RequestError>)> {
+        let ask = async |member: &NodeIdentity| {
+            let result = match self.peers.send_live(member, message.clone()).await {
+                Ok(Response::Keys(ids)) => Ok(ids),
+                Ok(response) => Err(response.report_unexpected(member)),
+                Err(error) => Err(error),
+            };
+            (member.clone(), result)
+        };
+        join_all(self.get_members().iter().map(ask)).await
+    }
+
+    /// Reads this server's keys again. It changes nothing if that would cut it off from a peer.
+    pub fn reload_keys(&self) -> BoxFuture<'_, Result<(), RequestError>> {
+        // Boxed, because a message starts it and it sends messages.
+        Box::pin(self.check_and_replace_keys())
+    }
+
+    async fn check_and_replace_keys(&self) -> Result<(), RequestError> {
+        let Some(ring) = self.key_ring.get() else {
+            return Ok(());
+        };
+        let _reloading = ring.reload_lock.lock().await;
+        let reject = |cause| ErrorKind::InvalidRequest.with_message(cause);
+        let keys = ring.source.read_keys().map_err(reject)?;
+        let is_kept = |id: &KeyId| keys.iter().any(|key| key.id == *id);
+        if !ring.list_ids().iter().all(is_kept) {
+            for (member, ids) in self.collect_key_ids(Message::ListKeys).await {
+                if member != self.identity && ids.is_ok_and(|ids| !ids.iter().any(is_kept)) {
+                    return Err(reject(format!(
+                        "the key file has no key that server {} has loaded; load the new key on every server before removing the old one",
+                        member.id
+                    )));
+                }
+            }
+        }
+        ring.replace_keys(&keys).map_err(reject)?;
+        let key_ids: Vec<_> = keys.iter().map(|key| key.id.to_string()).collect();
+        tracing::info!(?key_ids, "reloaded the keys");
+        Ok(())
+    }
+
+    /// Returns the keys of every member, after each has read them again if `should_reload`.
+    pub async fn list_keys(&self, should_reload: bool) -> Vec<KeyStatus> {
+        let message = match should_reload {
+            true => Message::ReloadKeys,
+            false => Message::ListKeys,
+        };
+        let describe =
+            |(member, ids): (NodeIdentity, Result<Vec<KeyId>, RequestError>)| KeyStatus {
+                node_id: member.id,
+                key_ids: ids.iter().flatten().map(KeyId::to_string).collect(),
+                error: ids.err().map(|error| error.message),
+            };
+        let results = self.collect_key_ids(message).await;
+        results.into_iter().map(describe).collect()
+    }
+}

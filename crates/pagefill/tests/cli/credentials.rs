@@ -1,0 +1,234 @@
+//! Revocation of tokens and rotation of the cluster key, on three servers.
+
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
+
+use futures::future::join_all;
+use pagefill_server::{Claims, KeyFile};
+use pagefill_testkit::{Process, allocate_address, wait_until};
+use rustix::process::Signal;
+
+use crate::fixture::{
+    Fixture, TIMEOUT, build_command, expect_failure, expect_json, expect_success,
+};
+use crate::writers::{Writer, build_client};
+
+/// Server N reads `N.key`, and commands read `cluster.key`.
+struct SecuredCluster {
+    fixture: Fixture,
+    urls: Vec<String>,
+    processes: Vec<Process>,
+}
+
+impl SecuredCluster {
+    async fn start() -> Self {
+        let fixture = Fixture::new().await;
+        KeyFile::new(&fixture.get_path("cluster.key"))
+            .create()
+            .unwrap();
+        let mut cluster = Self {
+            fixture,
+            urls: Vec::new(),
+            processes: Vec::new(),
+        };
+        for _ in 0..3 {
+            cluster.add_server().await;
+        }
+        expect_success(cluster.build_admin_command("create app")).await;
+        cluster
+    }
+
+    async fn add_server(&mut self) {
+        let (index, address) = (self.urls.len(), allocate_address());
+        self.copy_key_file(index);
+        let arguments = format!(
+            "--listen {address} --peer-listen {} --data-dir data-{index} --node-id {index} --rack {index} --key-file {index}.key",
+            allocate_address()
+        );
+        let arguments: Vec<_> = arguments.split(' ').collect();
+        let mut command = self.fixture.build_store_command("serve", &arguments);
+        let log_path = self.fixture.get_path(&format!("{index}.log"));
+        let process = Process::spawn(&mut command, &log_path).unwrap();
+        let url = format!("http://{address}");
+        process
+            .wait_until_ready(&format!("{url}/health"))
+            .await
+            .unwrap();
+        self.urls.push(url);
+        self.processes.push(process);
+        let check = || async {
+            let keys = expect_json(self.build_admin_command("key list --json")).await;
+            Ok(keys.get(index).map(drop))
+        };
+        wait_until("the server is a member", TIMEOUT, check)
+            .await
+            .unwrap();
+    }
+
+    fn copy_key_file(&self, index: usize) {
+        let target = self.fixture.get_path(&format!("{index}.key"));
+        fs::copy(self.fixture.get_path("cluster.key"), target).unwrap();
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = build_command(&arguments.split(' ').collect::<Vec<_>>());
+        command
+            .current_dir(&self.fixture.directory)
+            .env("PAGEFILL_KEY_FILE", "cluster.key");
+        command
+    }
+
+    fn build_admin_command(&self, arguments: &str) -> Command {
+        self.build_command(&format!("{arguments} --url {}", self.urls[0]))
+    }
+
+    async fn create_token(&self, tenant: &str) -> String {
+        let output = expect_success(self.build_command(&format!("token {tenant}"))).await;
+        output.trim().to_owned()
+    }
+
+    fn sign_token(&self, issued_at_unix_seconds: Option<f64>) -> String {
+        let claims = Claims {
+            tenant: Some("app".to_owned()),
+            issued_at_unix_seconds,
+            ..Claims::default()
+        };
+        let keys = KeyFile::new(&self.fixture.get_path("cluster.key")).read_keys();
+        keys.unwrap()[0].sign_token(&claims).unwrap()
+    }
+
+    /// Checks a read and a write through every running server.
+    async fn check_token(&self, tenant: &str, token: &str, expected_error: Option<&str>) {
+        for (url, process) in self.urls.iter().zip(&self.processes) {
+            if process.get_exit_status().is_some() {
+                continue;
+            }
+            for sql in [
+                "SELECT count(*) FROM sqlite_schema",
+                "PRAGMA user_version = 1",
+            ] {
+                let result = build_client(url, tenant, token).execute(tenant, sql).await;
+                match (result, expected_error) {
+                    (Ok(_), None) => {}
+                    (Err(error), Some(expected)) if error.to_string().contains(expected) => {
+                        assert_eq!(error.get_code().unwrap(), "AUTH_JWT_INVALID")
+                    }
+                    (result, _) => panic!("{sql}: expected {expected_error:?}, got {result:?}"),
+                }
+            }
+        }
+    }
+
+    fn start_writers(&self, token: &str) -> Vec<Writer> {
+        let start = |url: &String| Writer::start(build_client(url, "app", token), "app");
+        self.urls.iter().map(start).collect()
+    }
+}
+
+#[tokio::test]
+async fn token_of_a_deleted_tenant_does_not_open_the_next_one() {
+    let cluster = SecuredCluster::start().await;
+    let old_tokens = [cluster.create_token("app").await, cluster.sign_token(None)];
+    for token in &old_tokens {
+        cluster.check_token("app", token, None).await;
+    }
+    expect_success(cluster.build_admin_command("delete app --yes")).await;
+    let early_token = cluster.create_token("app").await;
+    expect_success(cluster.build_admin_command("create app")).await;
+
+    for token in &old_tokens {
+        cluster
+            .check_token("app", token, Some("deleted tenant"))
+            .await;
+    }
+    for token in [early_token, cluster.create_token("app").await] {
+        cluster.check_token("app", &token, None).await;
+    }
+    let future = UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(600);
+    let token = cluster.sign_token(Some(future.as_secs_f64()));
+    cluster
+        .check_token("app", &token, Some("in the future"))
+        .await;
+}
+
+#[tokio::test]
+async fn revocation_spares_newer_tokens_and_other_tenants_and_survives_a_failover() {
+    let cluster = SecuredCluster::start().await;
+    expect_success(cluster.build_admin_command("create other")).await;
+    let (old_token, other_token) = (
+        cluster.create_token("app").await,
+        cluster.create_token("other").await,
+    );
+    cluster.check_token("app", &old_token, None).await;
+    let cutoff_ms = UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let new_token = cluster.create_token("app").await;
+    let writers = cluster.start_writers(&new_token);
+    join_all(writers.iter().map(Writer::wait_for_progress)).await;
+
+    let revoke = |arguments: &str| cluster.build_admin_command(&format!("revoke {arguments}"));
+    expect_success(revoke(&format!("app --issued-before {cutoff_ms}"))).await;
+    cluster
+        .check_token("app", &old_token, Some("revoked"))
+        .await;
+    cluster.check_token("other", &other_token, None).await;
+    join_all(writers.into_iter().map(Writer::stop)).await;
+    expect_failure(revoke("app --issued-before 2999-01-01T00:00:00Z"), "future").await;
+    expect_failure(revoke("absent"), "absent").await;
+
+    let status = expect_json(cluster.build_admin_command("tenants app --json")).await;
+    let owner_index: usize = status[0]["owner"].as_str().unwrap().parse().unwrap();
+    expect_success(revoke("app")).await;
+    let owner = &cluster.processes[owner_index];
+    owner.send_signal(Signal::KILL).unwrap();
+    owner.wait_for_exit(TIMEOUT).await.unwrap();
+    cluster
+        .check_token("app", &new_token, Some("revoked"))
+        .await;
+    cluster
+        .check_token("app", &cluster.create_token("app").await, None)
+        .await;
+}
+
+#[tokio::test]
+async fn key_is_rotated_without_failing_a_request() {
+    let mut cluster = SecuredCluster::start().await;
+    let old_token = cluster.create_token("app").await;
+    let writers = cluster.start_writers(&old_token);
+
+    // Removing the old key too early would cut server 1 off, so it keeps its keys.
+    let key_path = cluster.fixture.get_path("1.key");
+    fs::remove_file(&key_path).unwrap();
+    KeyFile::new(&key_path).create().unwrap();
+    expect_failure(cluster.build_admin_command("key reload"), "1 of 3 servers").await;
+
+    // A server that has both keys joins servers that have only the old one.
+    expect_success(cluster.build_command("key add cluster.key")).await;
+    cluster.add_server().await;
+    cluster.check_token("app", &old_token, None).await;
+    (0..3).for_each(|index| cluster.copy_key_file(index));
+    expect_success(cluster.build_admin_command("key reload")).await;
+    let new_token = cluster.create_token("app").await;
+    let new_writers = cluster.start_writers(&new_token);
+    join_all(writers.into_iter().map(Writer::stop)).await;
+
+    expect_success(cluster.build_command("key retire cluster.key")).await;
+    for (index, process) in cluster.processes.iter().enumerate() {
+        cluster.copy_key_file(index);
+        process.send_signal(Signal::HUP).unwrap();
+        let check = || async {
+            let keys = expect_json(cluster.build_admin_command("key list --json")).await;
+            Ok(keys[index]["key_ids"].get(1).is_none().then_some(()))
+        };
+        wait_until("the old key is gone", TIMEOUT, check)
+            .await
+            .unwrap();
+        join_all(new_writers.iter().map(Writer::wait_for_progress)).await;
+    }
+    cluster
+        .check_token("app", &old_token, Some("not signed"))
+        .await;
+    cluster.add_server().await;
+    cluster.check_token("app", &new_token, None).await;
+    join_all(new_writers.into_iter().map(Writer::stop)).await;
+}

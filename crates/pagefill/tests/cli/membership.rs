@@ -1,0 +1,203 @@
+//! Who may join a cluster, and the share of a server that joins.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagefill_store::{Priority, Store, StoreOptions};
+use pagefill_testkit::{Cluster, HranaClient, Server, StoreLocation, wait_until};
+use rustix::process::Signal;
+
+use crate::fixture::{Fixture, TIMEOUT};
+use crate::writers::{Writer, count_rows};
+
+fn connect_store(location: &StoreLocation) -> Store {
+    let bucket = format!("s3://{}", location.bucket);
+    let options = StoreOptions::for_stand_in(&bucket, &location.endpoint);
+    Store::connect(&options, Default::default()).unwrap()
+}
+
+async fn list_keys(store: &Store, prefix: &str) -> Vec<String> {
+    let entries = store.list(prefix, Priority::Commit).await.unwrap();
+    entries.into_iter().map(|entry| entry.key).collect()
+}
+
+async fn list_addresses(server: &Server) -> Vec<String> {
+    let nodes = server.admin().list_nodes().await.unwrap();
+    let get_address = |node: &serde_json::Value| node["address"].as_str().unwrap().to_owned();
+    nodes.as_array().unwrap().iter().map(get_address).collect()
+}
+
+async fn create_tenant_with_row(server: &Server) -> HranaClient {
+    server.admin().create_tenant("app").await.unwrap();
+    let client = HranaClient::new(&server.url(), TIMEOUT);
+    let sql = "CREATE TABLE t AS SELECT 1";
+    client.execute("app", sql).await.unwrap();
+    client
+}
+
+#[tokio::test]
+async fn servers_on_a_copied_bucket_are_isolated_from_the_original() {
+    let fixture = Fixture::new().await;
+    let original = fixture.start_cluster(3, &[]).await;
+    let client = create_tenant_with_row(&original.servers[0]).await;
+    let addresses = list_addresses(&original.servers[0]).await;
+    let location = StoreLocation {
+        bucket: "copy".to_owned(),
+        ..fixture.location.clone()
+    };
+    let (source, target) = (connect_store(&fixture.location), connect_store(&location));
+    for key in list_keys(&source, "").await {
+        if let Some(object) = source.get(&key, Priority::Commit).await.unwrap() {
+            (target.put(&key, object.bytes, Priority::Commit).await).unwrap();
+        }
+    }
+
+    // One has the node id of a live server of the original, and one has a new id.
+    let mut copies = ["server-0", "other"]
+        .map(|node_id| Server::new(&location, &fixture.get_path("copy"), node_id, "rack"));
+    for copy in &mut copies {
+        copy.start().await.unwrap();
+    }
+    for copy in &copies {
+        let copy_client = HranaClient::new(&copy.url(), TIMEOUT);
+        let sql = "INSERT INTO t VALUES (2)";
+        copy_client.execute("app", sql).await.unwrap();
+    }
+    assert_eq!(count_rows(&client, "app", "t").await, 1);
+    client.execute("app", "DELETE FROM t").await.unwrap();
+    for copy in &copies {
+        let copy_client = HranaClient::new(&copy.url(), TIMEOUT);
+        assert_eq!(count_rows(&copy_client, "app", "t").await, 3);
+        let check = || async { Ok((list_addresses(copy).await.len() == 2).then_some(())) };
+        (wait_until("the copy lists only its own servers", TIMEOUT, check).await).unwrap();
+    }
+    for server in &original.servers {
+        assert_eq!(list_addresses(server).await, addresses);
+    }
+}
+
+#[tokio::test]
+async fn node_id_of_a_live_server_is_refused_and_a_replaced_server_exits() {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(2, &[]).await;
+    let [first, second] = [&cluster.servers[0], &cluster.servers[1]];
+    let client = create_tenant_with_row(second).await;
+    let addresses = list_addresses(second).await;
+    let directory = fixture.get_path("duplicate");
+    let mut duplicate = Server::new(&fixture.location, &directory, "server-0", "rack");
+
+    let error = duplicate.start().await.unwrap_err().to_string();
+    let expected = format!(
+        "server-0 is in use by the running server at {}",
+        first.peer_address
+    );
+    assert!(error.contains(&expected), "{error}");
+    assert_eq!(list_addresses(second).await, addresses);
+    assert_eq!(
+        list_keys(&connect_store(&fixture.location), "nodes/")
+            .await
+            .len(),
+        2
+    );
+
+    // A frozen server cannot be told from a dead one, so it is the one to leave when it resumes.
+    first.freeze().unwrap();
+    duplicate.start().await.unwrap();
+    first.thaw().unwrap();
+    let status = first
+        .process()
+        .unwrap()
+        .wait_for_exit(TIMEOUT)
+        .await
+        .unwrap();
+    let log = std::fs::read_to_string(&first.log_path).unwrap();
+    assert!(
+        !status.success() && log.contains("server-0 is in use"),
+        "{log}"
+    );
+    assert!(duplicate.is_running());
+    assert_eq!(count_rows(&client, "app", "t").await, 1);
+}
+
+#[tokio::test]
+async fn server_of_version_1_is_refused_while_it_runs() {
+    let fixture = Fixture::new().await;
+    let store = connect_store(&fixture.location);
+    // All that a server of version 1, with node id "a" and incarnation 1, does while it is idle.
+    let record_key = "nodes/a,1,AWEBAXIDaDox";
+    (store
+        .put(record_key, Default::default(), Priority::Commit)
+        .await)
+        .unwrap();
+    let poll_revocations = async {
+        loop {
+            let keys = list_keys(&store, "revocations/0000000000000001/").await;
+            store.delete(&keys, Priority::Commit).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(800)).await;
+        }
+    };
+    let mut server = Server::new(&fixture.location, fixture.directory.path(), "new", "rack");
+    let error = tokio::select! {
+        result = server.start() => result.unwrap_err().to_string(),
+        never = poll_revocations => never,
+    };
+    assert!(
+        error.contains(r#"servers {"a"} are running an earlier release"#),
+        "{error}"
+    );
+    assert_eq!(list_keys(&store, "nodes/").await, [record_key]);
+    assert_eq!(list_keys(&store, "cluster/").await, [""; 0]);
+
+    server.start().await.unwrap();
+    assert!(
+        !list_keys(&store, "nodes/")
+            .await
+            .contains(&record_key.to_owned())
+    );
+}
+
+#[tokio::test]
+async fn server_keeps_serving_after_sighup() {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(1, &[]).await;
+    let server = &cluster.servers[0];
+    let writer = Writer::start(create_tenant_with_row(server).await, "app");
+    writer.wait_for_progress().await;
+    server.process().unwrap().send_signal(Signal::HUP).unwrap();
+    writer.stop().await;
+    assert!(server.terminate().await.unwrap().success());
+}
+
+async fn count_owned_tenants(cluster: &Cluster) -> anyhow::Result<BTreeMap<String, usize>> {
+    let mut counts = BTreeMap::new();
+    let tenants = cluster.servers[0].admin().list_tenants().await?;
+    for tenant in tenants.as_array().unwrap() {
+        *counts.entry(tenant["owner"].to_string()).or_default() += 1;
+    }
+    Ok(counts)
+}
+
+#[tokio::test]
+async fn added_servers_take_their_share_without_failing_a_request() {
+    let fixture = Fixture::new().await;
+    let mut cluster = fixture.start_cluster(1, &["--rebalance-interval=1s"]).await;
+    let mut writers = Vec::new();
+    for tenant in (0..9).map(|index| format!("tenant-{index}")) {
+        let server = &cluster.servers[0];
+        server.admin().create_tenant(&tenant).await.unwrap();
+        writers.push(Writer::start(
+            HranaClient::new(&server.url(), TIMEOUT),
+            &tenant,
+        ));
+    }
+    join_all(writers.iter().map(Writer::wait_for_progress)).await;
+
+    cluster.add_servers(&["rack-1", "rack-2"]).await.unwrap();
+    let check = || async {
+        let counts = count_owned_tenants(&cluster).await?;
+        Ok(counts.into_values().eq([3, 3, 3]).then_some(()))
+    };
+    (wait_until("each server owns 3 tenants", TIMEOUT, check).await).unwrap();
+    join_all(writers.into_iter().map(Writer::stop)).await;
+}
