@@ -54,6 +54,7 @@ def main(binary: str, rust_client: str) -> None:
         ("@libsql/client", "ws", [*node, "client.ts"]),
         ("Drizzle", "http", [*node, "drizzle.ts"]),
         ("Python libsql", "http", [sys.executable, str(SOURCE_DIRECTORY / "client.py")]),
+        ("Django", "http", [sys.executable, str(SOURCE_DIRECTORY / "django_client.py")]),
         ("Rust libsql", "http", [rust_client]),
     ]:
         with start_cluster(binary) as cluster:

@@ -1,4 +1,4 @@
-//! Pipelines by which libSQL clients lose state, or try to leave a stream that has lost it.
+//! Requests by which libSQL clients would lose state or errors, or try to leave a lost stream.
 
 use crate::lexer::{
     StatementKind, classify_statement, is_full_rollback, split_statements, split_tokens,
@@ -6,8 +6,8 @@ use crate::lexer::{
 };
 use crate::pragma::PragmaKind;
 use crate::{
-    BatchResult, DescribeResult, Error, PipelineRequest, PipelineResponse, StmtResult,
-    StreamRequest, StreamResponse, StreamResult,
+    Batch, BatchCond, BatchResult, DescribeResult, Error, PipelineRequest, PipelineResponse,
+    StmtResult, StreamRequest, StreamResponse, StreamResult,
 };
 
 /// Settings whose loss changes results or data without an error, with their defaults.
@@ -121,10 +121,8 @@ pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState
 pub fn answer_rollback(request: &StreamRequest) -> Option<StreamResponse> {
     if let StreamRequest::Describe(source) = request {
         let result = DescribeResult {
-            params: Vec::new(),
-            cols: Vec::new(),
-            is_explain: false,
             is_readonly: true,
+            ..DescribeResult::default()
         };
         return is_full_rollback(source.sql.as_deref()?)
             .then_some(StreamResponse::Describe { result });
@@ -175,4 +173,30 @@ pub fn answer_expired_stream(request: &PipelineRequest) -> Option<PipelineRespon
             .map(answer_request)
             .collect::<Option<_>>()?,
     })
+}
+
+/// If `batch` is one transaction without conditions, makes each step depend on the one before it,
+/// so that it cannot commit without a statement that failed. Returns whether it was.
+pub fn make_transaction_atomic(batch: &mut Batch) -> bool {
+    let get_sql = |index: usize| {
+        batch.steps[index]
+            .stmt
+            .source
+            .sql
+            .as_deref()
+            .unwrap_or_default()
+    };
+    let step_count = batch.steps.len();
+    let is_end = |&index: &usize| classify_statement(get_sql(index)) == StatementKind::End;
+    let is_transaction = step_count > 2
+        && batch.steps.iter().all(|step| step.condition.is_none())
+        && starts_with_keywords(get_sql(0), &["BEGIN"])
+        && (1..step_count).find(is_end) == Some(step_count - 1)
+        && !is_full_rollback(get_sql(step_count - 1));
+    if is_transaction {
+        for (index, step) in batch.steps[1..].iter_mut().enumerate() {
+            step.condition = Some(BatchCond::Ok { step: index });
+        }
+    }
+    is_transaction
 }

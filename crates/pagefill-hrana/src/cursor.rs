@@ -41,6 +41,16 @@ impl SpoolWriter {
     pub fn write_entry(&mut self, entry: &CursorEntry) {
         self.line.clear();
         serde_json::to_writer(&mut self.line, entry).expect("an entry is valid JSON");
+        self.finish_line();
+    }
+
+    pub fn write_line(&mut self, text: &str) {
+        self.line.clear();
+        self.line.extend(text.as_bytes());
+        self.finish_line();
+    }
+
+    fn finish_line(&mut self) {
         self.line.push(b'\n');
         self.written_bytes += self.line.len() as u64;
         if self.failure.is_none() {
@@ -48,11 +58,25 @@ impl SpoolWriter {
         }
     }
 
+    /// Fails if the file cannot take `byte_count` more bytes.
+    pub fn check_space(&mut self, byte_count: usize) -> Result<(), Error> {
+        let length = self.written_bytes + byte_count as u64;
+        if length > self.max_size.as_u64() {
+            let message = format!("the result exceeds max-cursor-size {}", self.max_size);
+            return Err(Error::new("RESPONSE_TOO_LARGE", message));
+        }
+        if self.file.get_ref().is_rolled() {
+            let result = self.space.extend_to(length);
+            result.map_err(|error| Error::new("SQLITE_FULL", error.to_string()))?;
+        }
+        Ok(())
+    }
+
     pub fn has_failed(&self) -> bool {
         self.failure.is_some()
     }
 
-    pub fn into_reader(self, commit_state: CommitState) -> Result<SpoolReader, LostResult> {
+    pub fn into_reader(self, commit_state: CommitState) -> Result<SpoolReader, Error> {
         let rewind_file = || {
             let mut file = self.file.into_inner()?;
             file.rewind().map(|()| file)
@@ -61,7 +85,9 @@ impl SpoolWriter {
             .failure
             .map_or_else(|| rewind_file().map_err(convert_error), Err);
         Ok(SpoolReader {
-            file: BufReader::new(file.map_err(LostResult::new)?),
+            file: BufReader::new(
+                file.map_err(|error| LostResult::new(error).into_error(commit_state))?,
+            ),
             unread_bytes: self.written_bytes,
             commit_state,
             _space: self.space,
@@ -78,17 +104,7 @@ impl RowSink for SpoolWriter {
     }
 
     fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error> {
-        if self.written_bytes > self.max_size.as_u64() {
-            let message = format!(
-                "the cursor's result exceeds max-cursor-size {}",
-                self.max_size
-            );
-            return Err(Error::new("RESPONSE_TOO_LARGE", message));
-        }
-        if self.file.get_ref().is_rolled() {
-            let result = self.space.extend_to(self.written_bytes);
-            result.map_err(|error| Error::new("SQLITE_FULL", error.to_string()))?;
-        }
+        self.check_space(0)?;
         self.write_entry(&CursorEntry::Row { row });
         self.failure.clone().map_or(Ok(()), Err)
     }
@@ -97,12 +113,12 @@ impl RowSink for SpoolWriter {
 pub(crate) struct SpoolReader {
     file: BufReader<SpooledTempFile>,
     unread_bytes: u64,
-    pub commit_state: CommitState,
+    commit_state: CommitState,
     _space: TemporarySpace,
 }
 
 impl SpoolReader {
-    pub fn read_chunk(&mut self) -> Result<CursorChunk, LostResult> {
+    pub fn read_chunk(&mut self) -> Result<CursorChunk, Error> {
         let mut read_lines = || {
             let mut bytes = Vec::new();
             (&mut self.file)
@@ -111,7 +127,8 @@ impl SpoolReader {
             self.file.read_until(b'\n', &mut bytes)?;
             String::from_utf8(bytes).map_err(io::Error::other)
         };
-        let lines = read_lines().map_err(|error| LostResult::new(convert_error(error)))?;
+        let lines = read_lines()
+            .map_err(|error| LostResult::new(convert_error(error)).into_error(self.commit_state))?;
         self.unread_bytes -= lines.len() as u64;
         Ok(CursorChunk {
             lines,

@@ -37,6 +37,7 @@ pub fn classify_requests(requests: &[StreamRequest]) -> Intent {
             StreamRequest::ReadSpool => classifier.needs_state = true,
             StreamRequest::Close
             | StreamRequest::CloseSql { .. }
+            | StreamRequest::SpoolDump
             | StreamRequest::GetAutocommit => {}
         }
     }

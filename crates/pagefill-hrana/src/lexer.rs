@@ -58,7 +58,7 @@ fn is_word_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..)
 }
 
-fn is_any_keyword(token: &str, keywords: &[&str]) -> bool {
+pub(crate) fn is_any_keyword(token: &str, keywords: &[&str]) -> bool {
     keywords
         .iter()
         .any(|keyword| token.eq_ignore_ascii_case(keyword))

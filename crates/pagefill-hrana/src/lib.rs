@@ -3,11 +3,13 @@
 //! The crate is synchronous and knows nothing about transports, batons or storage: a [`Session`]
 //! wraps any [`rusqlite::Connection`].
 
+mod alter_column;
 mod arguments;
 mod client_patterns;
 mod columns;
 mod counters;
 mod cursor;
+mod dump;
 mod error;
 mod intent;
 mod lexer;
@@ -21,12 +23,14 @@ mod sandbox;
 mod session;
 mod statement;
 mod stored_sql;
+mod table;
 mod temporary_file;
 mod transaction;
 mod value;
 
 pub use client_patterns::{
     DiscardedState, answer_expired_stream, answer_rollback, find_discarded_state,
+    make_transaction_atomic,
 };
 pub use counters::Counters;
 pub use error::{CommitState, Error, FileFailure, LostResult};

@@ -42,6 +42,8 @@ pub enum StreamRequest {
     SpoolBatch {
         batch: Batch,
     },
+    /// Internal: like `SpoolBatch`, for the whole database as SQL text. Not valid in a transaction.
+    SpoolDump,
     /// Internal: returns the next [`CursorChunk`].
     ReadSpool,
 }
@@ -49,7 +51,10 @@ pub enum StreamRequest {
 impl StreamRequest {
     /// Returns whether only servers may send this request to each other.
     pub fn is_internal(&self) -> bool {
-        matches!(self, Self::SpoolBatch { .. } | Self::ReadSpool)
+        matches!(
+            self,
+            Self::SpoolBatch { .. } | Self::SpoolDump | Self::ReadSpool
+        )
     }
 }
 
@@ -86,7 +91,7 @@ pub enum StreamResponse {
 /// Part of a cursor's result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CursorChunk {
-    /// Whole lines, each one a JSON [`CursorEntry`].
+    /// Whole lines, each one a JSON [`CursorEntry`] or part of a dump.
     pub lines: String,
     pub is_last: bool,
     /// Whether the cursor's batch has committed.
@@ -198,7 +203,7 @@ pub enum CursorEntry {
     StepError { step: usize, error: Error },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DescribeResult {
     pub params: Vec<DescribeParam>,
     pub cols: Vec<Col>,

@@ -255,6 +255,11 @@ impl Session {
                 let spool = self.spool_batch(batch)?;
                 self.read_chunk(spool)?
             }
+            StreamRequest::SpoolDump => {
+                let mut writer = SpoolWriter::new(self.executor.limits.max_cursor_size);
+                self.executor.write_dump(&mut writer)?;
+                self.read_chunk(writer.into_reader(CommitState::NotCommitted)?)?
+            }
             StreamRequest::ReadSpool => self
                 .read_chunk(spool.ok_or_else(|| {
                     Error::new("STREAM_EXPIRED", "the stream has no open cursor")
@@ -350,13 +355,11 @@ impl Session {
             true => CommitState::Committed,
             false => CommitState::NotCommitted,
         };
-        (writer.into_reader(commit_state)).map_err(|lost| lost.into_error(commit_state))
+        writer.into_reader(commit_state)
     }
 
     fn read_chunk(&mut self, mut spool: SpoolReader) -> Result<StreamResponse, Error> {
-        let chunk = spool
-            .read_chunk()
-            .map_err(|lost| lost.into_error(spool.commit_state))?;
+        let chunk = spool.read_chunk()?;
         self.spool = (!chunk.is_last).then_some(spool);
         Ok(StreamResponse::CursorChunk(chunk))
     }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_DEFENSIVE, SQLITE_DBCONFIG_ENABLE_FKEY};
 use rusqlite::{Connection, Row, Statement};
 
+use crate::alter_column::AlterColumn;
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
@@ -81,6 +82,14 @@ impl Executor {
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
+        if kind == StatementKind::SchemaWrite
+            && let Some(alteration) = AlterColumn::parse(sql)
+        {
+            self.alter_column(&alteration)?;
+            sink.into_iter()
+                .for_each(|sink| sink.set_columns(Vec::new()));
+            return Ok(Changes::default());
+        }
         self.start_activity(match kind {
             StatementKind::Pragma { .. } => Activity::Pragma,
             StatementKind::Vacuum => Activity::Vacuum,
@@ -248,8 +257,10 @@ impl Executor {
 
     pub fn describe_statement(&self, sql: &str) -> Result<DescribeResult, Error> {
         let kind = classify_statement(sql);
-        self.start_activity(Activity::Describe);
-        let describe = || {
+        if AlterColumn::parse(sql).is_some() {
+            return Ok(DescribeResult::default());
+        }
+        self.run_activity(Activity::Describe, || {
             // Preparing alone does not notice that another connection has changed the schema.
             self.refresh_schema()?;
             let sql = rewrite_statement(sql, kind);
@@ -272,8 +283,24 @@ impl Executor {
                         }
                     ),
             })
-        };
-        let result = describe();
+        })
+    }
+
+    /// Runs queries written by the server, under the limits of one statement.
+    pub fn run_queries<T>(
+        &self,
+        run: impl FnOnce(&Connection) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.run_activity(Activity::Statement, || run(&self.connection))
+    }
+
+    fn run_activity<T>(
+        &self,
+        activity: Activity,
+        run: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.start_activity(activity);
+        let result = run();
         self.check_page_reads()?;
         result.map_err(|error| self.add_error_cause(error))
     }
@@ -305,7 +332,7 @@ impl Executor {
             || sandbox.should_stop.is_some();
     }
 
-    fn check_write_access(&self) -> Result<(), Error> {
+    pub fn check_write_access(&self) -> Result<(), Error> {
         match (self.access, self.transaction.is_read_only) {
             (Access::ReadWrite, false) => Ok(()),
             (Access::ReadWrite, true) => Err(Error::new(
@@ -385,7 +412,7 @@ fn rewrite_statement<'a>(sql: &'a str, kind: StatementKind<'_>) -> std::borrow::
 
 /// `rusqlite` panics when SQLite cannot allocate a text. Unwinding any further
 /// would lose track of the commits of the request's earlier statements.
-fn catch_allocation_failure<T>(read: impl FnOnce() -> T) -> Result<T, Error> {
+pub(crate) fn catch_allocation_failure<T>(read: impl FnOnce() -> T) -> Result<T, Error> {
     catch_unwind(AssertUnwindSafe(read)).map_err(|_| Error::new("SQLITE_NOMEM", "out of memory"))
 }
 

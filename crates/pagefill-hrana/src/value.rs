@@ -19,6 +19,8 @@ pub enum Value {
         )]
         value: i64,
     },
+    /// `django-libsql-backend` uses the alias.
+    #[serde(alias = "real")]
     Float {
         value: f64,
     },

@@ -1,3 +1,5 @@
+mod alter_column;
+mod dump;
 mod intent;
 mod protocol;
 mod sandbox;
@@ -96,3 +98,8 @@ fn get_error_code(session: &mut Session, sql: &str) -> String {
 
 const ENDLESS_QUERY: &str =
     "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT i FROM n";
+
+fn run_script(session: &mut Session, script: &str) {
+    let request = StreamRequest::Sequence(script.into());
+    send_request(session, request, Access::ReadWrite).expect(script);
+}

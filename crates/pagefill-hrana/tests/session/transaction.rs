@@ -117,8 +117,7 @@ fn drop_table_cascades_only_if_the_stream_has_turned_foreign_keys_on() {
             "CREATE TABLE child (id REFERENCES t ON DELETE CASCADE); INSERT INTO child VALUES (1);
              {prefix}; DROP TABLE t; COMMIT"
         );
-        let request = StreamRequest::Sequence(script.as_str().into());
-        send_request(&mut session, request, Access::ReadWrite).unwrap();
+        run_script(&mut session, &script);
         assert_eq!(
             query_text(&mut session, "SELECT count(*) FROM child"),
             expected_count

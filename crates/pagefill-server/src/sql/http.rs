@@ -4,7 +4,7 @@ use std::io::Cursor;
 
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use pagefill_cluster::Grant;
@@ -24,11 +24,13 @@ use super::stream::{BackendStream, report_invalid_response};
 use super::tenant::Tenant;
 use crate::{ApiError, AppState, ErrorKind, get_bearer_token};
 
+const BODY_CHUNK_BYTES: usize = 64 << 10;
+
 /// A request whose token was checked before its body was read.
 pub(super) struct Authorized<T> {
-    tenant: TenantName,
-    grant: Grant,
-    body: T,
+    pub tenant: TenantName,
+    pub grant: Grant,
+    pub body: T,
 }
 
 impl<T: DeserializeOwned + Send + 'static> FromRequest<AppState> for Authorized<T> {
@@ -118,14 +120,37 @@ pub(super) async fn serve_cursor(
         tenant,
         baton: body.baton,
     };
-    let entries = stream.open_cursor(body.batch, grant).await?.lines;
+    let request = StreamRequest::SpoolBatch { batch: body.batch };
+    let entries = stream.open_cursor(request, grant).await?.lines;
     let first_line = format!(
         "{}\n",
         serde_json::json!({"baton": stream.baton, "base_url": null})
     );
-    let lines = ReaderStream::with_capacity(Cursor::new(first_line).chain(entries), 64 << 10);
+    let lines =
+        ReaderStream::with_capacity(Cursor::new(first_line).chain(entries), BODY_CHUNK_BYTES);
     Ok((
         [(header::CONTENT_TYPE, "application/x-ndjson")],
         Body::from_stream(lines),
+    ))
+}
+
+pub(super) async fn serve_dump(
+    State(state): State<AppState>,
+    Tenant(tenant): Tenant,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, ApiError> {
+    let grant = (state.authenticator).authorize_tenant(get_bearer_token(&headers), &tenant)?;
+    let mut stream = BackendStream {
+        backend: state.backend,
+        tenant,
+        baton: None,
+    };
+    let text = stream
+        .open_cursor(StreamRequest::SpoolDump, grant)
+        .await?
+        .lines;
+    Ok((
+        [(header::CONTENT_TYPE, "text/plain; charset=utf-8")],
+        Body::from_stream(ReaderStream::with_capacity(text, BODY_CHUNK_BYTES)),
     ))
 }

@@ -1,6 +1,7 @@
 //! The Hrana endpoints, over HTTP and WebSocket.
 
 mod http;
+mod http_v1;
 mod json;
 mod stream;
 mod tenant;
@@ -23,6 +24,10 @@ const MAX_REQUEST_BYTES: usize = 32 << 20;
 
 pub(crate) fn build_router() -> Router<AppState> {
     let endpoints = Router::new()
+        .route("/dump", get(http::serve_dump))
+        .route("/v1", get(|| async { "Hrana 1 is supported\n" }))
+        .route("/v1/execute", post(http_v1::serve_execute))
+        .route("/v1/batch", post(http_v1::serve_batch))
         .route("/v2", get(|| async { "Hrana 2 is supported\n" }))
         .route("/v3", get(|| async { "Hrana 3 is supported\n" }))
         .route("/v2/pipeline", post(http::serve_pipeline))
@@ -36,6 +41,8 @@ pub(crate) fn build_router() -> Router<AppState> {
         .route("/t/{tenant}", get(websocket::accept_upgrade))
         .route("/t/{tenant}/", get(websocket::accept_upgrade))
         .route("/ws", get(websocket::accept_upgrade))
+        .route("/t/v1/execute", post(tenant::reject_missing_slash))
+        .route("/t/v1/batch", post(tenant::reject_missing_slash))
         .route("/t/v2/pipeline", post(tenant::reject_missing_slash))
         .route("/t/v3/pipeline", post(tenant::reject_missing_slash))
         .route("/t/v3/cursor", post(tenant::reject_missing_slash))

@@ -8,8 +8,7 @@ use axum::http::StatusCode;
 use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
 use pagefill_hrana::{
-    Batch, CommitState, CursorChunk, Error, LostResult, PipelineRequest, StreamRequest,
-    TemporarySpace,
+    CommitState, CursorChunk, Error, LostResult, PipelineRequest, StreamRequest, TemporarySpace,
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -87,14 +86,16 @@ impl BackendStream {
         }
     }
 
-    /// Runs `batch` and collects its entries, in an unlinked file if they exceed one chunk.
+    /// Runs `request`, which spools, and collects its lines, in an unlinked file if they exceed one chunk.
     ///
     /// All chunks are fetched first, because an HTTP cursor starts with the stream's final baton,
     /// and so that a slow client holds nothing on the tenant's owner.
-    pub async fn open_cursor(&mut self, batch: Batch, grant: Grant) -> Result<Cursor, ApiError> {
-        let chunk = self
-            .fetch_chunk(StreamRequest::SpoolBatch { batch }, grant)
-            .await?;
+    pub async fn open_cursor(
+        &mut self,
+        request: StreamRequest,
+        grant: Grant,
+    ) -> Result<Cursor, ApiError> {
+        let chunk = self.fetch_chunk(request, grant).await?;
         let commit_state = chunk.commit_state;
         match self.collect_chunks(chunk, grant).await {
             Ok(lines) => Ok(Cursor {

@@ -195,7 +195,10 @@ impl StreamTask {
         if let Some(error) = &self.failure {
             return Err(error.clone());
         }
-        let result = self.stream.open_cursor(batch, grant).await;
+        let result = self
+            .stream
+            .open_cursor(StreamRequest::SpoolBatch { batch }, grant)
+            .await;
         self.cursor = Some(result.map_err(|error| self.record_failure(error.into()))?);
         // The batch may have ended a transaction. The next keepalive finds out.
         self.set_autocommit(true);

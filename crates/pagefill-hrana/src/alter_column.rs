@@ -1,0 +1,269 @@
+//! libSQL's `ALTER TABLE table ALTER COLUMN column TO definition`, on stock SQLite.
+//!
+//! libSQL only replaces the definition's text. That leaves indexes in the order of the old type and
+//! NULLs in a NOT NULL column, and changes the rows that predate an added column along with its
+//! default. So the table is rebuilt here, and its rows are converted and checked.
+
+use std::ops::Range;
+
+use rusqlite::OptionalExtension;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
+
+use crate::lexer::{classify_statement, is_any_keyword, split_tokens, starts_with_keywords};
+use crate::statement::Executor;
+use crate::table::{is_autoincrement, list_copied_columns, quote_name};
+use crate::{Error, Stmt};
+
+/// The keywords that can continue a column's PRIMARY KEY or UNIQUE clause.
+const KEY_CLAUSE_KEYWORDS: &[&str] = &[
+    "KEY",
+    "ASC",
+    "DESC",
+    "ON",
+    "CONFLICT",
+    "ROLLBACK",
+    "ABORT",
+    "FAIL",
+    "IGNORE",
+    "REPLACE",
+    "AUTOINCREMENT",
+];
+
+pub(crate) struct AlterColumn<'a> {
+    table: String,
+    column: String,
+    definition: &'a str,
+}
+
+struct Token<'a> {
+    text: &'a str,
+    range: Range<usize>,
+    /// The number of parentheses around the token.
+    depth: usize,
+}
+
+/// Unlike `split_tokens`, keeps a name with a doubled quote in one token.
+fn list_tokens(sql: &str) -> Vec<Token<'_>> {
+    let (mut tokens, mut depth) = (Vec::<Token<'_>>::new(), 0_usize);
+    for text in split_tokens(sql) {
+        let mut start = text.as_ptr().addr() - sql.as_ptr().addr();
+        let end = start + text.len();
+        let is_continued = |last: &mut Token<'_>| {
+            last.range.end == start
+                && text.starts_with(['"', '\'', '`'])
+                && last.text.starts_with(&text[..1])
+        };
+        if let Some(first_part) = tokens.pop_if(is_continued) {
+            start = first_part.range.start;
+        }
+        depth = depth.saturating_sub(usize::from(text == ")"));
+        tokens.push(Token {
+            text: &sql[start..end],
+            range: start..end,
+            depth,
+        });
+        depth += usize::from(text == "(");
+    }
+    tokens
+}
+
+fn unquote_name(token: &str) -> String {
+    match token.as_bytes() {
+        [b'[', .., b']'] => token[1..token.len() - 1].to_owned(),
+        [first @ (b'"' | b'\'' | b'`'), .., last] if first == last => {
+            token[1..token.len() - 1].replace(&token[..1].repeat(2), &token[..1])
+        }
+        _ => token.to_owned(),
+    }
+}
+
+fn create_error(message: String) -> Error {
+    Error::new(
+        "SQLITE_ERROR",
+        format!("cannot alter the column: {message}"),
+    )
+}
+
+impl<'a> AlterColumn<'a> {
+    pub fn parse(sql: &'a str) -> Option<Self> {
+        if !starts_with_keywords(sql, &["ALTER", "TABLE"]) {
+            return None;
+        }
+        let tokens = list_tokens(sql);
+        let tokens = match &tokens[2..] {
+            [schema, dot, tokens @ ..]
+                if dot.text == "." && unquote_name(schema.text).eq_ignore_ascii_case("main") =>
+            {
+                tokens
+            }
+            tokens => tokens,
+        };
+        let [table, alter, keyword, column, to, definition @ ..] = tokens else {
+            return None;
+        };
+        let range = definition.first()?.range.start..definition.last()?.range.end;
+        [(alter, "ALTER"), (keyword, "COLUMN"), (to, "TO")]
+            .iter()
+            .all(|(token, keyword)| token.text.eq_ignore_ascii_case(keyword))
+            .then(|| Self {
+                table: unquote_name(table.text),
+                column: unquote_name(column.text),
+                definition: &sql[range],
+            })
+    }
+
+    /// Returns `table_sql` with the new definition in place of that of `column`. The column keeps
+    /// its PRIMARY KEY and UNIQUE clauses, which drizzle-kit omits and libSQL cannot change.
+    fn replace_definition(&self, table_sql: &str, column: &str) -> Result<String, Error> {
+        let (tokens, new_tokens) = (list_tokens(table_sql), list_tokens(self.definition));
+        if new_tokens
+            .iter()
+            .any(|token| token.depth == 0 && token.text == ",")
+        {
+            return Err(create_error(
+                "the definition has more than one column".into(),
+            ));
+        }
+        let is_separator =
+            |token: &Token<'_>| token.depth == 0 || (token.depth == 1 && token.text == ",");
+        let is_column = |tokens: &&[Token<'_>]| {
+            (tokens.first())
+                .is_some_and(|name| unquote_name(name.text).eq_ignore_ascii_case(column))
+        };
+        let old_tokens = (tokens.split(is_separator).find(is_column))
+            .ok_or_else(|| create_error(format!("no such column: {column}")))?;
+        let mut definition = self.definition.to_owned();
+        for keyword in ["PRIMARY", "UNIQUE"] {
+            let is_keyword = |token: &Token<'_>| token.text.eq_ignore_ascii_case(keyword);
+            if let Some(index) = old_tokens.iter().position(is_keyword)
+                && !new_tokens.iter().any(is_keyword)
+            {
+                let clause = old_tokens[index + 1..].iter().map(|token| token.text);
+                let clause = clause.take_while(|text| is_any_keyword(text, KEY_CLAUSE_KEYWORDS));
+                definition.extend(
+                    [keyword]
+                        .into_iter()
+                        .chain(clause)
+                        .flat_map(|text| [" ", text]),
+                );
+            }
+        }
+        let (start, end) = (
+            old_tokens[0].range.start,
+            old_tokens[old_tokens.len() - 1].range.end,
+        );
+        Ok([&table_sql[..start], &definition, &table_sql[end..]].concat())
+    }
+}
+
+impl Executor {
+    /// Runs as one statement: after a failure nothing has changed.
+    pub fn alter_column(&mut self, alteration: &AlterColumn<'_>) -> Result<(), Error> {
+        self.check_write_access()?;
+        let counters = self.counter_offsets.lock().get_counters(&self.connection);
+        let was_modified = self.sandbox.lock().is_connection_modified;
+        let has_foreign_keys = self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?;
+        let was_autocommit = self.connection.is_autocommit();
+        self.run_step("SAVEPOINT pagefill_alter_column")?;
+        self.connection
+            .set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+        let result = self.rebuild_table(alteration);
+        self.connection
+            .set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, has_foreign_keys)?;
+        let result = result.and_then(|()| self.run_step("RELEASE pagefill_alter_column"));
+        if result.is_err() {
+            let undo = "ROLLBACK TO pagefill_alter_column; RELEASE pagefill_alter_column";
+            if was_autocommit || self.run_internal_sql(undo).is_err() {
+                self.roll_back_connection()?;
+            }
+        }
+        self.sandbox.lock().is_connection_modified = was_modified;
+        self.counter_offsets
+            .lock()
+            .set_counters(&self.connection, counters);
+        result
+    }
+
+    fn run_step(&mut self, sql: &str) -> Result<(), Error> {
+        self.execute_statement(sql, classify_statement(sql), &Stmt::default(), None)
+            .map(drop)
+    }
+
+    /// Returns the name and the definition of `table`, and the definitions of its indexes and triggers.
+    fn read_table_schema(&self, table: &str) -> Result<(String, String, Vec<String>), Error> {
+        self.run_queries(|connection| {
+            let sql = "SELECT 1 FROM temp.sqlite_schema WHERE tbl_name = ? COLLATE NOCASE";
+            if connection.prepare(sql)?.exists([table])? {
+                return Err(create_error(format!("{table} is temporary or has a temporary trigger")));
+            }
+            let sql = "SELECT name, sql FROM main.sqlite_schema
+                       WHERE type = 'table' AND rootpage > 0 AND name = ? COLLATE NOCASE";
+            let (name, table_sql) = (connection.query_one(sql, [table], |row| row.try_into()).optional()?)
+                .ok_or_else(|| create_error(format!("no such table: {table}")))?;
+            let sql = "SELECT sql FROM main.sqlite_schema
+                       WHERE type != 'table' AND sql NOT NULL AND tbl_name = ? COLLATE NOCASE ORDER BY rowid";
+            let mut statement = connection.prepare(sql)?;
+            let dependents = statement.query_map([table], |row| row.get(0))?;
+            Ok((name, table_sql, dependents.collect::<Result<_, _>>()?))
+        })
+    }
+
+    fn rebuild_table(&mut self, alteration: &AlterColumn<'_>) -> Result<(), Error> {
+        let target = format!("main.{}", quote_name(&alteration.table));
+        let column = unquote_name(list_tokens(alteration.definition)[0].text);
+        if !column.eq_ignore_ascii_case(&alteration.column) {
+            let [old_name, new_name] = [&alteration.column, &column].map(|name| quote_name(name));
+            self.run_step(&format!(
+                "ALTER TABLE {target} RENAME COLUMN {old_name} TO {new_name}"
+            ))?;
+        }
+        let (table, table_sql, dependents) = self.read_table_schema(&alteration.table)?;
+        let new_table_sql = alteration.replace_definition(&table_sql, &column)?;
+        let sequence = self.run_queries(|connection| {
+            let sql = "SELECT max(seq) FROM main.sqlite_sequence WHERE name = ?";
+            Ok(
+                match is_autoincrement(&table_sql) && is_autoincrement(&new_table_sql) {
+                    true => {
+                        connection.query_one(sql, [&table], |row| row.get::<_, Option<i64>>(0))?
+                    }
+                    false => None,
+                },
+            )
+        })?;
+        let list_columns = |executor: &Self| {
+            executor.run_queries(|connection| Ok(list_copied_columns(connection, &table)?))
+        };
+        // The altered column is copied even if it is generated, as it may cease to be.
+        let (mut old_columns, altered_column) = (list_columns(self)?, quote_name(&column));
+        old_columns.retain(|name| !name.eq_ignore_ascii_case(&altered_column));
+        old_columns.push(altered_column);
+        let old_list = old_columns.join(", ");
+        // Renaming a table would rewrite or break what refers to it, so the rows move instead.
+        for sql in [
+            &format!("CREATE TEMP TABLE pagefill_rows ({old_list})"),
+            &format!("INSERT INTO temp.pagefill_rows SELECT {old_list} FROM {target}"),
+            &format!("DROP TABLE {target}"),
+            &new_table_sql,
+        ] {
+            self.run_step(sql)?;
+        }
+        let mut columns = list_columns(self)?;
+        columns.retain(|name| {
+            old_columns
+                .iter()
+                .any(|old_name| old_name.eq_ignore_ascii_case(name))
+        });
+        let list = columns.join(", ");
+        if let Some(sequence) = sequence {
+            let name = table.replace('\'', "''");
+            self.run_step(&format!(
+                "INSERT INTO main.sqlite_sequence VALUES ('{name}', {sequence})"
+            ))?;
+        }
+        self.run_step(&format!(
+            "INSERT OR ABORT INTO {target} ({list}) SELECT {list} FROM temp.pagefill_rows"
+        ))?;
+        self.run_step("DROP TABLE temp.pagefill_rows")?;
+        dependents.iter().try_for_each(|sql| self.run_step(sql))
+    }
+}
