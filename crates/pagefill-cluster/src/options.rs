@@ -115,7 +115,8 @@ pub struct NodeOptions {
         long,
         env = "PAGEFILL_PAGE_MEMORY",
         default_value = "1GiB",
-        value_name = "SIZE"
+        value_name = "SIZE",
+        value_parser = parse_page_memory
     )]
     pub page_memory: ByteSize,
 
@@ -153,6 +154,14 @@ fn parse_label(text: &str) -> Result<String, &'static str> {
     is_valid
         .then(|| text.to_owned())
         .ok_or("expected 1 to 63 letters, digits, '-', '_' or '.'")
+}
+
+/// A smaller budget would evict the pages of one large read before they reach the disk.
+fn parse_page_memory(text: &str) -> Result<ByteSize, String> {
+    let size: ByteSize = text.parse()?;
+    (size >= ByteSize::mib(256))
+        .then_some(size)
+        .ok_or_else(|| "expected at least 256MiB".to_owned())
 }
 
 fn parse_rate(text: &str) -> Result<f64, &'static str> {

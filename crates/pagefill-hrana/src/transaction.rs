@@ -66,6 +66,9 @@ impl Executor {
         let result = match self.transaction.abort_error.clone() {
             Some(_) if is_full_rollback(sql) => {
                 self.roll_back()?;
+                // A cursor's step must begin before it ends.
+                sink.into_iter()
+                    .for_each(|sink| sink.set_columns(Vec::new()));
                 Ok(Changes::default())
             }
             Some(error) => Err(error),

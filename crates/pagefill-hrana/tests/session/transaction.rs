@@ -143,3 +143,23 @@ fn only_state_that_no_statement_uses_counts_as_discarded() {
         assert_eq!(state.is_some(), is_discarded, "{script}");
     }
 }
+
+#[test]
+fn cursor_begins_the_step_that_rolls_back_an_aborted_transaction() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    let codes = list_codes(&mut session, &["BEGIN", "DELETE FROM t RETURNING 1e999"]);
+    assert_eq!(codes, ["OK", "VALUE_NOT_REPRESENTABLE"]);
+    let batch = create_batch(&["ROLLBACK"]);
+    let request = StreamRequest::SpoolBatch { batch };
+    let Ok(StreamResponse::CursorChunk(chunk)) =
+        send_request(&mut session, request, Access::ReadWrite)
+    else {
+        panic!("the cursor failed");
+    };
+    assert!(
+        chunk.lines.starts_with(r#"{"type":"step_begin""#),
+        "{}",
+        chunk.lines
+    );
+}
