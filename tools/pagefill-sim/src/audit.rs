@@ -11,28 +11,14 @@ use crate::{
     checker::check_history,
     cluster::{Cluster, Server},
     database::read_database,
+    lifecycle::check_deleted_history,
+    liveness::{check_idle_resources, check_recovery},
     trace::record_event,
     workload::Tenant,
 };
 
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 const FILL_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-
-/// `server` must take a read and a write.
-async fn check_progress(server: &Server, tenant: &Tenant) -> Result<()> {
-    for is_write in [false, true] {
-        let retry = async {
-            while !tenant.run_transaction(server, is_write).await {
-                sleep(RETRY_DELAY).await;
-            }
-        };
-        timeout(PROGRESS_TIMEOUT, retry).await.ok().with_context(|| {
-            format!("no progress: {} served no request (is_write {is_write}) in {PROGRESS_TIMEOUT:?}", server.process.name)
-        })?;
-    }
-    Ok(())
-}
 
 /// Resumes the fill and checkpoints. Returns the status of a complete file, if no commit or takeover came in between.
 async fn checkpoint_tenant(server: &Server, tenant: &Tenant) -> Option<TenantStatus> {
@@ -99,21 +85,25 @@ async fn compare_fill_with_restore(
 
 /// Checks every tenant, and then kills one owner after another, so that the pages that each
 /// standby or earlier run left on a disk are compared as well.
-pub async fn audit_cluster(cluster: &Cluster) -> Result<()> {
-    let mut servers: Vec<_> = (0..cluster.hosts.len())
-        .map(|index| {
-            cluster
-                .find_server(index)
-                .expect("every server has restarted")
-        })
-        .collect();
+pub async fn audit_cluster(cluster: &Cluster, checks_resources: bool) -> Result<()> {
+    let mut servers = cluster.list_servers();
+    assert_eq!(
+        servers.len(),
+        cluster.hosts.len(),
+        "a server has not restarted"
+    );
+    for (tenant, contents) in cluster.deleted_tenants.lock().iter() {
+        check_deleted_history(tenant, contents)?;
+    }
+    cluster.tenants.lock().retain(|tenant| !tenant.is_deleted());
     let mut tenants = cluster.tenants.lock().clone();
+    check_recovery(&servers, &tenants).await?;
+    if checks_resources {
+        check_idle_resources(cluster, &servers).await?;
+    }
     fastrand::shuffle(&mut tenants);
     for (index, tenant) in tenants.iter().enumerate() {
         let audit = async {
-            for server in &servers {
-                check_progress(server, tenant).await?;
-            }
             let path = loop {
                 let comparison = timeout(
                     FILL_TIMEOUT,
@@ -129,7 +119,7 @@ pub async fn audit_cluster(cluster: &Cluster) -> Result<()> {
                 servers
                     .extract_if(.., |server| server.process.name == owner)
                     .for_each(|server| server.process.kill());
-                check_progress(&servers[0], tenant).await?;
+                check_recovery(&servers[..1], std::slice::from_ref(tenant)).await?;
             };
             verify_tenant(&cluster.connect_reliable_store(), &tenant.name, &|_, _| {})
                 .await

@@ -1,6 +1,12 @@
 //! An object store with S3's semantics, latency, and faults on the way to and from it.
 
-use std::{collections::BTreeMap, fmt, ops::Bound, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    ops::Bound,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,8 +19,9 @@ use object_store::{
     ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
     Result, path::Path,
 };
+use pagefill_store::StoreClock;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -39,6 +46,12 @@ pub enum StoreFault {
     LateWrite,
     CorruptBody,
     CutBody,
+    /// As with an expired credential.
+    Forbidden,
+    /// A proxy with no backend answers 404, with no S3 error code.
+    StrayNotFound,
+    /// Only reads of layers fail, so commits and leases go on.
+    LayerReadsDown,
 }
 
 pub struct StoreFaultPeriod {
@@ -49,6 +62,12 @@ pub struct StoreFaultPeriod {
     pub end: Duration,
 }
 
+struct RateLimit {
+    request_interval: Duration,
+    /// The time by which the admitted requests are paid for.
+    paid_until: Duration,
+}
+
 type Objects = BTreeMap<String, (Bytes, ObjectMeta)>;
 
 #[derive(Default)]
@@ -56,6 +75,8 @@ pub struct Bucket {
     objects: Mutex<Objects>,
     pub fault_periods: Mutex<Vec<StoreFaultPeriod>>,
     max_latency: Duration,
+    request_count: Mutex<u64>,
+    rate_limit: Mutex<Option<RateLimit>>,
     /// The host that last wrote a log record, which is probably an owner.
     pub last_log_writer: Mutex<Option<usize>>,
 }
@@ -67,7 +88,39 @@ fn create_error(message: &str) -> Error {
     }
 }
 
+/// Returns the error that `object_store` makes of an HTTP 404 with `body`.
+fn create_not_found_error(path: String, body: &str) -> Error {
+    let source = format!("Server returned non-2xx status code: 404 Not Found: {body}").into();
+    Error::NotFound { path, source }
+}
+
 impl Bucket {
+    pub fn get_request_count(&self) -> u64 {
+        *self.request_count.lock()
+    }
+
+    pub fn list_keys(&self, infix: &str) -> Vec<String> {
+        let objects = self.objects.lock();
+        objects
+            .keys()
+            .filter(|key| key.contains(infix))
+            .cloned()
+            .collect()
+    }
+
+    /// Counts a request, and returns false if it exceeds the rate limit by a second's worth.
+    fn admit_request(&self) -> bool {
+        *self.request_count.lock() += 1;
+        let Some(limit) = &mut *self.rate_limit.lock() else {
+            return true;
+        };
+        let is_admitted = limit.paid_until < get_time() + Duration::from_secs(1);
+        if is_admitted {
+            limit.paid_until = limit.paid_until.max(get_time()) + limit.request_interval;
+        }
+        is_admitted
+    }
+
     pub fn new(max_latency: Duration) -> Self {
         Self {
             max_latency,
@@ -75,12 +128,20 @@ impl Bucket {
         }
     }
 
-    fn draw_fault(&self, host_index: Option<usize>) -> Option<(StoreFault, Duration)> {
+    fn draw_fault(
+        &self,
+        host_index: Option<usize>,
+        is_layer_read: bool,
+    ) -> Option<(StoreFault, Duration)> {
         let host_index = host_index?;
+        if !self.admit_request() {
+            return Some((StoreFault::Throttled, Duration::ZERO));
+        }
         let periods = self.fault_periods.lock();
         let period = periods.iter().find(|period| {
             period.end > get_time()
                 && period.host_index.is_none_or(|index| index == host_index)
+                && (is_layer_read || period.fault != StoreFault::LayerReadsDown)
                 && draw_chance(period.probability)
         })?;
         Some((period.fault, period.end - get_time()))
@@ -92,6 +153,8 @@ impl Bucket {
 pub struct BucketClient {
     pub bucket: Arc<Bucket>,
     pub host_index: Option<usize>,
+    /// It gets the `Date` of each reply.
+    pub clock: Arc<StoreClock>,
 }
 
 impl BucketClient {
@@ -102,9 +165,10 @@ impl BucketClient {
         key: String,
         operation: impl FnOnce(&mut Objects) -> Result<T> + Send + 'static,
     ) -> Result<(T, Option<StoreFault>)> {
-        let Self { bucket, host_index } = self.clone();
+        let (bucket, host_index, sent_at) = (self.bucket.clone(), self.host_index, Instant::now());
         let request = async move {
-            let (fault, remaining_time) = bucket.draw_fault(host_index).unzip();
+            let is_layer_read = method == "store GET" && key.contains("/layers/");
+            let (fault, remaining_time) = bucket.draw_fault(host_index, is_layer_read).unzip();
             let max_latency = bucket.max_latency;
             let draw_latency = |slow_fault| match fault == Some(slow_fault) {
                 true => Duration::from_secs(8).mul_f64(fastrand::f64().powi(3)),
@@ -124,7 +188,17 @@ impl BucketClient {
             };
             sleep(draw_latency(StoreFault::SlowRequest)).await;
             match fault {
-                Some(StoreFault::Down) => return Err(create_error("connection refused")),
+                Some(StoreFault::Down | StoreFault::LayerReadsDown) => {
+                    return Err(create_error("connection refused"));
+                }
+                Some(StoreFault::Forbidden) => {
+                    return Err(create_error(
+                        "status code: 403 Forbidden: <Code>ExpiredToken</Code>",
+                    ));
+                }
+                Some(StoreFault::StrayNotFound) => {
+                    return Err(create_not_found_error(String::new(), ""));
+                }
                 Some(StoreFault::Throttled) => {
                     return Err(create_error("status code: 503 SlowDown"));
                 }
@@ -138,17 +212,17 @@ impl BucketClient {
                 }
                 _ => {}
             }
-            let result = apply();
+            let (result, date) = (apply(), Process::get_harness().read_wall_clock());
             sleep(draw_latency(StoreFault::SlowReply)).await;
             match fault {
                 Some(StoreFault::LostReply) => Err(create_error("connection reset")),
-                _ => result.map(|output| (output, fault)),
+                _ => Ok((result.map(|output| (output, fault)), date)),
             }
         };
-        Process::get_harness()
-            .run(request)
-            .await
-            .expect("the harness is never killed")
+        let reply = Process::get_harness().run(request).await;
+        let (result, date) = reply.expect("the harness is never killed")?;
+        self.clock.record_date(date.as_secs() * 1000, sent_at);
+        result
     }
 }
 
@@ -176,12 +250,15 @@ fn put_object(
     let e_tag = Some(format!("\"{:x}\"", xxh3_64(&bytes)));
     let metadata = ObjectMeta {
         location,
-        last_modified: std::time::SystemTime::now().into(),
+        last_modified: (UNIX_EPOCH
+            + Duration::from_secs(Process::get_harness().read_wall_clock().as_secs()))
+        .into(),
         size: bytes.len() as u64,
         e_tag: e_tag.clone(),
         version: None,
     };
-    objects.insert(path, (bytes, metadata));
+    // The copy counts as the memory of the harness, not of the server that sent it.
+    objects.insert(path, (Bytes::copy_from_slice(&bytes), metadata));
     Ok(PutResult {
         e_tag,
         version: None,
@@ -207,9 +284,8 @@ impl ObjectStore for BucketClient {
         let path = location.to_string();
         let get = |objects: &mut Objects| {
             let object = objects.get(&path).cloned();
-            object.ok_or_else(|| Error::NotFound {
-                path,
-                source: "no such key".into(),
+            object.ok_or_else(|| {
+                create_not_found_error(path, "<Error><Code>NoSuchKey</Code></Error>")
             })
         };
         let ((bytes, meta), fault) = self
@@ -220,7 +296,7 @@ impl ObjectStore for BucketClient {
             .range
             .map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
         let range = range.map_err(|_| create_error("status code: 416 InvalidRange"))?;
-        let mut body = bytes.slice(range.start as usize..range.end as usize);
+        let mut body = Bytes::copy_from_slice(&bytes[range.start as usize..range.end as usize]);
         match fault.filter(|_| !body.is_empty()) {
             Some(StoreFault::CorruptBody) => {
                 let mut corrupt = body.to_vec();

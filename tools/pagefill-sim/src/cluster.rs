@@ -1,6 +1,7 @@
 //! The simulated hosts, and the servers that run on them.
 
 use std::{
+    collections::BTreeSet,
     path::PathBuf,
     sync::{
         Arc,
@@ -9,16 +10,23 @@ use std::{
     time::Duration,
 };
 
+use axum::Router;
+use bytesize::ByteSize;
 use clap::Parser;
+use futures::future::join_all;
 use pagefill_cluster::{Mechanism, Node, NodeOptions};
-use pagefill_store::{Store, Tuning};
+use pagefill_format::TenantName;
+use pagefill_server::{AppState, Authenticator, build_router};
+use pagefill_store::{Store, StoreClock, Tuning};
 use parking_lot::Mutex;
 
 use crate::{
     bucket::{Bucket, BucketClient},
+    checker::Contents,
     disk::{Disk, Image},
     network::{HostTransport, Network},
     process::Process,
+    profile::Profile,
     random::{choose, draw_chance},
     trace::record_event,
     workload::Tenant,
@@ -36,6 +44,7 @@ struct Arguments {
 #[derive(Clone)]
 pub struct Server {
     pub process: &'static Process,
+    pub router: Router,
     node: Arc<Node>,
 }
 
@@ -56,6 +65,8 @@ impl Server {
 #[derive(Default)]
 pub struct Host {
     server: Mutex<Option<Server>>,
+    /// It outlasts a restart.
+    pub wall_clock_offset_ms: AtomicI64,
     /// Earlier states of the disk, oldest first.
     pub images: Mutex<Vec<Image>>,
     /// Held from the decision to stop the server until its successor has joined.
@@ -65,6 +76,10 @@ pub struct Host {
 pub struct Cluster {
     pub hosts: Vec<Host>,
     pub tenants: Mutex<Vec<Arc<Tenant>>>,
+    /// Each with the contents of its backup just before the deletion.
+    pub deleted_tenants: Mutex<Vec<(Arc<Tenant>, Contents)>>,
+    pub fork_sources: Mutex<BTreeSet<TenantName>>,
+    pub unaudited_tenant_count: AtomicUsize,
     pub bucket: Arc<Bucket>,
     pub network: Network,
     pub directory: PathBuf,
@@ -77,13 +92,14 @@ pub struct Cluster {
 
 impl Cluster {
     /// Draws a cluster's size and options. No server is running yet.
-    pub fn generate(directory: PathBuf) -> Arc<Self> {
+    pub fn generate(directory: PathBuf, profile: Profile) -> Arc<Self> {
         let mut options =
             Arguments::parse_from(["", "--data-dir=unset", "--node-id=unset"]).options;
         options.retention = Some(Duration::from_secs(choose(&[0, 0, 0, 0, 10, 3600])));
         options.snapshot_interval = Duration::from_secs(choose(&[2, 10, 3600, 3600]));
         options.rebalance_interval = Duration::from_secs(choose(&[0, 2]));
         options.fill_mb_per_s = choose(&[None, Some(0.05)]);
+        options.page_memory = ByteSize::mib(choose(&[1, 1024, 1024]));
         options.disable = vec![
             Mechanism::Duplicates,
             Mechanism::RunAhead,
@@ -91,9 +107,14 @@ impl Cluster {
         ];
         options.disable.retain(|_| draw_chance(0.15));
         let (host_count, rack_count) = (choose(&[2, 3, 3, 3, 4]), fastrand::usize(1..=3));
+        match profile {
+            Profile::MissingPages => options.fill_mb_per_s = Some(0.03),
+            Profile::DiskOutage => options.page_memory = ByteSize::mib(32),
+            _ => {}
+        }
         let max_latency = Duration::from_millis(choose(&[3, 15, 50]));
         record_event(
-            "schedule",
+            &format!("schedule {profile:?}"),
             format_args!(
                 "{host_count} hosts, {rack_count} racks, store latency {max_latency:?}, retention {:?}, disabled {:?}",
                 options.retention, options.disable
@@ -102,6 +123,9 @@ impl Cluster {
         Arc::new(Self {
             hosts: (0..host_count).map(|_| Host::default()).collect(),
             tenants: Mutex::default(),
+            deleted_tenants: Mutex::default(),
+            fork_sources: Mutex::default(),
+            unaudited_tenant_count: 0.into(),
             bucket: Bucket::new(max_latency).into(),
             network: Network::default(),
             max_clock_offset_ms: 0.into(),
@@ -115,7 +139,13 @@ impl Cluster {
     /// Returns a client of the bucket that meets the faults of `host_index`, or none.
     pub fn connect_store(&self, host_index: Option<usize>, tuning: Tuning) -> Store {
         let bucket = self.bucket.clone();
-        Store::from_object_store(Arc::new(BucketClient { bucket, host_index }), tuning)
+        let clock = Arc::new(StoreClock::default());
+        let client = BucketClient {
+            bucket,
+            host_index,
+            clock: clock.clone(),
+        };
+        Store::from_object_store_with_clock(Arc::new(client), clock, tuning)
     }
 
     pub fn connect_reliable_store(&self) -> Store {
@@ -131,6 +161,42 @@ impl Cluster {
         server.filter(|server| !server.process.is_killed())
     }
 
+    pub fn list_servers(&self) -> Vec<Server> {
+        (0..self.hosts.len())
+            .filter_map(|index| self.find_server(index))
+            .collect()
+    }
+
+    /// Returns whether one read of a large tenant could exceed the page memory budget.
+    pub fn has_tiny_page_memory(&self) -> bool {
+        self.options.page_memory < ByteSize::mib(32)
+    }
+
+    pub fn get_retention(&self) -> Duration {
+        self.options.retention.unwrap_or(Duration::MAX)
+    }
+
+    /// Returns the host indexes of the owner and the standby of `name`, as a random server reports them.
+    pub async fn find_roles(&self, name: &TenantName) -> (Option<usize>, Option<usize>) {
+        let (name, Some(server)) = (name.clone(), self.find_server(self.draw_host_index())) else {
+            return (None, None);
+        };
+        let parse_index = |id: Option<String>| id?.strip_prefix("host-")?.parse().ok();
+        match server
+            .run(|node| async move { node.get_tenant_status(&name).await })
+            .await
+        {
+            Some(Ok(status)) => (parse_index(status.owner), parse_index(status.standby)),
+            _ => (None, None),
+        }
+    }
+
+    /// Starts a server on an empty disk on every host.
+    pub async fn start_servers(self: &Arc<Self>) {
+        let image = Image::default();
+        join_all((0..self.hosts.len()).map(|index| self.start_server(index, &image))).await;
+    }
+
     /// Starts a server on a disk that holds `image`, and restarts it until it joins the cluster.
     pub async fn start_server(self: &Arc<Self>, host_index: usize, image: &Image) {
         loop {
@@ -143,13 +209,17 @@ impl Cluster {
             };
             let disk = Disk::create(options.data_dir.clone(), image).expect("cannot create a disk");
             let process = Process::start(options.node_id.clone(), choose(&CLOCK_RATES), Some(disk));
+            process
+                .set_wall_clock_offset(self.hosts[host_index].wall_clock_offset_ms.load(Relaxed));
             let cluster = self.clone();
             let join = async move {
                 let store = cluster.connect_store(Some(host_index), options.get_store_tuning());
                 let transport = Arc::new(HostTransport::new(cluster.clone(), host_index));
                 let node = Node::new(store, options, host_index.to_string(), transport)?;
+                let state = AppState::new(node.clone(), Authenticator::disabled());
                 *cluster.hosts[host_index].server.lock() = Some(Server {
                     process,
+                    router: build_router(state, Router::new()),
                     node: node.clone(),
                 });
                 node.join().await

@@ -37,8 +37,13 @@ pub fn check_payload(key: i64, writer: WriteId, payload: &[u8]) {
 }
 
 /// Writes a random database to `path`, with `writer` as the writer of every row.
-pub fn generate_database(path: &Path, writer: WriteId, is_large: bool) -> Result<Contents> {
-    let keys = 0..choose(&[20, 300, 300, 1500]);
+pub fn generate_database(
+    path: &Path,
+    writer: WriteId,
+    row_count: i64,
+    is_large: bool,
+) -> Result<Contents> {
+    let keys = 0..row_count;
     let page_size = if is_large {
         4096
     } else {

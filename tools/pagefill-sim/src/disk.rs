@@ -57,9 +57,25 @@ impl TrackedFile {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// Writes fail with `ENOSPC`, or are short.
+    Full,
+    /// Syncs fail with `EIO`, and the writes that they covered may be lost.
+    SyncError,
+    /// The same with `ENOSPC`, as with delayed allocation or thin provisioning.
+    SyncFull,
+    /// Every read, write and sync fails with `EIO`.
+    Failed,
+}
+
+impl DiskFault {
+    pub const ALL: [Self; 4] = [Self::Full, Self::SyncError, Self::SyncFull, Self::Failed];
+}
+
 pub enum SyncOutcome {
     Succeeded,
-    Failed,
+    Failed { errno: libc::c_int },
     PowerLoss,
 }
 
@@ -71,9 +87,8 @@ pub struct Disk {
     /// Power fails at the start of the sync at which this reaches zero.
     pub syncs_until_power_loss: Option<u32>,
     image_at_power_loss: Option<Image>,
-    pub full_until: Duration,
-    /// Until this time a sync of a file may fail.
-    pub failing_until: Duration,
+    /// Each fault with the time of its end.
+    pub fault_periods: Vec<(DiskFault, Duration)>,
 }
 
 fn list_entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
@@ -93,8 +108,7 @@ impl Disk {
             listings: BTreeMap::new(),
             syncs_until_power_loss: None,
             image_at_power_loss: None,
-            full_until: Duration::ZERO,
-            failing_until: Duration::ZERO,
+            fault_periods: Vec::new(),
         };
         for (path, contents) in image {
             let path = disk.root.join(path);
@@ -150,6 +164,19 @@ impl Disk {
         fs::write(path, contents)
     }
 
+    pub fn has_fault(&self, fault: DiskFault) -> bool {
+        (self.fault_periods.iter()).any(|(kind, end)| *kind == fault && get_time() < *end)
+    }
+
+    /// Returns the error of a sync that fails now.
+    fn draw_sync_error(&self) -> Option<libc::c_int> {
+        let meets_fault = |fault| self.has_fault(fault) && fastrand::bool();
+        if self.has_fault(DiskFault::Failed) || meets_fault(DiskFault::SyncError) {
+            return Some(libc::EIO);
+        }
+        meets_fault(DiskFault::SyncFull).then_some(libc::ENOSPC)
+    }
+
     pub fn observe_sync(&mut self, descriptor: RawFd) -> SyncOutcome {
         self.syncs_until_power_loss = self
             .syncs_until_power_loss
@@ -165,10 +192,12 @@ impl Disk {
                 .parent()
                 .is_some_and(|parent| parent.starts_with(self.root.join("tenants")))
         {
-            if get_time() < self.failing_until && path.is_file() && fastrand::bool() {
+            if path.is_file()
+                && let Some(errno) = self.draw_sync_error()
+            {
                 self.discard_unsynced_writes(&path)
                     .expect("cannot rewrite a file");
-                return SyncOutcome::Failed;
+                return SyncOutcome::Failed { errno };
             }
             self.sync_path(&path).expect("cannot read a synced file");
         }

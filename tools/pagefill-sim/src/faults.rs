@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     bucket::{StoreFault, StoreFaultPeriod},
     cluster::{Cluster, Server},
-    disk::Image,
+    disk::{DiskFault, Image},
     network::{LinkFault, LinkFaultPeriod},
     process::get_time,
     random::{choose, draw_chance, draw_duration},
@@ -63,14 +63,14 @@ pub enum Fault {
     /// Affects a random set of link directions.
     Links(LinkFault),
     Store(StoreFault),
-    DiskFull,
-    /// A sync fails, and the writes that it covered are lost.
-    SyncError,
+    /// Pauses the fill, and fails reads of layers for longer than a miss waits.
+    PageReadOutage,
+    Disk(DiskFault),
     ClockJump,
     Maintenance,
 }
 
-const FAULTS: [Fault; 24] = [
+const FAULTS: &[Fault] = &[
     Fault::Restart(Stop::Kill),
     Fault::Restart(Stop::PowerLoss),
     Fault::Restart(Stop::PowerLossDuringSync),
@@ -91,8 +91,10 @@ const FAULTS: [Fault; 24] = [
     Fault::Store(StoreFault::LateWrite),
     Fault::Store(StoreFault::CorruptBody),
     Fault::Store(StoreFault::CutBody),
-    Fault::DiskFull,
-    Fault::SyncError,
+    Fault::Store(StoreFault::Forbidden),
+    Fault::Store(StoreFault::LayerReadsDown),
+    Fault::Disk(DiskFault::Full),
+    Fault::Disk(DiskFault::SyncError),
     Fault::ClockJump,
     Fault::Maintenance,
 ];
@@ -105,7 +107,7 @@ pub fn draw_fault_kinds() -> Vec<Fault> {
     let mut faults = vec![Fault::Maintenance];
     if draw_chance(0.97) {
         faults.extend((0..fastrand::usize(1..=3)).map(|_| choose(&FAULTS[..SERVER_FAULT_COUNT])));
-        faults.extend((0..fastrand::usize(0..=4)).map(|_| choose(&FAULTS)));
+        faults.extend((0..fastrand::usize(0..=4)).map(|_| choose(FAULTS)));
     }
     faults
 }
@@ -247,7 +249,12 @@ impl Cluster {
         record_event("server stop", format_args!("host {host_index}"));
     }
 
-    async fn restart_server(self: &Arc<Self>, host_index: usize, stop: Stop, downtime: Duration) {
+    pub async fn restart_server(
+        self: &Arc<Self>,
+        host_index: usize,
+        stop: Stop,
+        downtime: Duration,
+    ) {
         let Ok(_restart) = self.hosts[host_index].restart_lock.try_lock() else {
             return;
         };
@@ -280,6 +287,19 @@ impl Cluster {
                 format_args!("{result:?}"),
             );
         }
+    }
+
+    async fn fail_page_reads(&self, tenant: TenantName) {
+        self.force_maintenance(tenant, &[Operation::PauseFill])
+            .await;
+        let duration = Duration::from_secs(fastrand::u64(11..25));
+        self.bucket.fault_periods.lock().push(StoreFaultPeriod {
+            fault: StoreFault::LayerReadsDown,
+            host_index: None,
+            probability: 1.0,
+            end: get_time() + duration,
+        });
+        sleep(duration).await;
     }
 
     /// Injects `fault`, and returns once it has ended.
@@ -315,18 +335,18 @@ impl Cluster {
                 self.bucket.fault_periods.lock().push(period);
             }
             (Fault::Pause, Some(server)) => server.process.pause(duration),
-            (Fault::DiskFull, Some(server)) => {
-                let mut disk = server.get_disk().lock();
-                disk.full_until = disk.full_until.max(get_time() + duration);
-            }
-            (Fault::SyncError, Some(server)) => {
-                let mut disk = server.get_disk().lock();
-                disk.failing_until = disk.failing_until.max(get_time() + duration);
+            (Fault::PageReadOutage, _) => return self.fail_page_reads(tenant).await,
+            (Fault::Disk(fault), Some(server)) => {
+                let period = (fault, get_time() + duration);
+                server.get_disk().lock().fault_periods.push(period);
             }
             (Fault::ClockJump, Some(server)) => {
                 let offset_ms = fastrand::i64(-MAX_CLOCK_JUMP_MS..MAX_CLOCK_JUMP_MS);
                 let offset_ms = offset_ms >> fastrand::u32(..20);
                 self.max_clock_offset_ms.fetch_max(offset_ms, Relaxed);
+                self.hosts[host_index]
+                    .wall_clock_offset_ms
+                    .store(offset_ms, Relaxed);
                 return server.process.set_wall_clock_offset(offset_ms);
             }
             (Fault::Maintenance, _) => {

@@ -17,10 +17,10 @@ use pagefill_store::Store;
 use tokio::time::sleep;
 
 use crate::{
-    checker::{Contents, check_history},
+    checker::{Contents, Operation, Outcome, check_history},
     cluster::Cluster,
     database::{generate_database, read_database},
-    random::draw_chance,
+    random::{choose, draw_chance},
     trace::record_event,
     workload::{Tenant, advance_counter},
 };
@@ -32,6 +32,21 @@ const MAX_RESTORE_POINT_AGE: Duration = Duration::from_secs(15);
 const CREATION_TIMEOUT_MS: i64 = 24 * 3600 * 1000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Checks a deleted tenant against `contents`, which were read just before its deletion. A request
+/// that ended later may have run in this tenant or in the next of its name.
+pub fn check_deleted_history(tenant: &Tenant, contents: &Contents) -> Result<()> {
+    let mut history = tenant.history.lock().clone();
+    for operation in &mut history {
+        if Some(&operation.end) > tenant.deletion_start.get()
+            && matches!(operation.outcome, Outcome::Succeeded(_))
+        {
+            operation.outcome = Outcome::Unknown;
+        }
+    }
+    check_history(&history, &tenant.initial_contents, contents)
+        .with_context(|| format!("before the deletion of {}", tenant.name))
+}
+
 impl Cluster {
     fn create_file_path(&self) -> PathBuf {
         self.directory.join(format!("{}.sqlite", advance_counter()))
@@ -42,12 +57,25 @@ impl Cluster {
         self.connect_store(Some(self.draw_host_index()), Default::default())
     }
 
-    pub async fn import_tenant(&self, name: TenantName) -> Result<()> {
-        let (path, is_large) = (
-            self.create_file_path(),
-            draw_chance(LARGE_TENANT_PROBABILITY),
+    /// Imports a random database as `name`, and adds it to the tenants that clients use.
+    pub async fn import_tenant(&self, name: TenantName) -> Result<Arc<Tenant>> {
+        let (row_count, is_large) = (
+            choose(&[20, 300, 300, 1500]),
+            draw_chance(LARGE_TENANT_PROBABILITY) && !self.has_tiny_page_memory(),
         );
-        let contents = generate_database(&path, advance_counter() as i64, is_large)?;
+        let tenant = self.import_rows(name, row_count, is_large).await?;
+        self.tenants.lock().push(tenant.clone());
+        Ok(tenant)
+    }
+
+    pub async fn import_rows(
+        &self,
+        name: TenantName,
+        row_count: i64,
+        is_large: bool,
+    ) -> Result<Arc<Tenant>> {
+        let path = self.create_file_path();
+        let contents = generate_database(&path, advance_counter() as i64, row_count, is_large)?;
         let page_count = loop {
             match import_database(&self.connect_reliable_store(), &name, &path, &|_, _| {}).await {
                 Err(StorageError::Superseded(_))
@@ -59,10 +87,7 @@ impl Cluster {
             "tenant import",
             format_args!("{name} with {page_count} pages"),
         );
-        self.tenants
-            .lock()
-            .push(Tenant::new(name, contents, is_large));
-        Ok(())
+        Ok(Tenant::new(name, contents, is_large))
     }
 
     /// Restores to a new file, and returns its path and txid.
@@ -90,7 +115,7 @@ impl Cluster {
 
     /// A restore is a read of the whole tenant. A later one to the same txid is identical or refused.
     pub async fn run_restore(self: Arc<Self>, tenant: Arc<Tenant>) -> Result<()> {
-        let Some(_usage) = tenant.begin_usage().await else {
+        let Some(_backup) = tenant.lock_backup().await else {
             return Ok(());
         };
         let start = advance_counter();
@@ -129,7 +154,7 @@ impl Cluster {
 
     /// A fork is a read of the whole source, and then a tenant like any other.
     pub async fn run_fork(self: Arc<Self>, source: Arc<Tenant>) -> Result<()> {
-        let Some(_usage) = source.begin_usage().await else {
+        let Some(_backup) = source.lock_backup().await else {
             return Ok(());
         };
         let start = advance_counter();
@@ -137,6 +162,7 @@ impl Cluster {
             format!("fork-{start}").parse()?,
             self.connect_faulty_store(),
         );
+        self.fork_sources.lock().insert(source.name.clone());
         match fork_tenant(&store, &source.name, &name, RestoreTarget::Latest).await {
             Ok(_) => {
                 record_event("tenant fork", format_args!("{name} of {}", source.name));
@@ -163,7 +189,9 @@ impl Cluster {
                 .await
             {
                 Some(Ok(())) => return Ok(()),
-                Some(Err(error)) if error.kind == ErrorKind::TenantNotFound => return Ok(()),
+                Some(Err(error)) if error.kind == ErrorKind::TenantNotFound => {
+                    return Ok(());
+                }
                 Some(Err(error)) if error.kind == ErrorKind::Internal => {
                     bail!("deletion failed: {error}")
                 }
@@ -172,22 +200,69 @@ impl Cluster {
         }
     }
 
-    /// Checks the tenant's history, deletes it, and imports other data under its name.
-    pub async fn run_replacement(self: Arc<Self>, tenant: Arc<Tenant>) -> Result<()> {
-        if !tenant.end_usage().await {
-            return Ok(());
+    /// Deletes `tenant` while its requests are in flight, and returns the contents that it had
+    /// just before. Returns `None` if another deletion was first.
+    async fn run_deletion(&self, tenant: &Arc<Tenant>) -> Result<Option<Contents>> {
+        if !tenant.begin_deletion().await {
+            return Ok(None);
         }
         let contents = self.read_backup(&tenant.name).await?;
-        check_history(&tenant.history.lock(), &tenant.initial_contents, &contents)?;
         record_event("tenant deletion", format_args!("{}", tenant.name));
         self.delete_tenant(&tenant.name).await?;
         if let Some(server) = self.find_server(self.draw_host_index()) {
             tenant.check_absence(&server).await?;
         }
-        self.import_tenant(tenant.name.clone()).await?;
+        self.deleted_tenants
+            .lock()
+            .push((tenant.clone(), contents.clone()));
+        Ok(Some(contents))
+    }
+
+    fn forget_tenant(&self, tenant: &Arc<Tenant>) {
         self.tenants
             .lock()
-            .retain(|other| !Arc::ptr_eq(other, &tenant));
+            .retain(|other| !Arc::ptr_eq(other, tenant));
+    }
+
+    /// Deletes the tenant, and imports other data under its name.
+    pub async fn run_replacement(self: Arc<Self>, tenant: Arc<Tenant>) -> Result<()> {
+        let Some(contents) = self.run_deletion(&tenant).await? else {
+            return Ok(());
+        };
+        // A write in flight may run in the new tenant, unless it has run in the deleted one.
+        let is_pending = |operation: &&Operation| {
+            operation.end == u64::MAX
+                && (operation.write.as_ref())
+                    .is_some_and(|write| !contents.write_ids.contains(&write.id))
+        };
+        let pending: Vec<_> = tenant
+            .history
+            .lock()
+            .iter()
+            .filter(is_pending)
+            .cloned()
+            .collect();
+        let successor = self.import_tenant(tenant.name.clone()).await?;
+        successor.history.lock().extend(pending);
+        self.forget_tenant(&tenant);
+        Ok(())
+    }
+
+    /// Forks the tenant and deletes it, so that the fork alone keeps its layers from collection.
+    pub async fn run_fork_and_deletion(self: Arc<Self>, tenant: Arc<Tenant>) -> Result<()> {
+        self.clone().run_fork(tenant.clone()).await?;
+        let live_count = self
+            .tenants
+            .lock()
+            .iter()
+            .filter(|tenant| !tenant.is_deleted())
+            .count();
+        if live_count > 1
+            && self.run_deletion(&tenant).await?.is_some()
+            && self.tenants.lock().len() > 1
+        {
+            self.forget_tenant(&tenant);
+        }
         Ok(())
     }
 }

@@ -2,41 +2,55 @@
 //! SQLite code, over a simulated network, bucket, disks and clocks. See `journal/simulation.md`.
 
 mod audit;
+mod availability;
 mod blocking;
 mod bucket;
 mod checker;
+mod client;
 mod cluster;
 mod database;
 mod disk;
 mod faults;
 mod lifecycle;
+mod liveness;
+mod memory;
 mod network;
 mod process;
+mod profile;
 mod random;
 mod schedule;
 mod system_calls;
 mod trace;
+mod transaction;
 mod workload;
 
 use std::{
-    collections::BTreeMap,
     path::{Path, PathBuf},
     process::{Command, ExitCode, Stdio},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Parser};
+use clap::{Args, Parser, ValueEnum};
 use parking_lot::Mutex;
 
-use crate::trace::Summary;
+use crate::{profile::Profile, trace::Summary};
 
 /// Real seconds after which a schedule counts as deadlocked or spinning.
-const SCHEDULE_TIMEOUT_S: u32 = 120;
+const SCHEDULE_TIMEOUT_S: u32 = 600;
 
 #[derive(Parser)]
 #[command(about)]
-enum Arguments {
+struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    /// Kind of schedule [default: drawn from the seed]
+    #[arg(long, global = true)]
+    profile: Option<Profile>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
     /// Runs the schedules of a range of seeds, and lists those that fail
     Run(RunOptions),
     /// Runs the schedule of one seed, and prints its event log
@@ -71,16 +85,24 @@ struct RunOptions {
 }
 
 /// Runs a schedule in a child process, which gives it fresh global state and contains its crashes.
-fn spawn_worker(seed: u64, log: Option<&str>) -> Result<Summary> {
+fn spawn_worker(seed: u64, profile: Option<Profile>, log: Option<&str>) -> Result<Summary> {
     let directory = tempfile::Builder::new()
         .prefix("pagefill-sim-")
         .tempdir_in(Path::new("/dev/shm"))?;
     let output = Command::new("/proc/self/exe")
         .env_clear()
-        .envs(std::env::var("RUST_BACKTRACE").map(|value| ("RUST_BACKTRACE", value)))
+        .envs(
+            log.and(std::env::var("RUST_BACKTRACE").ok())
+                .map(|value| ("RUST_BACKTRACE", value)),
+        )
         .args(["worker", &seed.to_string()])
         .arg(directory.path())
         .args(log)
+        .args(
+            profile
+                .and_then(|profile| profile.to_possible_value())
+                .map(|value| format!("--profile={}", value.get_name())),
+        )
         .stderr(if log.is_some() {
             Stdio::inherit()
         } else {
@@ -97,7 +119,12 @@ fn spawn_worker(seed: u64, log: Option<&str>) -> Result<Summary> {
     Ok(serde_json::from_slice(&output.stdout)?)
 }
 
-fn run_worker(seed: u64, directory: PathBuf, log: Option<String>) -> Result<()> {
+fn run_worker(
+    seed: u64,
+    profile: Option<Profile>,
+    directory: PathBuf,
+    log: Option<String>,
+) -> Result<()> {
     // SAFETY: `alarm` takes no pointer, and its signal ends the process.
     unsafe { libc::alarm(SCHEDULE_TIMEOUT_S) };
     log.as_deref().into_iter().for_each(trace::enable_log);
@@ -110,7 +137,7 @@ fn run_worker(seed: u64, directory: PathBuf, log: Option<String>) -> Result<()> 
     // A new thread has drawn no hash map keys yet, whether or not the log is enabled.
     let thread = std::thread::Builder::new().stack_size(16 << 20);
     let summary = thread
-        .spawn(move || schedule::run_schedule(seed, directory))?
+        .spawn(move || schedule::run_schedule(seed, profile, directory))?
         .join();
     println!(
         "{}",
@@ -119,10 +146,10 @@ fn run_worker(seed: u64, directory: PathBuf, log: Option<String>) -> Result<()> 
     Ok(())
 }
 
-fn run_seeds(options: RunOptions) -> Result<()> {
-    let (next_index, counts, failed_seeds) = (
+fn run_seeds(options: RunOptions, profile: Option<Profile>) -> Result<()> {
+    let (next_index, total, failed_seeds) = (
         AtomicU64::new(0),
-        Mutex::new(BTreeMap::<_, u64>::new()),
+        Mutex::new(Summary::default()),
         Mutex::new(Vec::new()),
     );
     let run_job = || {
@@ -131,11 +158,8 @@ fn run_seeds(options: RunOptions) -> Result<()> {
             && index < options.count
         {
             let seed = options.first_seed + index;
-            match spawn_worker(seed, None) {
-                Ok(summary) => summary
-                    .counts
-                    .into_iter()
-                    .for_each(|(kind, count)| *counts.lock().entry(kind).or_default() += count),
+            match spawn_worker(seed, profile, None) {
+                Ok(summary) => total.lock().merge(summary),
                 Err(error) => {
                     println!("seed {seed} failed: {error:#}");
                     failed_seeds.lock().push(seed);
@@ -144,8 +168,12 @@ fn run_seeds(options: RunOptions) -> Result<()> {
         }
     };
     std::thread::scope(|scope| (0..options.jobs).for_each(|_| drop(scope.spawn(run_job))));
-    for (kind, count) in counts.into_inner() {
+    let total = total.into_inner();
+    for (kind, count) in total.counts {
         println!("{count:>12} {kind}");
+    }
+    for (kind, value) in total.maxima {
+        println!("{value:>12} at most: {kind}");
     }
     let mut failed_seeds = failed_seeds.into_inner();
     failed_seeds.sort();
@@ -158,9 +186,10 @@ fn run_seeds(options: RunOptions) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    let result = match Arguments::parse() {
-        Arguments::Run(options) => run_seeds(options),
-        Arguments::Replay { seed, log } => spawn_worker(seed, Some(&log))
+    let Arguments { action, profile } = Arguments::parse();
+    let result = match action {
+        Action::Run(options) => run_seeds(options, profile),
+        Action::Replay { seed, log } => spawn_worker(seed, profile, Some(&log))
             .map(|summary| {
                 println!(
                     "seed {seed} passed with trace digest {:016x}",
@@ -168,11 +197,11 @@ fn main() -> ExitCode {
                 )
             })
             .with_context(|| format!("seed {seed} failed")),
-        Arguments::Worker {
+        Action::Worker {
             seed,
             directory,
             log,
-        } => run_worker(seed, directory, log),
+        } => run_worker(seed, profile, directory, log),
     };
     result.map_or_else(
         |error| {

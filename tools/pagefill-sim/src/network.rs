@@ -89,8 +89,10 @@ impl Transport for HostTransport {
                         "peer message",
                         format_args!("{source} to {destination} {lane:?}"),
                     );
-                    let reply =
-                        server.run(|node| async move { node.handle_message(message).await });
+                    // Each side gets a copy, which counts as its own memory.
+                    let reply = server.run(|node| async move {
+                        node.handle_message(Bytes::copy_from_slice(&message)).await
+                    });
                     reply.await.ok_or(CallError::Lost)
                 }
                 None => Err(CallError::NotSent),
@@ -105,7 +107,8 @@ impl Transport for HostTransport {
             .or_default()
             .clone();
         let reply = connection.run_until_cancelled(Process::get_harness().run(exchange));
-        reply.await.flatten().unwrap_or(Err(CallError::Lost))
+        let reply = reply.await.flatten().ok_or(CallError::Lost)??;
+        Ok(Bytes::copy_from_slice(&reply))
     }
 
     fn disconnect(&self, address: &str) {

@@ -6,7 +6,10 @@
 use std::{
     cell::{Cell, RefCell},
     future::{pending, poll_fn},
-    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    sync::{
+        atomic::{AtomicI64, Ordering::Relaxed},
+        mpsc,
+    },
     task::{Poll, Waker},
     time::Duration,
 };
@@ -15,9 +18,11 @@ use parking_lot::Mutex;
 use tokio::{runtime::Runtime, sync::oneshot};
 use tokio_util::sync::CancellationToken;
 
-use crate::disk::Disk;
+use crate::{disk::Disk, memory::HeapUsage};
 
 const UNIX_TIME_AT_START_MS: i64 = 1_800_000_000_000;
+/// The simulated time that a task of tokio's own blocking pool takes.
+const BLOCKING_TASK_DURATION: Duration = Duration::from_millis(5);
 
 thread_local! {
     static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
@@ -43,6 +48,7 @@ pub fn report_idle(timeout: Option<Duration>) {
 pub struct Process {
     pub name: String,
     pub disk: Option<Mutex<Disk>>,
+    pub heap_usage: HeapUsage,
     runtime: std::sync::OnceLock<Runtime>,
     clock_rate: f64,
     wall_clock_offset_ms: AtomicI64,
@@ -54,6 +60,20 @@ pub struct Process {
 struct Schedule {
     due_at: Option<Duration>,
     paused_until: Duration,
+    /// The time that `CLOCK_MONOTONIC` has not counted.
+    suspended_time: Duration,
+    blocking_pool_user_count: usize,
+    /// Until it is dropped, the one thread of tokio's blocking pool runs no other task.
+    blocking_pool_gate: Option<mpsc::Sender<()>>,
+}
+
+/// See `Process::serialize_blocking_pool`.
+pub struct BlockingPoolGuard(&'static Process);
+
+impl Drop for BlockingPoolGuard {
+    fn drop(&mut self) {
+        self.0.schedule.lock().blocking_pool_user_count -= 1;
+    }
 }
 
 impl Process {
@@ -61,6 +81,7 @@ impl Process {
         let process = &*Box::leak(Box::new(Self {
             name,
             disk: disk.map(Mutex::new),
+            heap_usage: HeapUsage::default(),
             runtime: Default::default(),
             clock_rate,
             wall_clock_offset_ms: 0.into(),
@@ -80,6 +101,7 @@ impl Process {
             let mut builder = tokio::runtime::Builder::new_current_thread();
             builder
                 .enable_all()
+                .max_blocking_threads(1)
                 .build()
                 .expect("cannot build a runtime")
         })
@@ -94,13 +116,17 @@ impl Process {
         PROCESSES.with_borrow(|processes| processes[0])
     }
 
-    pub fn read_monotonic_clock(&self) -> Duration {
+    pub fn read_boot_clock(&self) -> Duration {
         get_time().mul_f64(self.clock_rate)
+    }
+
+    pub fn read_monotonic_clock(&self) -> Duration {
+        (get_time().saturating_sub(self.schedule.lock().suspended_time)).mul_f64(self.clock_rate)
     }
 
     pub fn read_wall_clock(&self) -> Duration {
         let start_ms = UNIX_TIME_AT_START_MS + self.wall_clock_offset_ms.load(Relaxed);
-        Duration::from_millis(start_ms as u64) + self.read_monotonic_clock()
+        Duration::from_millis(start_ms as u64) + self.read_boot_clock()
     }
 
     pub fn set_wall_clock_offset(&self, offset_ms: i64) {
@@ -111,6 +137,24 @@ impl Process {
     pub fn pause(&self, duration: Duration) {
         let mut schedule = self.schedule.lock();
         schedule.paused_until = schedule.paused_until.max(get_time() + duration);
+    }
+
+    /// While the guard lives, the tasks of tokio's own blocking pool, which `tokio::fs` uses, run
+    /// only between steps. Otherwise they would race with the simulation's thread.
+    pub fn serialize_blocking_pool(&'static self) -> BlockingPoolGuard {
+        self.schedule.lock().blocking_pool_user_count += 1;
+        BlockingPoolGuard(self)
+    }
+
+    /// Runs the queued tasks of tokio's blocking pool, and holds back later ones.
+    fn drain_blocking_pool(&self) {
+        let ((gate, release), (report_start, start)) = (mpsc::channel(), mpsc::channel());
+        self.get_runtime().spawn_blocking(move || {
+            _ = report_start.send(());
+            _ = release.recv();
+        });
+        self.schedule.lock().blocking_pool_gate = Some(gate);
+        start.recv().expect("the blocking pool runs every task");
     }
 
     /// If the process is running, the rest of its step has no effect on any other.
@@ -160,12 +204,20 @@ impl Process {
 
     fn run_step(&'static self) {
         self.schedule.lock().due_at = None;
+        let uses_blocking_pool = self.schedule.lock().blocking_pool_user_count > 0;
+        if uses_blocking_pool {
+            self.drain_blocking_pool();
+        }
         CURRENT.set(Some(self));
         let timeout = self.get_runtime().block_on(poll_fn(|context| {
             STEP_WAKER.set(Some(context.waker().clone()));
             IDLE_TIMEOUT.take().map_or(Poll::Pending, Poll::Ready)
         }));
         CURRENT.set(None);
+        let timeout = (timeout
+            .into_iter()
+            .chain(uses_blocking_pool.then_some(BLOCKING_TASK_DURATION)))
+        .min();
         let next_timer = timeout.map(|timeout| get_time() + timeout.div_f64(self.clock_rate));
         let mut schedule = self.schedule.lock();
         schedule.due_at = schedule.due_at.or(next_timer);

@@ -3,10 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::{
-    FutureExt,
-    future::{BoxFuture, join_all},
-};
+use futures::{FutureExt, future::BoxFuture};
 use pagefill_storage::install_blocking_executor;
 use tokio::{
     task::JoinSet,
@@ -18,47 +15,46 @@ use crate::{
     blocking::CoroutineExecutor,
     checker::Outcome,
     cluster::Cluster,
-    faults::{Fault, draw_fault_kinds},
+    faults::Fault,
     process::run_processes,
+    profile::{Mix, Profile, SideOperation},
     random::{choose, draw_chance, draw_duration},
     system_calls::seed_entropy,
     trace::{Summary, record_event, take_summary},
+    transaction::Style,
     workload::Tenant,
 };
 
 /// Every request and fault must end within this time of the last round.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(180);
+/// The idle period of this check costs as much as several schedules.
+const RESOURCE_CHECK_PROBABILITY: f64 = 0.1;
 
 /// Sends one transaction after another, each through a random server.
 async fn run_client(
     cluster: Arc<Cluster>,
     tenant: Arc<Tenant>,
     max_think_time: Duration,
+    styles: Vec<Style>,
 ) -> Result<()> {
     let write_probability = choose(&[0.0, 0.5, 0.5, 1.0]);
     for _ in 0..fastrand::usize(2..=8) {
         sleep(draw_duration(max_think_time)).await;
-        if let Some(_usage) = tenant.begin_usage().await
-            && let Some(server) = cluster.find_server(cluster.draw_host_index())
-        {
-            if draw_chance(0.003) {
+        if let Some(server) = cluster.find_server(cluster.draw_host_index()) {
+            if !tenant.is_deleted() && draw_chance(0.003) {
                 tenant.run_vacuum(&server).await;
             }
-            tenant
-                .run_transaction(&server, draw_chance(write_probability))
-                .await;
+            if !tenant.is_deleted() {
+                let (is_write, style) = (draw_chance(write_probability), choose(&styles));
+                tenant.run_transaction(&server, is_write, style).await;
+            }
         }
     }
     Ok(())
 }
 
 /// Starts a burst of clients on one tenant, and faults and other operations while it lasts.
-fn start_round(
-    tasks: &mut JoinSet<()>,
-    cluster: &Arc<Cluster>,
-    faults: &[Fault],
-    changes_tenants: bool,
-) {
+fn start_round(tasks: &mut JoinSet<()>, cluster: &Arc<Cluster>, mix: &Mix) {
     let tenant = choose(&cluster.tenants.lock());
     let max_think_time = Duration::from_millis(choose(&[10, 100, 2000]));
     let mut start_task = |max_delay: Duration, task: BoxFuture<'static, Result<()>>| {
@@ -70,38 +66,43 @@ fn start_round(
     for _ in 0..fastrand::usize(1..=4) {
         start_task(
             max_think_time,
-            run_client(cluster.clone(), tenant.clone(), max_think_time).boxed(),
+            run_client(
+                cluster.clone(),
+                tenant.clone(),
+                max_think_time,
+                mix.styles.clone(),
+            )
+            .boxed(),
         );
     }
     for _ in 0..fastrand::usize(1..=3) {
         let injection = cluster
             .clone()
-            .inject_fault(choose(faults), tenant.name.clone());
+            .inject_fault(choose(&mix.faults), tenant.name.clone());
         start_task(4 * max_think_time, injection.map(Ok).boxed());
     }
-    let operation = match fastrand::u8(..10) {
-        0 => cluster.clone().run_restore(tenant).boxed(),
-        1..=2 if changes_tenants => cluster.clone().run_fork(tenant).boxed(),
-        3..=5 if changes_tenants => cluster.clone().run_replacement(tenant).boxed(),
-        _ => return,
+    let cluster = cluster.clone();
+    let operation = match choose(&mix.side_operations) {
+        SideOperation::Nothing => return,
+        SideOperation::IntegrityCheck => async move {
+            match cluster.find_server(cluster.draw_host_index()) {
+                Some(server) => tenant.check_integrity(&server).await,
+                None => Ok(()),
+            }
+        }
+        .boxed(),
+        SideOperation::Restore => cluster.run_restore(tenant).boxed(),
+        SideOperation::Fork => cluster.run_fork(tenant).boxed(),
+        SideOperation::Replacement => cluster.run_replacement(tenant).boxed(),
+        SideOperation::ForkAndDeletion => cluster.run_fork_and_deletion(tenant).boxed(),
     };
     start_task(4 * max_think_time, operation);
 }
 
-async fn run_scenario(directory: PathBuf) -> Result<()> {
-    let cluster = Cluster::generate(directory);
-    for index in 0..choose(&[1, 1, 1, 1, 2]) {
-        cluster
-            .import_tenant(format!("tenant-{index}-{}", fastrand::u8(..)).parse()?)
-            .await?;
-    }
-    let empty_image = Default::default();
-    join_all((0..cluster.hosts.len()).map(|index| cluster.start_server(index, &empty_image))).await;
-
-    let (faults, changes_tenants, mut tasks) =
-        (draw_fault_kinds(), draw_chance(0.2), JoinSet::new());
+async fn run_rounds(cluster: &Arc<Cluster>, mix: Mix) -> Result<()> {
+    let mut tasks = JoinSet::new();
     for _ in 0..fastrand::usize(3..=10) {
-        start_round(&mut tasks, &cluster, &faults, changes_tenants);
+        start_round(&mut tasks, cluster, &mix);
         sleep(Duration::from_secs(8).mul_f64(fastrand::f64().powi(2))).await;
         cluster.save_disk_images();
     }
@@ -109,7 +110,7 @@ async fn run_scenario(directory: PathBuf) -> Result<()> {
     completion
         .ok()
         .context("no progress: a request, shutdown or restart never ended")?;
-    if faults == [Fault::Maintenance] {
+    if mix.faults == [Fault::Maintenance] && cluster.deleted_tenants.lock().is_empty() {
         for tenant in cluster.tenants.lock().iter() {
             let history = tenant.history.lock();
             let failure = history
@@ -118,12 +119,28 @@ async fn run_scenario(directory: PathBuf) -> Result<()> {
             ensure!(failure.is_none(), "failure without a fault: {failure:?}");
         }
     }
+    Ok(())
+}
+
+async fn run_scenario(directory: PathBuf, profile: Profile) -> Result<()> {
+    let cluster = Cluster::generate(directory, profile);
+    for index in 0..choose(&[1, 1, 1, 1, 2]) {
+        cluster
+            .import_tenant(format!("tenant-{index}-{}", fastrand::u8(..)).parse()?)
+            .await?;
+    }
+    cluster.start_servers().await;
+    match profile {
+        Profile::DiskOutage => cluster.run_disk_outage().await?,
+        _ => run_rounds(&cluster, profile.draw_mix()).await?,
+    }
     record_event("audit", format_args!("faults have ended"));
-    audit_cluster(&cluster).await
+    let checks_resources = draw_chance(RESOURCE_CHECK_PROBABILITY);
+    audit_cluster(&cluster, checks_resources).await
 }
 
 /// Runs the schedule of `seed` with its files in `directory`. An operating system process can run only one.
-pub fn run_schedule(seed: u64, directory: PathBuf) -> Result<Summary> {
+pub fn run_schedule(seed: u64, profile: Option<Profile>, directory: PathBuf) -> Result<Summary> {
     seed_entropy(seed);
     fastrand::seed(seed);
     rayon::ThreadPoolBuilder::new()
@@ -132,6 +149,7 @@ pub fn run_schedule(seed: u64, directory: PathBuf) -> Result<Summary> {
         .build_global()?;
     let delay_probability = choose(&[0.0, 0.02, 0.2]);
     install_blocking_executor(Box::leak(Box::new(CoroutineExecutor { delay_probability })));
-    run_processes(run_scenario(directory))?;
+    let profile = profile.unwrap_or(Profile::draw());
+    run_processes(run_scenario(directory, profile))?;
     Ok(take_summary())
 }

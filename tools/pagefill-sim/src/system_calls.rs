@@ -8,8 +8,9 @@ use std::{cell::RefCell, time::Duration};
 use libc::{c_int, c_uint, c_void, clockid_t, cpu_set_t, epoll_event, pid_t, timespec};
 
 use crate::{
-    disk::SyncOutcome,
+    disk::{DiskFault, SyncOutcome},
     process::{self, Process},
+    trace::record_event,
 };
 
 thread_local! {
@@ -36,7 +37,8 @@ unsafe extern "C" fn getrandom(buffer: *mut c_void, length: usize, flags: c_uint
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_gettime(clock_id: clockid_t, output: *mut timespec) -> c_int {
     let time = Process::find_current().map(|process| match clock_id {
-        libc::CLOCK_REALTIME => process.read_wall_clock(),
+        libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE => process.read_wall_clock(),
+        libc::CLOCK_BOOTTIME => process.read_boot_clock(),
         _ => process.read_monotonic_clock(),
     });
     // SAFETY: the caller passes a writable `timespec`.
@@ -98,6 +100,27 @@ fn set_errno(code: c_int) -> c_int {
     -1
 }
 
+/// Returns whether the calling server's disk has `fault`. The simulation's own I/O, under the
+/// disk's lock, never has.
+fn has_disk_fault(fault: DiskFault) -> bool {
+    let disk = Process::find_current().and_then(|process| process.disk.as_ref()?.try_lock());
+    disk.is_some_and(|disk| disk.has_fault(fault))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(
+    descriptor: c_int,
+    buffer: *mut c_void,
+    length: usize,
+    offset: libc::off64_t,
+) -> isize {
+    if has_disk_fault(DiskFault::Failed) {
+        return set_errno(libc::EIO) as isize;
+    }
+    // SAFETY: the arguments are the caller's.
+    unsafe { libc::syscall(libc::SYS_pread64, descriptor, buffer, length, offset) as isize }
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite64(
     descriptor: c_int,
@@ -105,9 +128,12 @@ unsafe extern "C" fn pwrite64(
     mut length: usize,
     offset: libc::off64_t,
 ) -> isize {
-    let disk = Process::find_current().and_then(|process| process.disk.as_ref());
-    if disk.is_some_and(|disk| process::get_time() < disk.lock().full_until) {
+    if has_disk_fault(DiskFault::Failed) {
+        return set_errno(libc::EIO) as isize;
+    }
+    if has_disk_fault(DiskFault::Full) {
         if fastrand::bool() {
+            record_event("disk write failed", format_args!("{length} bytes"));
             return set_errno(libc::ENOSPC) as isize;
         }
         length = length.div_ceil(2);
@@ -127,7 +153,7 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
         .as_ref()
         .map(|disk| disk.lock().observe_sync(descriptor))
     {
-        Some(SyncOutcome::Failed) => return set_errno(libc::EIO),
+        Some(SyncOutcome::Failed { errno }) => return set_errno(errno),
         Some(SyncOutcome::PowerLoss) => process.kill(),
         Some(SyncOutcome::Succeeded) | None => {}
     }

@@ -12,6 +12,19 @@ use crate::process::{Process, get_time};
 pub struct Summary {
     pub digest: u64,
     pub counts: BTreeMap<String, u64>,
+    pub maxima: BTreeMap<String, u64>,
+}
+
+impl Summary {
+    pub fn merge(&mut self, other: Self) {
+        for (kind, count) in other.counts {
+            *self.counts.entry(kind).or_default() += count;
+        }
+        for (kind, value) in other.maxima {
+            let maximum = self.maxima.entry(kind).or_default();
+            *maximum = value.max(*maximum);
+        }
+    }
 }
 
 thread_local! {
@@ -26,6 +39,14 @@ pub fn record_event(kind: &str, details: fmt::Arguments) {
         let seed = summary.digest ^ get_time().as_nanos() as u64;
         summary.digest = xxh3_64_with_seed(line.as_bytes(), seed);
         *summary.counts.entry(kind.to_owned()).or_default() += 1;
+    });
+}
+
+/// Keeps the greatest `value` of `kind`, which shows how near a run comes to a bound.
+pub fn record_maximum(kind: &str, value: u64) {
+    SUMMARY.with_borrow_mut(|summary| {
+        let maximum = summary.maxima.entry(kind.to_owned()).or_default();
+        *maximum = value.max(*maximum);
     });
 }
 
