@@ -121,7 +121,8 @@ impl ImportArgs {
                 .tempdir()?;
             let (source_path, copy_path) = (file.clone(), directory.path().join("copy.db"));
             let image = tokio::task::spawn_blocking(move || {
-                StableImage::create(&source_path, &copy_path, copy)
+                let image = StableImage::create(&source_path, &copy_path, copy)?;
+                image.check().map(|()| image)
             })
             .await?
             .with_context(|| format!("cannot import {}", file.display()))?;

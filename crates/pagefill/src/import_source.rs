@@ -18,6 +18,8 @@ use nix::libc;
 use rusqlite::backup::{Backup, StepResult};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
+use crate::import_check::check_database;
+
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The bytes that SQLite's `unix` VFS read-locks for a SHARED lock.
 const SHARED_LOCK_OFFSET: libc::off_t = 0x4000_0002;
@@ -30,7 +32,7 @@ pub struct StableImage {
     pub path: PathBuf,
     /// Declared before the connection, which can remove its empty log only once this is released.
     _lock: Option<File>,
-    _connection: Option<Connection>,
+    connection: Option<Connection>,
 }
 
 impl StableImage {
@@ -57,7 +59,7 @@ impl StableImage {
                 return Ok(Self {
                     path: source_path,
                     _lock: Some(source_file),
-                    _connection: Some(connection),
+                    connection: Some(connection),
                 });
             }
             Err(error) if requires_write_access(&error) => recover_copy(&source_path, copy_path)?,
@@ -70,8 +72,16 @@ impl StableImage {
         Ok(Self {
             path: copy_path.to_owned(),
             _lock: None,
-            _connection: None,
+            connection: None,
         })
+    }
+
+    /// Fails if the image is corrupt, or needs an extension.
+    pub fn check(&self) -> Result<()> {
+        match &self.connection {
+            Some(connection) => check_database(connection),
+            None => check_database(&Connection::open(&self.path)?),
+        }
     }
 }
 

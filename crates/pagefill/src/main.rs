@@ -4,6 +4,7 @@ mod admin_client;
 mod backup;
 mod demo;
 mod dev;
+mod import_check;
 mod import_source;
 mod local_cluster;
 mod operate;

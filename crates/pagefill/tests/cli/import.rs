@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
+use rusqlite::Connection;
+
 use crate::fixture::{Fixture, create_database, expect_failure, expect_success, summarize_items};
 
 /// Returns the contents of the files whose names start with `prefix`.
@@ -187,4 +189,79 @@ async fn bad_input_is_rejected_with_its_cause_and_uploads_nothing() {
     }
     assert_eq!(fixture.store.get_stats().put_count, 0);
     assert!(!fixture.get_path("absent.db").exists());
+}
+
+#[tokio::test]
+async fn corrupt_database_is_refused_and_leaked_pages_are_not() {
+    let fixture = Fixture::new().await;
+    let path = fixture.get_path("source.db");
+    drop(create_database(&path, "", 300));
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[40 * 4096..41 * 4096].fill(0);
+    fs::write(fixture.get_path("zeroed.db"), bytes).unwrap();
+    let command = fixture.build_store_command("import", &["acme", "zeroed.db"]);
+    expect_failure(command, "page 41").await;
+
+    let sql = "CREATE TABLE leaked (id);
+        CREATE TABLE checked (id CHECK (id > 0));
+        PRAGMA ignore_check_constraints = ON;
+        INSERT INTO checked VALUES (-1);
+        PRAGMA writable_schema = ON;
+        DELETE FROM sqlite_schema WHERE name = 'leaked'";
+    Connection::open(&path).unwrap().execute_batch(sql).unwrap();
+    expect_success(fixture.build_store_command("import", &["acme", "source.db"])).await;
+}
+
+#[tokio::test]
+async fn schema_that_needs_an_extension_is_refused_with_its_name() {
+    let fixture = Fixture::new().await;
+    // Each schema is created with a built-in name, which is then replaced by `custom`.
+    let schemas = [
+        ("CREATE TABLE t (a TEXT COLLATE nocase)", "nocase"),
+        (
+            "CREATE TABLE t (a); CREATE INDEX i ON t (a COLLATE nocase)",
+            "nocase",
+        ),
+        (
+            "CREATE TABLE t (a); CREATE INDEX i ON t (lower(a))",
+            "lower",
+        ),
+        ("CREATE TABLE t (a CHECK (lower(a) = a))", "lower"),
+        ("CREATE TABLE t (a, b AS (lower(a)))", "lower"),
+        (
+            "CREATE TABLE t (a); CREATE TRIGGER r AFTER UPDATE OF a ON t BEGIN SELECT lower(1); END",
+            "lower",
+        ),
+        (
+            "CREATE VIRTUAL TABLE t USING rtree (id, low, high)",
+            "rtree",
+        ),
+        (
+            "CREATE VIRTUAL TABLE t USING fts5 (a, tokenize = porter)",
+            "porter",
+        ),
+        (
+            "CREATE VIRTUAL TABLE t USING fts4 (a, tokenize=porter)",
+            "porter",
+        ),
+    ];
+    for (index, (schema, name)) in schemas.into_iter().enumerate() {
+        let (tenant, file) = (format!("tenant-{index}"), format!("{index}.db"));
+        let replace_name = |new_name: &str| {
+            let sql = format!(
+                "PRAGMA writable_schema = ON;
+                 UPDATE sqlite_schema SET sql = replace(replace(sql, 'custom', '{name}'), '{name}', '{new_name}')"
+            );
+            let connection = Connection::open(fixture.get_path(&file)).unwrap();
+            connection.execute_batch(&sql).unwrap();
+        };
+        let connection = Connection::open(fixture.get_path(&file)).unwrap();
+        connection.execute_batch(schema).unwrap();
+        let import = || fixture.build_store_command("import", &[&tenant, &file]);
+        replace_name("custom");
+        expect_failure(import(), "custom").await;
+        // Only the servers define the mathematical functions.
+        replace_name(if name == "lower" { "sqrt" } else { name });
+        expect_success(import()).await;
+    }
 }

@@ -1,0 +1,124 @@
+//! Refuses a database that is corrupt, or that needs an extension which the servers lack.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use pagefill_hrana::{Access, Limits, Session};
+use rusqlite::{Connection, Params, types::ValueRef};
+use serde_json::{Value, json};
+
+/// The parts of SQLite's messages that name something which an application has registered.
+const MISSING_EXTENSION_MESSAGES: [&str; 6] = [
+    "no such collation sequence",
+    "no such module",
+    "no such function",
+    "unknown function",
+    "no such tokenizer",
+    "unknown tokenizer",
+];
+
+/// Returns the first column of each row. Text that is not UTF-8 is converted lossily.
+fn query_texts(
+    connection: &Connection,
+    sql: &str,
+    parameters: impl Params,
+) -> rusqlite::Result<Vec<String>> {
+    let mut statement = connection.prepare(sql)?;
+    let rows = statement.query_map(parameters, |row| match row.get_ref(0)? {
+        ValueRef::Text(bytes) => Ok(String::from_utf8_lossy(bytes).into_owned()),
+        _ => Ok(String::new()),
+    })?;
+    rows.collect()
+}
+
+fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Returns statements that fire every trigger of `table`.
+fn list_writes(connection: &Connection, table: &str) -> [String; 3] {
+    // This fails for a virtual table of an unknown module, which has no triggers.
+    let columns = query_texts(connection, "SELECT name FROM pragma_table_info(?)", [table]);
+    let assignments: Vec<_> = (columns.unwrap_or_default().iter())
+        .map(|column| format!("{} = NULL", quote_identifier(column)))
+        .collect();
+    let table = quote_identifier(table);
+    [
+        format!("INSERT INTO {table} DEFAULT VALUES"),
+        format!("UPDATE {table} SET {}", assignments.join(", ")),
+        format!("DELETE FROM {table}"),
+    ]
+}
+
+/// Runs `request`, and returns its error if that names a missing extension.
+fn find_missing_extension(session: &mut Session, request: Value) -> Result<Option<String>> {
+    let results = session.execute(&[serde_json::from_value(request)?], Access::ReadWrite);
+    let results = serde_json::to_value(results)?;
+    let message = results[0]["error"]["message"].as_str().unwrap_or_default();
+    let is_missing = (MISSING_EXTENSION_MESSAGES.iter()).any(|part| message.contains(part));
+    Ok(is_missing.then(|| message.to_owned()))
+}
+
+/// Fails if a table depends on a collation, function, module or tokenizer that a server's session lacks.
+///
+/// The schema is created again in an empty database, because a read-only connection parses neither
+/// triggers nor CHECK constraints.
+fn check_schema(connection: &Connection) -> Result<()> {
+    let empty_database = Connection::open_in_memory()?;
+    let mut session = Session::new(empty_database, Limits::default(), Box::new(|| None))?;
+    // Virtual tables come first, since they create their shadow tables.
+    let query_schema = |column| {
+        let sql = format!(
+            "SELECT {column} FROM sqlite_schema WHERE sql NOT NULL
+             ORDER BY type != 'table', type = 'trigger', rootpage, rowid"
+        );
+        query_texts(connection, &sql, [])
+    };
+    let (mut problems, mut tables) = (BTreeMap::new(), BTreeSet::new());
+    for (table, sql) in std::iter::zip(query_schema("tbl_name")?, query_schema("sql")?) {
+        let request = json!({"type": "execute", "stmt": {"sql": sql}});
+        let problem = find_missing_extension(&mut session, request)?;
+        problems.extend(problem.map(|message| (table.clone(), message)));
+        tables.extend(sql.starts_with("CREATE TRIGGER").then_some(table));
+    }
+    for table in tables {
+        for sql in list_writes(connection, &table) {
+            let request = json!({"type": "describe", "sql": sql});
+            let problem = find_missing_extension(&mut session, request)?;
+            problems.extend(problem.map(|message| (table.clone(), message)));
+        }
+    }
+    let problems: Vec<_> = (problems.iter())
+        .map(|(table, message)| format!("\n  table {table}: {message}"))
+        .collect();
+    ensure!(
+        problems.is_empty(),
+        "the schema needs extensions that servers do not have; in a copy of the file, drop or \
+         redefine what uses them:{}",
+        problems.concat()
+    );
+    Ok(())
+}
+
+/// Fails if a B-tree or the freelist is damaged. Leaked pages and violated constraints are accepted,
+/// since SQLite reads and writes such a database normally.
+fn check_pages(connection: &Connection) -> Result<()> {
+    connection.pragma_update(None, "ignore_check_constraints", true)?;
+    let first_message = connection.query_row("PRAGMA quick_check", [], |row| {
+        Ok(String::from_utf8_lossy(row.get_ref(0)?.as_bytes()?).into_owned())
+    })?;
+    // All findings about pages are lines of the first row, below this heading.
+    let findings = first_message.strip_prefix("*** in database main ***\n");
+    let mut findings = findings.unwrap_or_default().lines();
+    match findings.find(|finding| !finding.ends_with("never used")) {
+        Some(finding) => bail!(
+            "the database is corrupt: {finding}; `sqlite3 FILE .recover` can salvage its rows"
+        ),
+        None => Ok(()),
+    }
+}
+
+pub fn check_database(connection: &Connection) -> Result<()> {
+    check_schema(connection)?;
+    check_pages(connection)
+}
