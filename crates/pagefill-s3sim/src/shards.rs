@@ -29,7 +29,7 @@ use crate::{
     storage::{ETag, ListEntry, ListQuery, Metadata, Object, Storage, Summary},
 };
 
-/// Idle connections from one process to one shard. Without a bound, the start-up probes of 600
+/// Idle connections from a gateway to one shard. Without a bound, the start-up probes of 600
 /// servers leave 24,000 on the shard of their prefix, which exceeds a common descriptor limit.
 const MAX_IDLE_CONNECTION_COUNT: usize = 128;
 
@@ -90,7 +90,11 @@ impl Shards {
             storage,
             http_client: Client::builder(TokioExecutor::new())
                 .pool_timer(TokioTimer::new())
-                .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
+                .pool_max_idle_per_host(
+                    config
+                        .shard
+                        .map_or(MAX_IDLE_CONNECTION_COUNT, |_| usize::MAX),
+                )
                 .build(connector),
         })
     }
