@@ -1,27 +1,21 @@
 //! Operations on tenants and servers, on the calling side and on the side that performs them.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use pagefill_format::{Epoch, NodeIdentity, Successor, TenantName};
+use pagefill_format::{NodeIdentity, Successor, TenantName};
 use pagefill_storage::{
     CompactionGoal, Log, StorageError, TenantBucket, create_empty_tenant, finish_deletion,
-    list_registered_tenants, sweep_deleted_tenant,
+    list_registered_tenants,
 };
 use pagefill_store::Priority;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ErrorKind, Node, NodeState, NodeStatus, Operation, RequestError, TenantState, TenantStatus,
     message::{Attempt, Reply, Request, Route, TenantRequest},
-    owner::Owner,
+    owner::{DURABILITY_TIMEOUT, Owner, SteppedDown},
+    placement::GroupPeers,
     replica::Replica,
     wire::{Message, Response},
 };
@@ -38,19 +32,26 @@ impl Node {
     }
 
     pub async fn delete_tenant(&self, tenant: &TenantName) -> Result<(), RequestError> {
-        let first_attempt_epoch = AtomicU64::new(0);
-        let create_request = |attempt: Attempt| {
-            if attempt.retry_after_txid.is_none() {
-                first_attempt_epoch.store(attempt.epoch.get(), Relaxed);
-            }
-            TenantRequest::Delete {
-                epoch: attempt.epoch,
-                first_attempt_epoch: Epoch::new(first_attempt_epoch.load(Relaxed)),
-            }
-        };
-        self.route_to_owner(tenant, Epoch::ZERO, None, create_request)
+        self.route_to_owner(tenant, None, TenantRequest::Delete)
             .await
             .map(drop)
+    }
+
+    /// Opens a replicated tenant even if that loses the commits which are not in the bucket.
+    pub async fn accept_data_loss(&self, tenant: &TenantName) -> Result<(), RequestError> {
+        let route = self.get_route(tenant);
+        match self
+            .call_candidates(tenant, route.as_ref(), 0, TenantRequest::AcceptDataLoss)
+            .await?
+        {
+            Some(Reply::Route(route)) => self.learn_route(tenant, route),
+            _ => {
+                return Err(
+                    ErrorKind::Unavailable.with_message(format!("no server took tenant {tenant}"))
+                );
+            }
+        }
+        Ok(())
     }
 
     pub async fn run_operation(
@@ -58,11 +59,9 @@ impl Node {
         tenant: &TenantName,
         operation: Operation,
     ) -> Result<(), RequestError> {
-        self.route_to_owner(tenant, Epoch::ZERO, None, |_| {
-            TenantRequest::Operate(operation)
-        })
-        .await
-        .map(drop)
+        self.route_to_owner(tenant, None, |_| TenantRequest::Operate(operation))
+            .await
+            .map(drop)
     }
 
     async fn request_status(
@@ -235,12 +234,22 @@ impl Node {
         {
             return Ok(());
         }
-        if let Some(successor) = self.find_standby(replica).await {
+        if owner.stepped_down.is_cancelled() {
+            return Ok(());
+        }
+        let peers = self
+            .find_group(&replica.tenant, replica.get_size(), &GroupPeers::default())
+            .await;
+        if let Some(successor) = peers.standby {
             return owner.hand_over(self, replica, &successor).await;
         }
-        let _quiescence = owner.quiesce().await?;
-        self.seal_epoch(replica, owner.epoch, Successor::Released)
-            .await?;
+        let _quiescence = owner.quiesce(replica).await?;
+        if !matches!(
+            owner.write_final_seal(replica, Successor::Released).await,
+            Reply::Done
+        ) {
+            return Ok(());
+        }
         // A seal in the tail would cost the next open a round trip.
         owner.compact(self, replica, CompactionGoal::Tail).await
     }
@@ -250,9 +259,8 @@ impl Node {
         let mut result = Ok(());
         for _ in 0..MAX_DRAIN_ROUND_COUNT {
             // A takeover that began before the drain finishes first.
-            for replica in self.list_replicas() {
-                drop(replica.takeover_lock.lock().await);
-            }
+            let replicas = self.list_replicas();
+            join_all(replicas.iter().map(|replica| self.wait_for_role(replica))).await;
             let release = |(replica, owner): (Arc<Replica>, Arc<Owner>)| async move {
                 self.release_tenant(&replica, &owner).await
             };
@@ -266,11 +274,13 @@ impl Node {
                 break;
             }
         }
+        self.leave_groups().await;
         result
     }
 
     pub(crate) fn describe_tenant(&self, replica: &Replica, owner: &Owner) -> TenantStatus {
         let (volume, fill) = (replica.volume.get_status(), owner.fill.lock().clone());
+        let route = replica.get_route();
         let standby = owner
             .replication
             .report
@@ -279,6 +289,11 @@ impl Node {
             .filter(|(_, report)| report.is_ready);
         TenantStatus {
             owner: Some(self.identity.id.clone()),
+            txid: route.txid,
+            witness: route
+                .ownership
+                .as_ref()
+                .and_then(|ownership| Some(ownership.witness.as_ref()?.id.clone())),
             standby_bytes: standby.as_ref().map_or(0, |(_, report)| report.disk_bytes),
             standby: standby.map(|(standby, _)| standby.id),
             state: if volume.is_complete {
@@ -305,8 +320,11 @@ impl Node {
             return Ok(Reply::Refused);
         };
         let perform = async {
-            if owner.confirm_ownership(self, &replica).await.is_err() {
-                return Ok(Reply::Refused);
+            // An operation on the backup or the file covers every acknowledged commit.
+            match timeout(DURABILITY_TIMEOUT, owner.ship_commits(&replica)).await {
+                Ok(Ok(())) => {}
+                Ok(Err(SteppedDown)) => return Ok(Reply::Refused),
+                Err(_) => return Err(ErrorKind::Unavailable.with_message(format!("the object store has not taken the last commits of tenant {tenant} in {DURABILITY_TIMEOUT:?}"))),
             }
             let compact = |goal| owner.compact(self, &replica, goal);
             match operation {
@@ -316,11 +334,14 @@ impl Node {
                 Operation::Gc => _ = owner.collect_garbage().await?,
                 Operation::PauseFill => owner.pause_fill().await,
                 Operation::ResumeFill => _ = owner.is_fill_paused.send_replace(false),
+                Operation::SetDurability(level) => {
+                    return Ok(owner.set_durability(self, &replica, level).await);
+                }
             }
             Ok(Reply::Done)
         };
         owner
-            .deposed
+            .stepped_down
             .run_until_cancelled(perform)
             .await
             .unwrap_or(Ok(Reply::Refused))
@@ -329,43 +350,39 @@ impl Node {
     pub(crate) async fn perform_deletion(
         self: &Arc<Self>,
         tenant: &TenantName,
-        epoch: Epoch,
-        first_attempt_epoch: Epoch,
+        attempt: Attempt,
     ) -> Result<Reply, RequestError> {
-        let Some((replica, owner)) = self
-            .find_owner(tenant)
-            .filter(|(_, owner)| owner.epoch == epoch)
+        let Some((replica, owner)) =
+            (self.find_owner(tenant)).filter(|(_, owner)| owner.get_epoch() == attempt.epoch)
         else {
-            return Ok(Reply::Refused);
+            return Ok(self
+                .get_route(tenant)
+                .filter(|route| route.position.epoch > attempt.epoch)
+                .map_or(Reply::Refused, Reply::Route));
         };
-        if replica.log.lock_head().state.first_epoch > first_attempt_epoch {
-            return Err(ErrorKind::OutcomeUnknown.with_message(format!(
-                "tenant {tenant} was created again, possibly after this deletion took effect"
-            )));
+        if let Some(retry) = &attempt.retry {
+            replica.find_receipt(attempt.request_id, retry)?;
         }
         let bucket = replica.log.bucket.clone();
-        let _quiescence = owner.quiesce().await?;
-        // A deletion changes what reads return, so like a commit it needs earlier leases settled.
-        if !*owner.is_settled.borrow() {
-            return Ok(Reply::Refused);
+        let prepare = async {
+            let quiescence = owner.quiesce(&replica).await?;
+            bucket.request_sweep().await?;
+            Ok::<_, RequestError>(quiescence)
+        };
+        let _quiescence = match prepare.await {
+            // An earlier attempt may still be running here.
+            Err(_) if attempt.retry.is_some() => return Ok(Reply::Interrupted),
+            result => result?,
+        };
+        let reply = owner.write_final_seal(&replica, Successor::Deleted).await;
+        if let Reply::Done = reply {
+            // The tenant is gone. A sweep, or the next creation of its name, finishes what fails here.
+            if let Err(error) = finish_deletion(&bucket).await {
+                tracing::warn!(%tenant, %error, "cannot write a deleted tenant's tombstone yet");
+            }
+            self.close_replica(&replica, false).await;
+            self.spawn(self.clone().sweep_tenant(tenant.clone()));
         }
-        bucket.request_sweep().await?;
-        let takeover = replica.takeover_lock.lock().await;
-        if !self
-            .seal_epoch(&replica, owner.epoch, Successor::Deleted)
-            .await?
-            && !replica.is_deleted()
-        {
-            return Ok(Reply::Refused);
-        }
-        drop(takeover);
-        let is_deleted = finish_deletion(&bucket).await?;
-        self.close_replica(&replica, false).await;
-        if !is_deleted {
-            // This server owned an earlier tenant of that name.
-            return Ok(Reply::Refused);
-        }
-        self.spawn(async move { sweep_deleted_tenant(&bucket).await });
-        Ok(Reply::Done)
+        Ok(reply)
     }
 }

@@ -1,4 +1,4 @@
-//! Group commit: turns an owner's changes into log records, several in flight at once.
+//! Group commit: turns an owner's changes into the entries that its replica group makes durable.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -7,70 +7,89 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
 use pagefill_format::{
-    Commit, LayerEncoder, LayerId, LayerImage, LayerKind, LogRecord, NodeIdentity, PageNumber,
-    PageSource, Position, Receipt, Slot, Txid, encode_resident_layer, envelope::Envelope,
+    Commit, LayerEncoder, LayerId, LayerImage, LayerKind, PageNumber, PageSource, Receipt, Txid,
 };
-use pagefill_storage::{StorageError, get_unix_time_ms, run_blocking, upload_layer};
+use pagefill_protocol::{Entry, Event, MAX_IN_FLIGHT_COUNT};
+use pagefill_storage::{run_blocking, upload_layer};
 use pagefill_store::Priority;
 use pagefill_volume::{Change, Volume};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{
-    ErrorKind, Node, RequestError,
-    owner::{Grantor, Owner, ShortLease},
-    replica::Replica,
-};
+use crate::{ErrorKind, Node, RequestError, owner::Owner, replica::Replica, shipping::PageSet};
 
-const MAX_IN_FLIGHT_COUNT: u64 = 12;
-/// The least time between two records, which bounds a busy tenant's request rate.
+/// While an entry is not durable, the next follows no sooner than this. That bounds a busy tenant's request rate.
 const GROUP_INTERVAL: Duration = Duration::from_millis(8);
-/// A larger group is uploaded as a layer of its own, which its record names.
+/// A larger entry is uploaded as a layer of its own, which it then names.
 const MAX_RESIDENT_BYTES: u64 = 4 << 20;
 /// So few pages compress faster than a switch of threads.
 const MAX_INLINE_ENCODING_PAGE_COUNT: usize = 16;
-/// A tenant that writes less than about 10 times a second rarely has this many records in flight.
-const MIN_EARLIER_COUNT_FOR_DUPLICATE: u64 = 2;
-/// The copy of a larger record would delay it on the link about as much as it gains.
-const MAX_DUPLICATED_RECORD_BYTES: usize = 256 << 10;
 
-/// Writes are refused once the bucket has not taken a record for this long.
+/// Writes are refused once an entry has not become durable for this long.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 /// A write waits this long for a stall to end before it is refused. An owner that a partition has
-/// just released needs a round trip to learn that its records are stored, or that it is deposed.
+/// just released needs a round trip to learn that its records are stored, or that it has a successor.
 const STALL_RECOVERY_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Writes are refused once the bucket is this far behind a replicated tenant.
+const MAX_UNSTORED_AGE: Duration = Duration::from_secs(60);
+const MAX_UNSTORED_BYTES: u64 = 128 << 20;
 
-/// What the next record will hold.
+/// What the next entry will hold.
 #[derive(Default)]
-struct Group {
+struct Batch {
     changes: Vec<Arc<Change>>,
     receipts: Vec<Receipt>,
-    standby: Option<Option<NodeIdentity>>,
 }
 
-#[derive(Default)]
+struct UnstoredEntry {
+    txid: Txid,
+    /// When it was formed, plus the time allowed for its upload.
+    sent_at: Instant,
+    /// The size of this entry and all earlier ones.
+    total_bytes: u64,
+}
+
 pub(crate) struct CommitQueue {
-    group: Option<Group>,
-    /// For each record in flight, oldest first, when it counts as stalled.
-    stall_deadlines: VecDeque<Instant>,
-    last_error: Option<String>,
+    batch: Option<Batch>,
+    /// The last txid that was submitted.
+    pub last_txid: Txid,
+    /// Oldest first.
+    unstored: VecDeque<UnstoredEntry>,
 }
 
 impl CommitQueue {
-    pub fn count_in_flight(&self) -> u64 {
-        self.stall_deadlines.len() as u64
+    pub fn new(last_txid: Txid) -> Self {
+        Self {
+            batch: None,
+            last_txid,
+            unstored: VecDeque::new(),
+        }
     }
 
-    pub fn is_stalled(&self) -> bool {
-        self.stall_deadlines
-            .front()
-            .is_some_and(|deadline| Instant::now() > *deadline)
+    pub fn remove_stored_entries(&mut self, txid: Txid) {
+        while self
+            .unstored
+            .pop_front_if(|entry| entry.txid <= txid)
+            .is_some()
+        {}
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.group.is_none() && self.stall_deadlines.is_empty()
+    /// Returns for how long the oldest entry after `txid` has been overdue or under way.
+    pub fn get_age_after(&self, txid: Txid) -> Option<Duration> {
+        let index = self.unstored.partition_point(|entry| entry.txid <= txid);
+        self.unstored
+            .get(index)
+            .map(|entry| entry.sent_at.elapsed())
+    }
+
+    fn is_stalled(&self, durable_txid: Txid) -> bool {
+        let (oldest, newest) = (self.unstored.front(), self.unstored.back());
+        self.get_age_after(durable_txid) > Some(STALL_THRESHOLD)
+            || oldest.zip(newest).is_some_and(|(oldest, newest)| {
+                oldest.txid <= durable_txid
+                    && (oldest.sent_at.elapsed() > MAX_UNSTORED_AGE
+                        || newest.total_bytes - oldest.total_bytes > MAX_UNSTORED_BYTES)
+            })
     }
 }
 
@@ -79,21 +98,10 @@ pub(crate) fn get_upload_allowance(byte_count: u64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / 10e6)
 }
 
-/// A commit waits for the slowest record before it, so the records of a busy tenant are sent
-/// twice. `earlier_count` records are still in flight. See `journal/commit-latency.md`.
-fn select_priority(earlier_count: u64, byte_count: usize) -> Priority {
-    if earlier_count >= MIN_EARLIER_COUNT_FOR_DUPLICATE && byte_count <= MAX_DUPLICATED_RECORD_BYTES
-    {
-        Priority::PipelinedCommit
-    } else {
-        Priority::Commit
-    }
-}
+/// The pages of a large entry, over the volume as a layout hint.
+struct EntrySource(BTreeMap<PageNumber, Bytes>, Arc<Volume>);
 
-/// The pages of a large group, over the volume as a layout hint.
-struct GroupSource(BTreeMap<PageNumber, Bytes>, Arc<Volume>);
-
-impl PageSource for GroupSource {
+impl PageSource for EntrySource {
     fn read_page(&self, page_number: PageNumber) -> Result<Vec<u8>, String> {
         self.0
             .get(&page_number)
@@ -106,54 +114,41 @@ impl Owner {
     /// The caller holds the write lock.
     pub fn submit_changes(&self, changes: Vec<Arc<Change>>, receipt: Receipt) {
         let mut queue = self.commits.lock();
-        let group = queue.group.get_or_insert_default();
-        group.changes.extend(changes);
-        group.receipts.push(receipt);
+        queue.last_txid = changes.last().map_or(queue.last_txid, |change| change.txid);
+        let batch = queue.batch.get_or_insert_default();
+        batch.changes.extend(changes);
+        batch.receipts.push(receipt);
         self.commit_due.notify_one();
     }
 
-    /// Records a change of standby in the log, and returns once it is durable. One caller at a time.
-    pub async fn replace_standby(&self, standby: Option<NodeIdentity>) {
-        let mut lease = self.short_lease.subscribe();
-        // Earlier owners are settled first, as this one has no lease while the change waits.
-        _ = self
-            .is_settled
-            .subscribe()
-            .wait_for(|is_settled| *is_settled)
-            .await;
-        self.short_lease
-            .send_replace(ShortLease::new(Grantor::Changing));
-        self.commits.lock().group.get_or_insert_default().standby = Some(standby);
+    /// Submits an entry even if no transaction commits.
+    pub fn submit_empty_entry(&self) {
+        self.commits.lock().batch.get_or_insert_default();
         self.commit_due.notify_one();
-        _ = lease
-            .wait_for(|lease| lease.grantor != Grantor::Changing)
-            .await;
     }
 
-    async fn wait_until_not_stalled(&self) {
-        loop {
-            let record_stored = self.record_stored.notified();
-            if !self.commits.lock().is_stalled() {
-                return;
-            }
-            record_stored.await;
-        }
+    pub fn is_stalled(&self) -> bool {
+        let durable_txid = *self.durable_txid.borrow();
+        self.commits.lock().is_stalled(durable_txid)
     }
 
     /// Refuses a write that could only add to a backlog.
-    pub async fn check_write_backlog(&self, volume: &Volume) -> Result<(), RequestError> {
-        let recovery = timeout(STALL_RECOVERY_TIMEOUT, self.wait_until_not_stalled());
-        self.deposed.run_until_cancelled(recovery).await;
-        let queue = self.commits.lock();
-        let cause = if queue.is_stalled() {
-            queue
-                .last_error
-                .clone()
+    pub async fn check_write_backlog(&self, replica: &Replica) -> Result<(), RequestError> {
+        if self.is_stalled() {
+            let mut stored = self.stored.subscribe();
+            let recovery = async { while self.is_stalled() && stored.changed().await.is_ok() {} };
+            (self
+                .stepped_down
+                .run_until_cancelled(timeout(STALL_RECOVERY_TIMEOUT, recovery)))
+            .await;
+        }
+        let cause = if self.is_stalled() {
+            (replica.last_store_error.lock().clone())
                 .unwrap_or_else(|| "the object store has not taken the last commits".to_owned())
-        } else if volume.is_over_memory_budget() {
-            volume
-                .get_status()
-                .disk_error
+        } else if replica.volume.is_over_memory_budget() {
+            // Pages leave memory only once they are in the bucket.
+            replica.driver.handle_event(Event::Flush);
+            (replica.volume.get_status().disk_error)
                 .unwrap_or_else(|| "earlier commits have not reached the disk".to_owned())
         } else {
             return Ok(());
@@ -161,51 +156,40 @@ impl Owner {
         Err(ErrorKind::Unavailable.with_message(format!("the write was refused: {cause}")))
     }
 
-    /// Calls `attempt` until it succeeds. A commit that is submitted cannot be cancelled.
-    async fn retry_forever<T, F: Future<Output = Result<T, StorageError>>>(
+    /// Also returns whether the layer is resident.
+    async fn encode_layer(
         &self,
-        attempt: impl Fn() -> F,
-    ) -> T {
-        loop {
-            match attempt().await {
-                Ok(output) => return output,
-                Err(error) => self.commits.lock().last_error = Some(error.to_string()),
-            }
-            sleep(RETRY_DELAY).await;
+        replica: &Replica,
+        changes: &[Arc<Change>],
+    ) -> Option<(LayerImage, bool)> {
+        let mut page_set = PageSet::new(changes.first()?.txid);
+        for change in changes {
+            page_set.add_pages(change.txid, change.page_count, change.pages.iter().cloned());
         }
-    }
-
-    async fn encode_layer(&self, replica: &Replica, changes: &[Arc<Change>]) -> Option<LayerImage> {
-        let (first_txid, last) = (changes.first()?.txid, changes.last()?);
-        let (page_size, page_count) = (replica.volume.page_size, last.page_count);
-        let mut pages: BTreeMap<_, _> = changes
-            .iter()
-            .flat_map(|change| change.pages.iter().cloned())
-            .collect();
-        pages.split_off(&(page_count + 1));
-        let id = LayerId::generate(LayerKind::Commit, self.epoch, last.txid);
-        if page_size.to_byte_count(pages.len() as u64) <= MAX_RESIDENT_BYTES {
-            let is_small = pages.len() <= MAX_INLINE_ENCODING_PAGE_COUNT;
-            let encode = move || {
-                encode_resident_layer(
-                    id,
-                    first_txid,
-                    page_count,
-                    page_size,
-                    pages.iter().map(|(number, page)| (*number, &page[..])),
-                )
-            };
-            return Some(if is_small {
-                encode()
-            } else {
-                run_blocking(encode).await
-            });
+        let (page_size, epoch) = (
+            replica.volume.page_size,
+            self.get_epoch().max(self.first_epoch),
+        );
+        if page_set.pages.len() <= MAX_INLINE_ENCODING_PAGE_COUNT {
+            return Some((page_set.encode_resident_layer(epoch, page_size), true));
         }
-        let source = Arc::new(GroupSource(pages, replica.volume.clone()));
+        if page_size.to_byte_count(page_set.pages.len() as u64) <= MAX_RESIDENT_BYTES {
+            return Some((
+                run_blocking(move || page_set.encode_resident_layer(epoch, page_size)).await,
+                true,
+            ));
+        }
+        let PageSet {
+            first_txid,
+            last_txid,
+            page_count,
+            pages,
+        } = page_set;
+        let source = Arc::new(EntrySource(pages, replica.volume.clone()));
         let upload = || {
             // The layout hint changes between attempts, and with it the bytes.
             let (id, source) = (
-                LayerId::generate(LayerKind::Commit, self.epoch, last.txid),
+                LayerId::generate(LayerKind::Commit, epoch, last_txid),
                 source.clone(),
             );
             let divisions = replica.log.lock_head().stack.list_divisions();
@@ -228,113 +212,68 @@ impl Owner {
                 &|_, _| {},
             )
         };
-        Some(self.retry_forever(upload).await)
+        Some((replica.retry_forever(upload).await, false))
     }
 
-    async fn append_group(
-        self: Arc<Self>,
-        replica: Arc<Replica>,
-        position: Position,
-        group: Group,
-    ) {
-        let (log, standby) = (&replica.log, group.standby);
-        let (started_at, request_count) = (Instant::now(), group.receipts.len());
-        let layer = self.encode_layer(&replica, &group.changes).await;
-        let record = LogRecord::Commit(Commit {
-            timestamp_ms: get_unix_time_ms(),
-            durable_slot_count: log.count_durable_slots(self.epoch),
-            entry_count: 1,
-            layer,
-            receipts: group.receipts,
-            standby: standby.clone(),
-        });
-        let bytes = record.encode();
-        let earlier_count = position
-            .slot
-            .get()
-            .saturating_sub(log.count_durable_slots(self.epoch));
-        let (priority, sent_at) = (select_priority(earlier_count, bytes.len()), Instant::now());
-        let conflicting_record = self
-            .retry_forever(|| log.create_record(position, &bytes, priority))
-            .await;
-        let stored_at = Instant::now();
-        if let Some(slot) = position.slot.checked_sub(1) {
-            log.wait_past(Position { slot, ..position }).await;
-        }
-        if conflicting_record.is_some() || log.apply(position, record).is_err() {
-            return replica.depose(self.epoch);
-        }
-        tracing::debug!(
-            tenant = %replica.tenant,
-            request_count,
-            byte_count = bytes.len(),
-            encode_us = (sent_at - started_at).as_micros(),
-            put_us = (stored_at - sent_at).as_micros(),
-            order_wait_us = stored_at.elapsed().as_micros(),
-            "a record is durable"
-        );
-        metrics::counter!("pagefill_log_bytes_total").increment(bytes.len() as u64);
-        {
-            let mut queue = self.commits.lock();
-            queue.stall_deadlines.pop_front();
-            queue.last_error = None;
-        }
-        self.record_stored.notify_waiters();
-        if let Some(standby) = standby {
-            self.short_lease.send_replace(ShortLease::new(
-                standby.map_or(Grantor::Nobody, Grantor::Standby),
-            ));
-        }
-        self.replication.queue_record(position, bytes);
-    }
-
-    /// Settles the leases of earlier owners, and then appends each group that is submitted.
-    pub async fn run_commits(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
-        let (unsettled, mut txid): (_, Txid) = {
-            let head = replica.log.lock_head();
-            (head.state.unsettled.clone(), head.state.txid)
+    /// Waits until the entry that ends at `txid` and was formed at `formed_at` may be followed by another.
+    async fn pace_entries(&self, txid: Txid, formed_at: Instant) {
+        _ = timeout_at(formed_at + GROUP_INTERVAL, self.wait_until_durable(txid)).await;
+        let oldest_txid = {
+            let unstored = &self.commits.lock().unstored;
+            let oldest = unstored.iter().nth_back(MAX_IN_FLIGHT_COUNT as usize - 1);
+            oldest.map_or(Txid::ZERO, |entry| entry.txid)
         };
-        join_all(
-            unsettled
-                .iter()
-                .map(|(epoch, previous)| node.settle_lease(&replica.tenant, *epoch, previous)),
-        )
-        .await;
-        self.is_settled.send_replace(true);
-        let (epoch, mut next_start) = (self.epoch, Instant::now());
-        for slot in (0..).map(Slot::new) {
-            while self.commits.lock().group.is_none() {
-                self.commit_due.notified().await;
-            }
-            if let Some(slot) = slot.checked_sub(MAX_IN_FLIGHT_COUNT) {
-                replica.log.wait_past(Position { epoch, slot }).await;
-            }
-            if next_start > Instant::now() {
-                sleep_until(next_start).await;
-            }
-            next_start = Instant::now() + GROUP_INTERVAL;
-            let mut queue = self.commits.lock();
-            let group = queue.group.take().unwrap_or_default();
-            let txids = group.changes.iter().map(|change| change.txid);
-            if !txids.eq((1..).map(|offset| txid + offset).take(group.changes.len())) {
-                tracing::error!(
-                    tenant = %replica.tenant,
-                    %txid,
-                    "a committed change was never submitted; giving up ownership"
-                );
-                drop(queue);
-                return replica.depose(self.epoch);
-            }
-            txid += group.changes.len() as u64;
+        _ = self.wait_until_durable(oldest_txid).await;
+    }
 
-            let page_count: usize = group.changes.iter().map(|change| change.pages.len()).sum();
-            let allowance =
-                get_upload_allowance(replica.volume.page_size.to_byte_count(page_count as u64));
-            queue
-                .stall_deadlines
-                .push_back(Instant::now() + STALL_THRESHOLD + allowance);
-            let position = Position { epoch, slot };
-            self.spawn(self.clone().append_group(replica.clone(), position, group));
+    /// Forms an entry from each batch that is submitted.
+    pub async fn run_commits(
+        self: Arc<Self>,
+        node: Arc<Node>,
+        replica: Arc<Replica>,
+        mut txid: Txid,
+    ) {
+        let mut total_bytes = 0;
+        loop {
+            let Some(Batch { changes, receipts }) = self.commits.lock().batch.take() else {
+                self.commit_due.notified().await;
+                continue;
+            };
+            let txids = changes.iter().map(|change| change.txid);
+            if !txids.eq((1..).map(|offset| txid + offset).take(changes.len())) {
+                tracing::error!(tenant = %replica.tenant, %txid, "a committed change was never submitted; closing the tenant");
+                return node.spawn_closure(replica);
+            }
+            txid += changes.len() as u64;
+            let page_count: usize = changes.iter().map(|change| change.pages.len()).sum();
+            let responses = receipts.iter().flat_map(|receipt| &receipt.response);
+            let byte_count = replica.volume.page_size.to_byte_count(page_count as u64)
+                + responses.map(Bytes::len).sum::<usize>() as u64;
+            let formed_at = Instant::now();
+            total_bytes += byte_count;
+            if !changes.is_empty() {
+                self.commits.lock().unstored.push_back(UnstoredEntry {
+                    txid,
+                    sent_at: formed_at + get_upload_allowance(byte_count),
+                    total_bytes,
+                });
+            }
+            let (layer, is_resident) = self.encode_layer(&replica, &changes).await.unzip();
+            let entry = Entry {
+                txid,
+                byte_count,
+                is_resident: is_resident != Some(false),
+                payload: Arc::new(Commit {
+                    timestamp_ms: node.store.get_unix_time_ms(),
+                    durable_slot_count: 0,
+                    entry_count: 1,
+                    layer,
+                    receipts,
+                }),
+            };
+            (replica.driver)
+                .handle_event_if(Event::Submit(entry), || !self.stepped_down.is_cancelled());
+            self.pace_entries(txid, formed_at).await;
         }
     }
 }

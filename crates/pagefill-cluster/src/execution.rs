@@ -1,22 +1,30 @@
 //! Executes a pipeline on this server, and holds its response at the output gate.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use pagefill_format::{Epoch, RequestId, TenantName, Txid};
+use pagefill_format::{RequestId, TenantName, Txid};
 use pagefill_hrana::{Intent, StreamRequest, classify_requests};
 use pagefill_sqlite::{Connection, Workload};
 use pagefill_storage::{ReceiptLookup, StorageError};
 use pagefill_store::Priority;
-use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, timeout},
+};
 
 use crate::{
     ErrorKind, Node, RequestError,
     commit::get_upload_allowance,
+    group::ConfirmationError,
+    idempotency::AttemptGuard,
     job::Job,
     message::{Attempt, Pipeline, Reply, Route},
-    owner::{DURABILITY_TIMEOUT, GateError, Owner},
+    owner::{DURABILITY_TIMEOUT, Owner, SteppedDown},
     replica::Replica,
     request_log::log_slow_request,
     streams::{Baton, report_expired_stream},
@@ -25,7 +33,22 @@ use crate::{
 
 /// A read is run again when the volume or its owner changes under it.
 const MAX_READ_ATTEMPT_COUNT: usize = 4;
+const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(100);
 const BYTES_PER_ADMISSION: usize = 256 << 10;
+
+enum GateError {
+    SteppedDown,
+    Failed(RequestError),
+}
+
+impl From<ConfirmationError> for GateError {
+    fn from(error: ConfirmationError) -> Self {
+        match error {
+            ConfirmationError::NeedsOwner => Self::SteppedDown,
+            ConfirmationError::Storage(error) => Self::Failed(error.into()),
+        }
+    }
+}
 
 fn parse_workload(
     requests: &[u8],
@@ -44,7 +67,7 @@ fn parse_workload(
 }
 
 /// Resumes the pipeline's stream, or checks that there is room for one that it may leave open.
-fn create_owner_job(
+async fn create_owner_job(
     replica: &Arc<Replica>,
     owner: &Arc<Owner>,
     pipeline: &Pipeline,
@@ -56,6 +79,7 @@ fn create_owner_job(
         && workload.intent != Intent::ReadOnly
         && !matches!(workload.requests.last(), Some(StreamRequest::Close))
     {
+        drop(owner.stream_gate.read().await);
         owner.streams.check_capacity()?;
     }
     Ok(Job {
@@ -68,13 +92,16 @@ fn create_owner_job(
     })
 }
 
-/// Fails if a request that did not commit may have read discarded commits. A deposition discards
+/// Fails if a request that did not commit may have read discarded commits. Stepping down discards
 /// those that are not known to be durable. The request can then run again, unless it is in a stream.
 fn check_expiry(owner: &Owner, baton: &Baton, is_expired: bool) -> Result<(), GateError> {
-    match (is_expired || owner.deposed.is_cancelled(), baton.stream) {
+    match (
+        is_expired || owner.stepped_down.is_cancelled(),
+        baton.stream,
+    ) {
         (false, _) => Ok(()),
         (true, Some(_)) => Err(GateError::Failed(report_expired_stream())),
-        (true, None) => Err(GateError::Deposed),
+        (true, None) => Err(GateError::SteppedDown),
     }
 }
 
@@ -85,15 +112,16 @@ async fn wait_for_dependency(
     txid: Txid,
     has_committed: bool,
 ) -> Result<(), GateError> {
-    let timeout = DURABILITY_TIMEOUT + get_upload_allowance(replica.volume.get_change_bytes());
-    let durability = owner.wait_until_durable(txid, timeout);
-    durability.await.unwrap_or_else(|| {
+    let limit = DURABILITY_TIMEOUT + get_upload_allowance(replica.volume.get_change_bytes());
+    let result = timeout(limit, owner.wait_until_durable(txid)).await;
+    let result = result.map(|result| result.map_err(|SteppedDown| GateError::SteppedDown));
+    result.unwrap_or_else(|_| {
         let (kind, consequence) = match has_committed {
             true => (ErrorKind::OutcomeUnknown, "it may still be applied"),
             false => (ErrorKind::Unavailable, "the result depends on it"),
         };
         Err(GateError::Failed(kind.with_message(format!(
-            "the object store has not confirmed a commit in {timeout:.0?}; {consequence}"
+            "txid {txid} has not become durable in {limit:.0?}; {consequence}"
         ))))
     })
 }
@@ -125,7 +153,7 @@ impl Node {
         ])
     }
 
-    /// Returns `None` if nothing was executed because `owner` was deposed.
+    /// Returns `None` if nothing was executed because `owner` has stepped down.
     async fn execute_as_owner(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
@@ -135,18 +163,18 @@ impl Node {
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RequestError> {
         self.check_grant(replica, pipeline.grant)?;
-        let job = create_owner_job(replica, owner, pipeline, request_id)?;
+        let job = create_owner_job(replica, owner, pipeline, request_id).await?;
         let needs_write_lock = job.needs_write_lock();
         if needs_write_lock {
-            match owner.check_write_backlog(&replica.volume).await {
-                Err(_) if owner.deposed.is_cancelled() => return Ok(None),
+            match owner.check_write_backlog(replica).await {
+                Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
                 result => result?,
             }
             // Writers fetch their pages concurrently, and only then queue for the write lock.
             replica.database.prefetch(&job.workload).await;
         }
         let (is_read_only, started_at) = (job.workload.intent == Intent::ReadOnly, Instant::now());
-        let confirm = || owner.confirm_ownership(self, replica);
+        let confirm = || replica.driver.confirm_read(replica);
         let confirm_early = OptionFuture::from(is_read_only.then(confirm));
         let run = async {
             let outcome = match needs_write_lock {
@@ -157,29 +185,31 @@ impl Node {
         };
         let (confirmation, (outcome, executed_at)) = tokio::join!(biased; confirm_early, run);
         let outcome = match outcome {
-            Err(_) if owner.deposed.is_cancelled() => return Ok(None),
+            Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
             outcome => outcome?,
         };
         let has_committed = outcome.has_committed;
         let gate = async {
-            // A commit proves ownership by entering the log. Anything else needs a lease or a probe.
+            // A commit proves ownership by becoming durable. Anything else needs a confirmation.
             if !has_committed {
                 match confirmation {
                     Some(confirmation) => confirmation?,
                     None => confirm().await?,
-                }
+                };
                 check_expiry(owner, &pipeline.baton, outcome.is_expired)?;
             }
             wait_for_dependency(replica, owner, outcome.dependency_txid, has_committed).await
         };
         match gate.await {
             Ok(()) => {}
-            Err(GateError::Deposed) => return Ok(has_committed.then_some(Reply::Interrupted)),
+            Err(GateError::SteppedDown) => return Ok(has_committed.then_some(Reply::Interrupted)),
             Err(GateError::Failed(error)) => return Err(error),
         }
         if let Some((stream_id, connection)) = outcome.stream {
             let timeout = self.options.transaction_idle_timeout;
-            owner.streams.suspend(stream_id, connection, timeout);
+            owner
+                .streams
+                .suspend(stream_id, connection, &outcome.body, timeout);
             owner.stream_opened.notify_one();
         }
         let times = [arrived_at, started_at, executed_at];
@@ -188,7 +218,7 @@ impl Node {
         Ok(Some(Reply::Response { body, route }))
     }
 
-    /// Answers from a state that was the end of the log after the request arrived. No ownership is needed.
+    /// Answers from a state that holds every commit that was revealed before the request arrived. No ownership is needed.
     async fn execute_as_follower(
         &self,
         replica: &Arc<Replica>,
@@ -201,14 +231,18 @@ impl Node {
             (follower.is_owner_needed, follower.last_use) = (true, Instant::now());
         }
         replica.follower_wakeup.notify_one();
-        self.overlap_prefetch(replica, Some(&workload), replica.probe_log())
-            .await?;
-        if replica.is_deleted() {
-            return Ok(None);
-        }
+        let confirmation = replica.driver.confirm_read(replica);
+        let generation = match self
+            .overlap_prefetch(replica, Some(&workload), confirmation)
+            .await
+        {
+            _ if replica.is_deleted() || replica.closing.is_cancelled() => return Ok(None),
+            Ok(generation) => generation,
+            Err(ConfirmationError::NeedsOwner) => return Ok(Some(Reply::NeedsOwner)),
+            Err(ConfirmationError::Storage(error)) => return Err(error.into()),
+        };
         self.check_grant(replica, pipeline.grant)?;
         let (started_at, baton, access) = (Instant::now(), pipeline.baton, pipeline.grant.access);
-        let generation = replica.volume.get_generation();
         let job = Job {
             replica: replica.clone(),
             owner: None,
@@ -222,23 +256,13 @@ impl Node {
             outcome => outcome?,
         };
         let executed_at = Instant::now();
-        if outcome.stream.is_some() {
-            return Ok(Some(Reply::NeedsOwner));
-        }
-        // This server may have become the owner meanwhile, and the request may have read its commits.
-        let owner = replica.get_owner();
-        let is_durable = match owner.filter(|_| outcome.dependency_txid > replica.get_route().txid)
-        {
-            Some(owner) => matches!(
-                owner
-                    .wait_until_durable(outcome.dependency_txid, DURABILITY_TIMEOUT)
-                    .await,
-                Some(Ok(()))
-            ),
-            None => outcome.dependency_txid <= replica.get_route().txid,
-        };
-        if outcome.is_expired || !is_durable || generation != replica.volume.get_generation() {
+        let is_durable = outcome.dependency_txid <= replica.driver.get_durable_txid();
+        if outcome.is_expired || generation != replica.volume.get_generation() {
             return Ok(None);
+        }
+        // Only an owner, the old one or its successor, can settle a commit that is in doubt.
+        if outcome.stream.is_some() || !is_durable {
+            return Ok(Some(Reply::NeedsOwner));
         }
         log_slow_request(
             replica,
@@ -252,7 +276,7 @@ impl Node {
         }))
     }
 
-    /// Runs `step`, a round trip to the log, and meanwhile fetches the pages that `workload` needs.
+    /// Runs `step`, a round trip to the group or the log, and meanwhile fetches the pages that `workload` needs.
     async fn overlap_prefetch<T>(
         &self,
         replica: &Replica,
@@ -282,7 +306,26 @@ impl Node {
                     .is_some_and(|owner| *owner != self.identity)
             })
             .map(Reply::Route)
-            .or_else(|| self.is_draining().then_some(Reply::Refused))
+            .or_else(|| {
+                let is_yielding = self
+                    .find_replica(tenant)
+                    .is_some_and(|replica| replica.driver.is_yielding());
+                (is_yielding || !self.is_ready()).then_some(Reply::Refused)
+            })
+    }
+
+    /// Runs a request that any server may answer, and refuses it if this one turns out to be cut off from the store.
+    pub(crate) async fn run_with_store(
+        &self,
+        request: impl Future<Output = Result<Reply, RequestError>>,
+    ) -> Result<Reply, RequestError> {
+        let mut is_cut_off = self.bucket_lease.is_cut_off.subscribe();
+        let refuse = async {
+            _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off).await;
+            // An owner's group can still confirm a read of local pages.
+            tokio::time::sleep(CUT_OFF_TIMEOUT).await;
+        };
+        tokio::select! { biased; result = request => result, () = refuse => Ok(Reply::Refused) }
     }
 
     pub(crate) async fn handle_read(
@@ -327,6 +370,49 @@ impl Node {
         }
     }
 
+    /// Returns the response of an earlier attempt, or `None` if there was none that had an effect.
+    async fn replay_response(
+        &self,
+        replica: &Replica,
+        owner: &Owner,
+        attempt: &Attempt,
+        guard: &AttemptGuard,
+    ) -> Result<Option<Bytes>, GateError> {
+        let Some(retry) = &attempt.retry else {
+            return Ok(None);
+        };
+        let report_unknown =
+            |cause| GateError::Failed(ErrorKind::OutcomeUnknown.with_message(cause));
+        if let Some(previous) = &guard.previous {
+            let wait = timeout(
+                2 * DURABILITY_TIMEOUT,
+                owner.stepped_down.run_until_cancelled(previous.cancelled()),
+            );
+            wait.await.map_err(|_| {
+                report_unknown("an earlier attempt of the request is still running")
+            })?;
+        }
+        if let Some(body) = owner.streams.find_response(attempt.request_id) {
+            return Ok(Some(body));
+        }
+        let (lookup, txid) = replica
+            .find_receipt(attempt.request_id, retry)
+            .map_err(GateError::Failed)?;
+        // The owner held every earlier epoch's commits when it looked only if it is still the owner.
+        check_expiry(owner, &Baton::default(), false)?;
+        wait_for_dependency(replica, owner, txid, true).await?;
+        match lookup {
+            ReceiptLookup::NotApplied => Ok(None),
+            ReceiptLookup::Applied(Some(body)) => Ok(Some(body)),
+            ReceiptLookup::Applied(None) => Err(report_unknown(
+                "the write was applied, but its response was lost",
+            )),
+            ReceiptLookup::Unknown => Err(report_unknown(
+                "the write's server failed, and it may or may not have been applied",
+            )),
+        }
+    }
+
     pub(crate) async fn handle_execute(
         self: &Arc<Self>,
         tenant: &TenantName,
@@ -339,59 +425,69 @@ impl Node {
                 .filter(|route| route.position.epoch > attempt.epoch)
                 .map_or(Reply::Refused, Reply::Route)
         };
-        let Some((replica, owner)) = self
-            .find_owner(tenant)
-            .filter(|(_, owner)| owner.epoch == attempt.epoch)
-        else {
+        let Some((replica, owner)) = self.find_owner(tenant) else {
             return Ok(redirect());
         };
-        if let Some(min_txid) = attempt.retry_after_txid {
-            // Every earlier epoch is wholly in the head, so the answer is final.
-            let head = replica.log.lock_head();
-            let cause = match head.find_receipt(attempt.request_id, min_txid) {
-                ReceiptLookup::NotApplied => None,
-                ReceiptLookup::Applied(Some(body)) => {
-                    return Ok(Reply::Response {
-                        body,
-                        route: Route::from(&head.state),
-                    });
-                }
-                ReceiptLookup::Applied(None) => {
-                    Some("the write was applied, but its response was lost with its server")
-                }
-                ReceiptLookup::Unknown => {
-                    Some("the write's server failed, and it may or may not have been applied")
-                }
-            };
-            cause.map_or(Ok(()), |cause| {
-                Err(ErrorKind::OutcomeUnknown.with_message(cause))
-            })?;
-        }
-        // An open stream may hold the write lock for which all admitted requests are waiting.
-        // Streams have a limit of their own, and one request each.
-        let _permits = if pipeline.baton.stream.is_some() {
-            replica.request_count.fetch_add(1, Relaxed);
-            None
-        } else {
-            Some(self.admit_request(&replica, pipeline.requests.len())?)
+        let Some(guard) = owner.begin_attempt(&attempt) else {
+            return Ok(redirect());
         };
-        Ok(self
-            .execute_as_owner(&replica, &owner, &pipeline, attempt.request_id, arrived_at)
-            .await?
-            .unwrap_or_else(redirect))
+        let execute = async {
+            match self
+                .replay_response(&replica, &owner, &attempt, &guard)
+                .await
+            {
+                Ok(None) => {}
+                Ok(Some(body)) => {
+                    return Ok(Some(Reply::Response {
+                        body,
+                        route: replica.get_route(),
+                    }));
+                }
+                Err(GateError::SteppedDown) => return Ok(None),
+                Err(GateError::Failed(error)) => return Err(error),
+            }
+            // An open stream may hold the write lock for which all admitted requests are waiting.
+            // Streams have a limit of their own, and one request each.
+            let _permits = if pipeline.baton.stream.is_some() {
+                replica.request_count.fetch_add(1, Relaxed);
+                None
+            } else {
+                Some(self.admit_request(&replica, pipeline.requests.len())?)
+            };
+            self.execute_as_owner(&replica, &owner, &pipeline, attempt.request_id, arrived_at)
+                .await
+        };
+        let result = execute.await;
+        if result
+            .as_ref()
+            .is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown)
+        {
+            // A later attempt must find this one's receipt, if it has one.
+            let (txid, owner) = (owner.commits.lock().last_txid, owner.clone());
+            owner
+                .clone()
+                .spawn(async move { drop((owner.wait_until_durable(txid).await, guard)) });
+        } else if attempt.retry.is_some() {
+            // Until this owner's seal has won, another successor's may, with an earlier attempt in it.
+            let seal = timeout(
+                DURABILITY_TIMEOUT,
+                owner.wait_until_stored(&replica, Txid::ZERO),
+            );
+            if !matches!(seal.await, Ok(Ok(()))) {
+                return Ok(Reply::Interrupted);
+            }
+        }
+        Ok(result?.unwrap_or_else(redirect))
     }
 
     pub(crate) async fn handle_acquire(
         self: &Arc<Self>,
         tenant: &TenantName,
-        min_epoch: Epoch,
         prefetch: Option<Bytes>,
         known_route: Option<Route>,
     ) -> Result<Reply, RequestError> {
         // A lookup may precede the commit that the admitted requests wait for, so it needs no admission.
-        if let Some((replica, owner)) = self.find_owner(tenant)
-            && owner.epoch >= min_epoch
-        {
+        if let Some((replica, _)) = self.find_owner(tenant) {
             return Ok(Reply::Route(replica.get_route()));
         }
         if let Some(reply) = self.find_redirect(tenant, known_route.as_ref()) {
@@ -402,11 +498,13 @@ impl Node {
             replica.follower.lock().last_use = Instant::now();
             let workload = prefetch
                 .as_ref()
-                .filter(|_| replica.get_owner().is_none())
                 .map(|requests| parse_workload(requests, None))
                 .transpose()?;
             let _permits = self.admit_request(&replica, 0)?;
-            let takeover = self.acquire_ownership(&replica, TakeoverCause::Demand { min_epoch });
+            let has_request = workload
+                .as_ref()
+                .is_some_and(|workload| workload.intent != Intent::ReadOnly);
+            let takeover = self.acquire_ownership(&replica, TakeoverCause::Demand { has_request });
             self.overlap_prefetch(&replica, workload.as_ref(), takeover)
                 .await
         };

@@ -5,7 +5,8 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::{Epoch, LogRecord, NodeIdentity, TenantName, envelope::Envelope};
+use pagefill_format::{LogRecord, NodeIdentity, TenantName, envelope::Envelope};
+use pagefill_protocol::Event;
 use pagefill_storage::StorageError;
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -20,6 +21,7 @@ use crate::{
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
 /// With no write waiting, a standby tolerates this much silence, as reads are answered meanwhile.
 const IDLE_FAILURE_SILENCE: Duration = Duration::from_millis(1500);
 /// With no write waiting, a takeover leaves the store to the first reads for up to twice this.
@@ -36,7 +38,7 @@ pub(crate) struct FollowerState {
     /// Set by a request that this replica answered without an owner.
     pub is_owner_needed: bool,
     pub last_use: Instant,
-    deposed_at: Option<Instant>,
+    stepped_down_at: Option<Instant>,
     /// The owner's last update, without its records, and when it came.
     update: Option<(Update, Instant)>,
     is_ready: bool,
@@ -48,25 +50,26 @@ impl FollowerState {
             has_caught_up: false,
             is_owner_needed: false,
             last_use: Instant::now(),
-            deposed_at: None,
+            stepped_down_at: None,
             update: None,
             is_ready: false,
         }
     }
 
-    pub fn record_deposition(&mut self) {
+    pub fn record_step_down(&mut self) {
         *self = Self {
-            deposed_at: Some(Instant::now()),
+            stepped_down_at: Some(Instant::now()),
             ..Self::new()
         };
     }
 
-    pub fn was_deposed_within(&self, age: Duration) -> bool {
-        self.deposed_at.is_some_and(|time| time.elapsed() < age)
+    pub fn has_stepped_down_within(&self, age: Duration) -> bool {
+        self.stepped_down_at
+            .is_some_and(|time| time.elapsed() < age)
     }
 
     fn may_regain_ownership(&self) -> bool {
-        self.was_deposed_within(RETURN_PERIOD)
+        self.has_stepped_down_within(RETURN_PERIOD)
     }
 
     fn test_update(&self, test: impl FnOnce(&Update) -> bool) -> bool {
@@ -170,22 +173,18 @@ impl Node {
         tenant: &TenantName,
         mut update: Update,
     ) -> Result<Reply, RequestError> {
-        if self.is_draining() {
+        if !self.is_ready() {
             return Ok(Reply::Refused);
         }
         self.learn_route(tenant, update.route.clone());
         // An idle owner that missed its succession would otherwise never act as the standby.
-        if let Some(sealed_epoch) = update.route.position.epoch.checked_sub(1) {
-            self.retire_epoch(tenant, sealed_epoch);
-        }
-        let replica = self.open_replica(tenant, Priority::Commit).await?;
-        // An owner from before this server's own epoch has nothing to tell it.
-        if replica
-            .get_owner()
-            .is_some_and(|owner| owner.epoch > update.route.position.epoch)
-        {
+        let (driver, epoch) = (self.get_driver(tenant), update.route.position.epoch);
+        driver.handle_event(Event::EpochBegun(epoch));
+        let status = driver.get_status();
+        if status.epoch > epoch || status.has_promised {
             return Ok(Reply::Refused);
         }
+        let replica = self.open_replica(tenant, Priority::Commit).await?;
         let is_completeness_known = replica
             .follower
             .lock()
@@ -211,11 +210,11 @@ impl Node {
             replica.probe_window.store(
                 missing_count
                     .saturating_add(update.in_flight_count.saturating_mul(2))
-                    .saturating_add(2),
+                    .saturating_add(1),
                 Relaxed,
             );
         }
-        if needs_bucket || update.is_owner_stalled {
+        if needs_bucket {
             replica.follower_wakeup.notify_one();
         }
         let mut follower = replica.follower.lock();
@@ -256,11 +255,6 @@ impl Node {
         owner: &NodeIdentity,
         is_owner_needed: bool,
     ) -> Option<TakeoverCause> {
-        let epoch = replica.log.get_position().epoch;
-        // A takeover that has begun must finish, as the owner gets no more leases.
-        if self.leases.is_retired(&replica.tenant, epoch) {
-            return Some(TakeoverCause::Succession { epoch });
-        }
         let last_update_at = replica
             .follower
             .lock()
@@ -279,25 +273,7 @@ impl Node {
                 .is_none()
         {
             let has_failed = self.confirm_owner_failure(replica, owner).await;
-            return has_failed.then_some(TakeoverCause::Demand {
-                min_epoch: Epoch::ZERO,
-            });
-        }
-        // An owner that cannot reach the bucket is replaced only if this server can, and it still cannot a while later.
-        let is_stalled = || {
-            replica
-                .follower
-                .lock()
-                .test_update(|update| update.is_owner_stalled)
-        };
-        if is_stalled()
-            && matches!(
-                timeout(CHECK_INTERVAL, replica.probe_log()).await,
-                Ok(Ok(()))
-            )
-        {
-            sleep(2 * HEARTBEAT_INTERVAL).await;
-            return is_stalled().then_some(TakeoverCause::Succession { epoch });
+            return has_failed.then_some(TakeoverCause::Demand { has_request: false });
         }
         None
     }
@@ -305,7 +281,7 @@ impl Node {
     /// Follows the log, stands by or takes over as the log's ownership calls for, and closes an unused replica.
     pub(crate) async fn run_follower(self: Arc<Self>, replica: Arc<Replica>) {
         let mut upkeep = None;
-        let mut last_probe = Instant::now();
+        let (mut last_probe, mut retry_delay) = (Instant::now(), CHECK_INTERVAL);
         loop {
             _ = timeout_at(
                 self.get_next_tick(CHECK_INTERVAL),
@@ -314,7 +290,7 @@ impl Node {
             .await;
             while replica.get_owner().is_some() {
                 upkeep = None;
-                // A deposition sends this.
+                // Stepping down sends this.
                 replica.follower_wakeup.notified().await;
             }
             let result = replica.follow_bucket(&mut last_probe).await;
@@ -329,9 +305,8 @@ impl Node {
                     is_idle && !is_standby && route.get_owner() != Some(&self.identity),
                 )
             };
-            if replica.is_deleted() || (is_unused && result.is_ok()) {
-                let node = self.clone();
-                return drop(self.spawn(async move { node.close_replica(&replica, false).await }));
+            if replica.is_deleted() || is_unused {
+                return self.spawn_closure(replica);
             }
             upkeep = is_standby.then(|| {
                 upkeep.take().unwrap_or_else(|| {
@@ -342,20 +317,22 @@ impl Node {
                 Some(owner) if is_standby => {
                     self.watch_owner(&replica, owner, is_owner_needed).await
                 }
-                owner => (is_owner_needed || owner == Some(&self.identity)).then_some(
-                    TakeoverCause::Demand {
-                        min_epoch: Epoch::ZERO,
-                    },
-                ),
+                owner => (is_owner_needed || owner == Some(&self.identity))
+                    .then_some(TakeoverCause::Demand { has_request: false }),
             };
-            let result = match cause.filter(|_| result.is_ok() && !self.is_draining()) {
+            let result = match cause.filter(|_| result.is_ok() && self.is_ready()) {
                 Some(cause) => self.acquire_ownership(&replica, cause).await.map(drop),
                 None => result,
             };
-            if let Err(error) = result {
-                tracing::warn!(tenant = %replica.tenant, %error, "cannot follow the log");
-                sleep(CHECK_INTERVAL).await;
-            }
+            retry_delay = match result {
+                Ok(()) => CHECK_INTERVAL,
+                Err(error) => {
+                    tracing::warn!(tenant = %replica.tenant, %error, "cannot follow the log");
+                    // Thousands of replicas may have failed together, because they were too many for the store.
+                    sleep(retry_delay.mul_f64(0.5 + fastrand::f64())).await;
+                    MAX_RETRY_DELAY.min(2 * retry_delay)
+                }
+            };
         }
     }
 }

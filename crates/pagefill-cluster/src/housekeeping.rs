@@ -65,7 +65,8 @@ impl Node {
         let mut incoming = self.incoming_tenants.lock().clone();
         let mut load = Load {
             is_draining: self.is_draining(),
-            has_store_access: self.leases.has_long_lease(),
+            has_store_access: self.bucket_lease.is_live(),
+            is_cut_off: self.is_cut_off(),
             available_bytes: BackgroundLimits::measure_fill_space(&self.options.data_dir),
             ..Load::default()
         };
@@ -106,7 +107,8 @@ impl Node {
         let is_running = measured_at.is_none_or(|time| time.elapsed() <= MAX_LOAD_AGE);
         is_running.then(|| Load {
             is_draining: self.is_draining(),
-            has_store_access: self.leases.has_long_lease(),
+            has_store_access: self.bucket_lease.is_live(),
+            is_cut_off: self.is_cut_off(),
             ..load
         })
     }

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::{ErrorKind, Node, RequestError, owner::Owner, replica::Replica, streams::Baton};
 
-const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
+pub(crate) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
 /// After this many writers the write lock is released, for those that wait for it elsewhere.
 const MAX_WRITER_BATCH_LENGTH: usize = 64;
 
@@ -74,10 +74,14 @@ impl Job {
             write_guard.take(),
         );
         let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
-        let stream_id = session.has_stream_state().then(RequestId::generate);
+        let stream_id = session.has_stream_state().then(|| {
+            self.owner
+                .as_ref()
+                .map_or_else(RequestId::generate, |(_, id)| *id)
+        });
         let baton = (!session.is_closed()).then(|| Baton {
             counters: session.get_counters(),
-            stream: (self.owner.as_ref().map(|(owner, _)| owner.epoch)).zip(stream_id),
+            stream: (self.owner.as_ref().map(|(owner, _)| owner.get_epoch())).zip(stream_id),
         });
         let response = PipelineResponse {
             baton: baton.as_ref().map(Baton::encode),
@@ -145,8 +149,8 @@ impl Owner {
             let error = tokio::select! {
                 biased;
                 outcome = &mut outcome => return outcome.map_err(report_panic)?,
-                () = self.deposed.cancelled() => {
-                    ErrorKind::Unavailable.with_message("the owner was deposed")
+                () = self.stepped_down.cancelled() => {
+                    ErrorKind::Unavailable.with_message("the owner has stepped down")
                 }
                 write_guard = self.write_access.lock() => match write_guard {
                     Ok(write_guard) => {

@@ -1,161 +1,202 @@
-//! Read leases, which let an owner answer without asking the bucket.
+//! The bucket lease, under which a server votes in its replica groups.
 //!
-//! A lease has two parts. The *long* one covers the whole server, and lasts while its revocation
-//! listing is recent. The *short* one is granted for one tenant by its standby. So the standby can
-//! succeed the owner after `SHORT_LEASE`, and any other server after `LONG_LEASE`.
+//! A server lists its notices in the bucket, and the lease lasts while that listing is recent. So a
+//! successor that cannot reach a member writes a revocation there, and waits for the lease to end.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
-
-use pagefill_format::{Epoch, Ownership, TenantName};
-use pagefill_store::{Priority, StoreError};
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
-
-use crate::{
-    Node,
-    message::{Reply, TenantRequest},
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
 };
 
-pub(crate) const SHORT_LEASE: Duration = Duration::from_millis(45);
-const LONG_LEASE: Duration = Duration::from_secs(2);
-const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(800);
-/// Whoever waits for a lease to end waits this much longer, which bounds the tolerated difference in clock rates.
-const CLOCK_RATE_MARGIN: f64 = 1.1;
-const RETRY_DELAY: Duration = Duration::from_millis(200);
+use futures::future::join_all;
+use pagefill_format::{Epoch, TenantName};
+use pagefill_protocol::{BUCKET_LEASE, Event, MemberId, Now, READ_LEASE};
+use pagefill_storage::Notice;
+use pagefill_store::{Priority, StoreError};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
-#[derive(Clone, Copy, Default)]
-struct TenantLeases {
-    /// This incarnation neither grants nor activates an earlier epoch. It only ever increases.
-    min_epoch: Epoch,
-    last_grant: Option<Instant>,
+use crate::{Node, failure_detector::Liveness, peers::FAILURE_SILENCE};
+
+const NOTICE_POLL_INTERVAL: Duration = Duration::from_millis(800);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The other clocks may gain this much on the monotonic one, which a read lease's margin covers.
+const MAX_CLOCK_GAIN: Duration = Duration::from_millis(2);
+/// A server is cut off from the store once peers have had access in this many checks in a row, and it has not.
+const CUT_OFF_CHECK_COUNT: u32 = 3;
+const CUT_OFF_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const SAMPLED_PEER_COUNT: usize = 3;
+
+fn read_boot_clock() -> Duration {
+    let mut time = libc::timespec {
+        tv_sec: 0,
+        tv_nsec: 0,
+    };
+    // SAFETY: `time` is a valid `timespec` that outlives the call.
+    unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// The monotonic clock stops while a host is suspended or a virtual machine is paused. These do not.
+#[derive(Clone, Copy)]
+struct ClockReading {
+    monotonic: std::time::Instant,
+    boot: Duration,
+    wall: SystemTime,
+}
+
+impl ClockReading {
+    fn take() -> Self {
+        Self {
+            monotonic: std::time::Instant::now(),
+            boot: read_boot_clock(),
+            wall: SystemTime::now(),
+        }
+    }
+
+    fn has_monotonic_clock_stopped(&self) -> bool {
+        let wall_elapsed = self.wall.elapsed().unwrap_or_default();
+        let elapsed = wall_elapsed.max(read_boot_clock().saturating_sub(self.boot));
+        // It is read last here and first above, so a pause of this thread only adds to it.
+        elapsed > self.monotonic.elapsed() + MAX_CLOCK_GAIN
+    }
 }
 
 #[derive(Default)]
-pub(crate) struct LeaseTable {
-    tenants: Mutex<HashMap<TenantName, TenantLeases>>,
-    long_lease_end: Mutex<Option<Instant>>,
+pub(crate) struct BucketLease {
+    /// When the last successful listing was sent.
+    start: Mutex<Option<(Instant, ClockReading)>>,
+    /// Whether this server lacks the store while others have it. It then leaves tenants to them.
+    pub is_cut_off: watch::Sender<bool>,
 }
 
-impl LeaseTable {
-    fn get_leases(&self, tenant: &TenantName) -> TenantLeases {
-        self.tenants.lock().get(tenant).copied().unwrap_or_default()
+impl BucketLease {
+    pub fn is_live(&self) -> bool {
+        let start = *self.start.lock();
+        start.is_some_and(|(time, clocks)| {
+            time.elapsed() < BUCKET_LEASE && !clocks.has_monotonic_clock_stopped()
+        })
     }
-
-    pub fn is_retired(&self, tenant: &TenantName, epoch: Epoch) -> bool {
-        epoch < self.get_leases(tenant).min_epoch
-    }
-
-    pub fn grant_short_lease(&self, tenant: &TenantName, epoch: Epoch) -> bool {
-        let mut tenants = self.tenants.lock();
-        let leases = tenants.entry(tenant.clone()).or_default();
-        let is_granted = epoch >= leases.min_epoch;
-        if is_granted {
-            leases.last_grant = Some(Instant::now());
-        }
-        is_granted
-    }
-
-    pub fn has_long_lease(&self) -> bool {
-        self.long_lease_end
-            .lock()
-            .is_some_and(|end| Instant::now() < end)
-    }
-}
-
-fn format_notice_prefix(incarnation: u64) -> String {
-    format!("revocations/{incarnation:016x}/")
 }
 
 impl Node {
-    /// Gives up `epoch` and all earlier ones for good, as their owner and as their standby.
-    pub(crate) fn retire_epoch(&self, tenant: &TenantName, epoch: Epoch) {
-        {
-            let mut tenants = self.leases.tenants.lock();
-            let leases = tenants.entry(tenant.clone()).or_default();
-            leases.min_epoch = leases.min_epoch.max(epoch.next());
-        }
-        if let Some(replica) = self.find_replica(tenant) {
-            replica.depose(epoch);
+    pub(crate) fn read_clock(&self) -> Now {
+        Now {
+            // Read first, so that a pause in between cannot make an expired lease look live.
+            time: self.started_at.elapsed(),
+            has_bucket_lease: self.bucket_lease.is_live(),
         }
     }
 
-    /// Returns once `previous`, the ownership of `epoch`, can no longer hold a lease.
-    /// This server has retired `epoch`.
-    pub(crate) async fn settle_lease(
-        self: &Arc<Self>,
-        tenant: &TenantName,
-        epoch: Epoch,
-        previous: &Ownership,
-    ) {
-        if previous.owner == self.identity {
-            return;
-        }
-        let (node, owner, request) = (
-            self.clone(),
-            previous.owner.clone(),
-            TenantRequest::RetireEpoch { epoch }.address(tenant),
-        );
-        let retirement = self.spawn(async move {
-            matches!(node.peers.call_live(&owner, request).await, Ok(Reply::Done))
-        });
-        if previous.standby.as_ref() == Some(&self.identity) {
-            if let Some(last_grant) = self.leases.get_leases(tenant).last_grant {
-                sleep_until(last_grant + SHORT_LEASE.mul_f64(CLOCK_RATE_MARGIN)).await;
-            }
-            return;
-        }
-        let revoke = async {
-            let key = format!(
-                "{}{tenant},{epoch}",
-                format_notice_prefix(previous.owner.incarnation)
-            );
-            while let Err(error) = self
-                .store
-                .put(&key, Default::default(), Priority::Commit)
-                .await
-            {
-                tracing::warn!(%tenant, %error, "cannot revoke the previous owner's lease");
-                sleep(RETRY_DELAY).await;
-            }
-            sleep(LONG_LEASE.mul_f64(CLOCK_RATE_MARGIN)).await;
-        };
-        tokio::select! {
-            biased;
-            Ok(Some(true)) = retirement => {}
-            () = revoke => {}
-        }
+    pub(crate) fn is_cut_off(&self) -> bool {
+        *self.bucket_lease.is_cut_off.borrow()
     }
 
-    pub(crate) async fn renew_long_lease(&self) -> Result<(), StoreError> {
-        let (prefix, sent_at) = (
-            format_notice_prefix(self.identity.incarnation),
-            Instant::now(),
-        );
-        let keys: Vec<_> = self
+    /// Returns once a revocation of the part of `member` in `epoch` is in the bucket.
+    pub(crate) async fn revoke_member(&self, tenant: &TenantName, epoch: Epoch, member: MemberId) {
+        let key = Notice::Revocation(tenant.clone(), epoch).format_key(member.0);
+        while let Err(error) = self
             .store
-            .list(&prefix, Priority::Commit)
-            .await?
-            .into_iter()
-            .map(|entry| entry.key)
-            .collect();
-        let parse_notice = |key: &String| {
-            let (tenant, epoch) = key.strip_prefix(&prefix)?.split_once(',')?;
-            Some((tenant.parse().ok()?, epoch.parse().ok()?))
-        };
-        keys.iter()
-            .filter_map(parse_notice)
-            .for_each(|(tenant, epoch)| self.retire_epoch(&tenant, epoch));
-        *self.leases.long_lease_end.lock() = Some(sent_at + LONG_LEASE);
-        self.store.delete(&keys, Priority::Commit).await
+            .put(&key, Default::default(), Priority::Commit)
+            .await
+        {
+            tracing::warn!(%tenant, %epoch, %error, "cannot revoke a member's lease");
+            sleep(RETRY_DELAY).await;
+        }
     }
 
-    pub(crate) async fn run_long_lease(self: Arc<Self>) {
-        loop {
-            let next_poll = Instant::now() + REVOCATION_POLL_INTERVAL;
-            if let Err(error) = self.renew_long_lease().await {
-                tracing::warn!(%error, "cannot renew the read lease; reads ask the bucket instead");
-            }
-            sleep_until(next_poll).await;
+    /// Ships the tenant's commits, and then deletes `key`, which tells the requester.
+    async fn answer_shipping_request(self: Arc<Self>, tenant: TenantName, key: String) {
+        if let Some((replica, owner)) = self.find_owner(&tenant)
+            && let Ok(Ok(())) = timeout(BUCKET_LEASE, owner.ship_commits(&replica)).await
+        {
+            _ = self.store.delete(&[key], Priority::Commit).await;
         }
+    }
+
+    pub(crate) async fn renew_bucket_lease(self: &Arc<Self>) -> Result<(), StoreError> {
+        let (incarnation, start) = (
+            self.identity.incarnation,
+            (Instant::now(), ClockReading::take()),
+        );
+        let mut finished_keys = Vec::new();
+        for entry in self
+            .store
+            .list(&Notice::format_prefix(incarnation), Priority::Commit)
+            .await?
+        {
+            match Notice::parse_key(&entry.key) {
+                Some(Notice::Revocation(tenant, epoch)) => {
+                    self.get_driver(&tenant).handle_event(Event::Revoked(epoch))
+                }
+                Some(Notice::Shipping {
+                    tenant,
+                    expires_at_ms,
+                    ..
+                }) if self.store.get_unix_time_ms() < expires_at_ms => {
+                    self.spawn(self.clone().answer_shipping_request(tenant, entry.key));
+                    continue;
+                }
+                _ => {}
+            }
+            finished_keys.push(entry.key);
+        }
+        let previous = *self.bucket_lease.start.lock();
+        if previous.is_some_and(|(_, clocks)| clocks.has_monotonic_clock_stopped()) {
+            // A read lease from before the stop must end too.
+            sleep(READ_LEASE).await;
+        }
+        *self.bucket_lease.start.lock() = Some(start);
+        (self.bucket_lease.is_cut_off).send_if_modified(std::mem::take);
+        if !finished_keys.is_empty() {
+            let store = self.store.clone();
+            self.spawn(async move { store.delete(&finished_keys, Priority::Commit).await });
+        }
+        Ok(())
+    }
+
+    async fn has_peer_with_store_access(&self) -> bool {
+        let mut peers = self.sample_peers(usize::MAX);
+        peers.sort_by_cached_key(|peer| self.peers.get_liveness(peer) == Liveness::Dead);
+        let probes = (peers.iter().take(SAMPLED_PEER_COUNT))
+            .map(|peer| self.peers.probe(peer, FAILURE_SILENCE));
+        join_all(probes)
+            .await
+            .iter()
+            .flatten()
+            .any(|load| load.has_store_access)
+    }
+
+    async fn detect_cut_off(&self) {
+        let mut check_count = 0;
+        loop {
+            sleep_until(self.get_next_tick(CUT_OFF_CHECK_INTERVAL)).await;
+            let is_alone = !self.bucket_lease.is_live()
+                && self.has_peer_with_store_access().await
+                && !self.bucket_lease.is_live();
+            check_count = if is_alone { check_count + 1 } else { 0 };
+            let is_cut_off = check_count >= CUT_OFF_CHECK_COUNT;
+            if self.bucket_lease.is_cut_off.send_replace(is_cut_off) != is_cut_off && is_cut_off {
+                tracing::error!(
+                    "other servers reach the object store and this one does not; giving up its tenants"
+                );
+            }
+        }
+    }
+
+    pub(crate) async fn run_bucket_lease(self: Arc<Self>) {
+        let renew = async {
+            loop {
+                let next_poll = Instant::now() + NOTICE_POLL_INTERVAL;
+                if let Err(error) = self.renew_bucket_lease().await {
+                    tracing::warn!(%error, "cannot renew the bucket lease");
+                }
+                sleep_until(next_poll).await;
+            }
+        };
+        tokio::join!(biased; renew, self.detect_cut_off());
     }
 }

@@ -1,8 +1,9 @@
 //! A server's part in the cluster.
 //!
 //! Any server accepts any request and routes it (`router`) to the tenant's owner, or to a follower
-//! when the owner does not answer. The bucket decides who owns a tenant (`takeover`), so failure
-//! detection (`peers`) affects only speed. `docs/guarantees.md` states the protocol.
+//! when the owner does not answer. The tenant's replica group (`group`) and the bucket decide who
+//! may answer and commit, so failure detection (`peers`) and `takeover` affect only speed.
+//! `docs/guarantees.md` states the protocol.
 
 mod admin;
 mod collection;
@@ -12,8 +13,11 @@ mod execution;
 mod failure_detector;
 mod follower;
 mod grant;
+mod group;
+mod group_change;
 mod group_selection;
 mod housekeeping;
+mod idempotency;
 mod job;
 mod keys;
 mod leases;
@@ -34,11 +38,13 @@ mod request_log;
 mod router;
 mod routes;
 mod settings;
+mod shipping;
 mod status;
 mod streams;
 mod takeover;
 mod tcp;
 mod version;
+mod wal;
 mod wire;
 
 pub use error::{ErrorKind, RequestError};

@@ -2,17 +2,26 @@
 
 use bytes::Bytes;
 use pagefill_format::{
-    Epoch, LogState, NodeIdentity, Ownership, Position, RequestId, TenantName, Txid,
+    Durability, Epoch, LogState, NodeIdentity, Ownership, Position, RequestId, TenantName, Txid,
 };
+use pagefill_protocol::{MemberId, Tail};
 use pagefill_volume::HotPageBatch;
 use serde::{Deserialize, Serialize};
 
-use crate::{Failover, Grant, Lane, RequestError, TenantStatus, placement::Load, streams::Baton};
+use crate::{
+    Failover, Grant, RequestError, TenantStatus,
+    group::{GroupReply, GroupRequest, Payload},
+    placement::Load,
+    streams::Baton,
+};
 
 /// Who owned a tenant at a durable position of its log. It is a hint, and may be out of date.
+///
+/// A successor that executes writes before its seal has won has the last slot of the epoch that it ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Route {
     pub position: Position,
+    /// A durable transaction.
     pub txid: Txid,
     pub ownership: Option<Ownership>,
 }
@@ -53,6 +62,7 @@ pub enum Operation {
     Gc,
     PauseFill,
     ResumeFill,
+    SetDurability(Durability),
 }
 
 /// A client's pipeline.
@@ -69,8 +79,17 @@ pub(crate) struct Pipeline {
 pub(crate) struct Attempt {
     pub epoch: Epoch,
     pub request_id: RequestId,
-    /// Set when an attempt in an earlier epoch may have been executed: a durable txid before the first.
-    pub retry_after_txid: Option<Txid>,
+    /// How many earlier attempts may have been executed.
+    pub number: u32,
+    /// Set unless `number` is 0.
+    pub retry: Option<Retry>,
+}
+
+/// What the router knew when it sent the first attempt that may have been executed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Retry {
+    pub first_epoch: Epoch,
+    pub durable_txid: Txid,
 }
 
 /// What an owner tells its standby.
@@ -85,8 +104,6 @@ pub(crate) struct Update {
     /// The standby is to become the owner, and so fills its whole file.
     pub is_move_planned: bool,
     pub is_owner_complete: bool,
-    /// The owner cannot reach the bucket.
-    pub is_owner_stalled: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -107,35 +124,31 @@ pub(crate) enum TenantRequest {
         pipeline: Pipeline,
         attempt: Attempt,
     },
-    /// Asks for a route to a live owner of at least `min_epoch`, taking over if there is none.
+    /// Asks for a route to a live owner, and takes over if there is none.
     /// The pages that `prefetch` needs are fetched meanwhile.
     Acquire {
-        min_epoch: Epoch,
         prefetch: Option<Bytes>,
         known_route: Option<Route>,
     },
-    /// The owner of `epoch` asks its standby to succeed it.
+    /// The owner of `epoch` asks the receiver to succeed it.
     TakeOver {
         epoch: Epoch,
     },
-    GrantLease {
+    /// Like `Acquire`, and gives up the commits that no member of a replicated epoch supplies.
+    AcceptDataLoss,
+    Group(MemberId, GroupRequest),
+    /// Asks for the entries that `member`, an earlier process of the receiver, logged in `epoch`.
+    Donate {
         epoch: Epoch,
-    },
-    /// The reply confirms that the receiver will never use a lease of `epoch` or an earlier one.
-    RetireEpoch {
-        epoch: Epoch,
+        member: MemberId,
     },
     Follow(Update),
     AnnounceRoute(Route),
     CountLocalPages,
     GetStatus,
     Operate(Operation),
-    /// Only the owner of `epoch` executes this, so a late message cannot delete a later tenant of that name.
-    Delete {
-        epoch: Epoch,
-        /// The epoch of the earliest attempt that may have been executed.
-        first_attempt_epoch: Epoch,
-    },
+    /// It is valid in one epoch, so a late message cannot delete a later tenant of that name.
+    Delete(Attempt),
     GetRoute,
 }
 
@@ -146,6 +159,8 @@ pub(crate) enum Request {
     DescribeNode,
     ListOwnedTenants,
     Drain,
+    /// Asks the receiver to take a draining server out of the groups that it owns.
+    ReplacePeer(NodeIdentity),
     Tenant(TenantName, Box<TenantRequest>),
     /// Asks for the routes of the tenants that the receiver owns.
     ListRoutes,
@@ -157,21 +172,10 @@ impl TenantRequest {
     }
 }
 
-impl Request {
-    pub fn get_lane(&self) -> Lane {
-        match self {
-            Self::Tenant(_, request) if matches!(**request, TenantRequest::GrantLease { .. }) => {
-                Lane::Control
-            }
-            _ => Lane::Data,
-        }
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Done,
-    /// The receiver does not do this: it is draining, does not own the tenant, or grants no lease.
+    /// The receiver does not do this: it is draining, lacks the store, or does not own the tenant.
     Refused,
     Failed(RequestError),
     /// The JSON encoding of a pipeline response.
@@ -181,10 +185,12 @@ pub(crate) enum Reply {
     },
     /// Nothing was executed.
     Route(Route),
-    /// The owner was deposed after it submitted the request's commit, which may be in the log.
+    /// The owner stepped down after it submitted the request's commit, which may be in the log.
     Interrupted,
-    /// The read left stream state, which only an owner keeps.
+    /// The read left stream state, or depends on a commit that is not known to be durable.
     NeedsOwner,
+    Group(GroupReply),
+    Donation(Tail<Payload>),
     Standby(StandbyReport),
     PageCount(u64),
     Tenants(Vec<TenantStatus>),

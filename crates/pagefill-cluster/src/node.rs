@@ -1,7 +1,7 @@
 //! The server: its shared state, its life cycle, and the dispatch of peer requests.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     fs::File,
     panic::AssertUnwindSafe,
     path::PathBuf,
@@ -24,8 +24,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     ErrorKind, Failover, KeySource, NodeOptions, RequestError, Transport, VersionError,
+    group::GroupDriver,
     keys::KeyRing,
-    leases::LeaseTable,
+    leases::BucketLease,
     message::{Reply, Request, TenantRequest},
     owner::Owner,
     peers::Peers,
@@ -36,6 +37,7 @@ use crate::{
     routes::RouteTable,
     takeover::TakeoverCause,
     tcp::{TcpTransport, bind_listener},
+    wal::WriteAheadLog,
     wire::Message,
 };
 
@@ -84,7 +86,9 @@ pub struct Node {
     pub(crate) members: watch::Sender<Arc<[NodeIdentity]>>,
     pub(crate) settings: watch::Sender<ClusterSettings>,
     pub(crate) routes: RouteTable,
-    pub(crate) leases: LeaseTable,
+    pub(crate) bucket_lease: BucketLease,
+    pub(crate) wal: WriteAheadLog,
+    pub(crate) drivers: Mutex<HashMap<TenantName, Arc<GroupDriver>>>,
     pub(crate) replicas: Mutex<BTreeMap<TenantName, Arc<Replica>>>,
     pub(crate) directory_locks: Mutex<BTreeMap<TenantName, Weak<tokio::sync::Mutex<()>>>>,
     /// What pings report, and when it was measured.
@@ -104,7 +108,7 @@ pub struct Node {
     pub(crate) joined: CancellationToken,
     pub(crate) draining: CancellationToken,
     pub(crate) stopping: CancellationToken,
-    started_at: Instant,
+    pub(crate) started_at: Instant,
     _data_directory_lock: File,
 }
 
@@ -199,7 +203,9 @@ impl Node {
             store,
             settings: Default::default(),
             routes: RouteTable::default(),
-            leases: LeaseTable::default(),
+            bucket_lease: BucketLease::default(),
+            wal: WriteAheadLog::default(),
+            drivers: Mutex::default(),
             replicas: Mutex::default(),
             directory_locks: Mutex::default(),
             load: Mutex::default(),
@@ -229,8 +235,9 @@ impl Node {
         );
         check?;
         let register = async {
-            tokio::try_join!(biased; self.register(), self.renew_long_lease().err_into())?;
-            Ok(self.join_settings().await?)
+            tokio::try_join!(biased; self.register(), self.renew_bucket_lease().err_into())?;
+            // A duplicate of this server must be refused before it replaces the log's mark.
+            tokio::try_join!(biased; self.join_settings().err_into(), self.open_write_ahead_log().err_into()).map(drop)
         };
         if let Err(error) = register.await {
             self.deregister().await;
@@ -239,7 +246,7 @@ impl Node {
         }
         self.update_load();
         self.joined.cancel();
-        self.spawn(self.clone().run_long_lease());
+        self.spawn(self.clone().run_bucket_lease());
         self.spawn(self.clone().run_membership());
         self.spawn(self.clone().run_route_sweeps());
         self.spawn(self.clone().run_load_measurement());
@@ -268,7 +275,7 @@ impl Node {
     }
 
     pub fn is_ready(&self) -> bool {
-        !self.is_draining()
+        !self.is_draining() && !self.is_cut_off()
     }
 
     pub(crate) fn is_draining(&self) -> bool {
@@ -334,6 +341,7 @@ impl Node {
     async fn handle_request(self: &Arc<Self>, request: Request) -> Result<Reply, RequestError> {
         match request {
             Request::Drain => self.drain().await?,
+            Request::ReplacePeer(peer) => self.replace_peer(&peer).await,
             Request::Relay(peer, tenant, request) => {
                 return Ok(self.peers.relay(&peer, request.address(&tenant)).await);
             }
@@ -370,19 +378,23 @@ impl Node {
             TenantRequest::Read {
                 pipeline,
                 known_route,
-            } => self.handle_read(tenant, pipeline, known_route).await?,
+            } => {
+                self.run_with_store(self.handle_read(tenant, pipeline, known_route))
+                    .await?
+            }
             TenantRequest::Execute { pipeline, attempt } => {
                 self.handle_execute(tenant, pipeline, attempt).await?
             }
             TenantRequest::Acquire {
-                min_epoch,
                 prefetch,
                 known_route,
             } => {
-                self.handle_acquire(tenant, min_epoch, prefetch, known_route)
+                self.run_with_store(self.handle_acquire(tenant, prefetch, known_route))
                     .await?
             }
-            TenantRequest::TakeOver { .. } if self.is_draining() => Reply::Refused,
+            TenantRequest::TakeOver { .. } | TenantRequest::AcceptDataLoss if !self.is_ready() => {
+                Reply::Refused
+            }
             TenantRequest::TakeOver { epoch } => {
                 let replica = self.open_replica(tenant, Priority::Urgent).await?;
                 Reply::Route(
@@ -390,13 +402,18 @@ impl Node {
                         .await?,
                 )
             }
-            TenantRequest::GrantLease { epoch } if self.leases.grant_short_lease(tenant, epoch) => {
-                Reply::Done
+            TenantRequest::AcceptDataLoss => {
+                let replica = self.open_replica(tenant, Priority::Urgent).await?;
+                Reply::Route(self.acquire_with_loss(&replica).await?)
             }
-            TenantRequest::GrantLease { .. } => Reply::Refused,
-            TenantRequest::RetireEpoch { epoch } => {
-                self.retire_epoch(tenant, epoch);
-                Reply::Done
+            TenantRequest::Group(sender, request) => Reply::Group(
+                self.get_driver(tenant)
+                    .answer_request(sender, request)
+                    .await,
+            ),
+            TenantRequest::Donate { epoch, member } => {
+                (self.wal.donate_entries(tenant, epoch, member.0))
+                    .map_or(Reply::Refused, Reply::Donation)
             }
             TenantRequest::Follow(update) => self.apply_update(tenant, update).await?,
             TenantRequest::AnnounceRoute(route) => {
@@ -418,13 +435,7 @@ impl Node {
                 None => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
             },
             TenantRequest::Operate(operation) => self.perform_operation(tenant, operation).await?,
-            TenantRequest::Delete {
-                epoch,
-                first_attempt_epoch,
-            } => {
-                self.perform_deletion(tenant, epoch, first_attempt_epoch)
-                    .await?
-            }
+            TenantRequest::Delete(attempt) => self.perform_deletion(tenant, attempt).await?,
         })
     }
 }

@@ -20,6 +20,8 @@ pub enum Mechanism {
     Scheduler,
     /// A standby for each tenant.
     Standby,
+    /// A witness for each tenant. Without one, the bucket confirms every failover, and takes every commit.
+    Witness,
 }
 
 #[derive(Args, Clone, Debug)]
@@ -42,6 +44,19 @@ pub struct NodeOptions {
     /// Directory for local database files, which are a cache of the bucket
     #[arg(long, env = "PAGEFILL_DATA_DIR", value_name = "DIR")]
     pub data_dir: PathBuf,
+
+    /// Directory for the write-ahead log of replicated tenants, which is not a cache [default: DATA_DIR/wal]
+    #[arg(long, env = "PAGEFILL_WAL_DIR", value_name = "DIR")]
+    pub wal_dir: Option<PathBuf>,
+
+    /// Disk space that the write-ahead log reserves
+    #[arg(
+        long,
+        env = "PAGEFILL_WAL_SIZE",
+        default_value = "128MiB",
+        value_name = "SIZE"
+    )]
+    pub wal_size: ByteSize,
 
     /// Name of this server, unique in the cluster and the same after a restart
     #[arg(long, env = "PAGEFILL_NODE_ID", value_name = "ID", value_parser = parse_label)]
@@ -172,6 +187,10 @@ fn parse_rate(text: &str) -> Result<f64, &'static str> {
 }
 
 impl NodeOptions {
+    pub(crate) fn get_wal_directory(&self) -> PathBuf {
+        (self.wal_dir.clone()).unwrap_or_else(|| self.data_dir.join("wal"))
+    }
+
     pub(crate) fn is_disabled(&self, mechanism: Mechanism) -> bool {
         self.disable.contains(&mechanism)
     }

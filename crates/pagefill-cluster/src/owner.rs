@@ -1,87 +1,59 @@
-//! One server's ownership of a tenant in one epoch, and the output gate.
+//! One server's ownership of a tenant. It spans the epochs that the owner itself seals to change its group.
 
 use std::{sync::Arc, time::Duration};
 
-use pagefill_format::{Epoch, NodeIdentity, Txid};
-use pagefill_sqlite::WriteAccess;
-use pagefill_storage::Compactor;
+use pagefill_format::{Epoch, NodeIdentity, Ownership, Txid};
+use pagefill_protocol::Event;
+use pagefill_sqlite::{WriteAccess, WriteGuard};
+use pagefill_storage::{Compactor, LogHead};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, watch},
-    time::{Instant, timeout},
+    sync::{Notify, RwLock, RwLockWriteGuard, watch},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Node, RequestError,
-    commit::CommitQueue,
-    job::WriterQueue,
-    leases::SHORT_LEASE,
-    maintenance::FillState,
-    message::{Reply, TenantRequest},
-    replica::Replica,
-    replication::Replication,
+    ErrorKind, Node, RequestError, commit::CommitQueue, idempotency::RequestTable,
+    job::WriterQueue, maintenance::FillState, replica::Replica, replication::Replication,
     streams::Streams,
 };
 
-/// How long a read waits for the standby's grant before it also asks the bucket.
-const GRANT_TIMEOUT: Duration = Duration::from_millis(10);
 pub(crate) const DURABILITY_TIMEOUT: Duration = Duration::from_secs(15);
+/// Before a handover, open transactions get this long to end while others may begin, and then
+/// this long while none may.
+const TRANSACTION_TIMEOUTS: [Duration; 2] =
+    [Duration::from_millis(4500), Duration::from_millis(500)];
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Who must agree to a read that does not ask the bucket.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Grantor {
-    /// The log names no standby, so the long lease suffices.
-    Nobody,
-    Standby(NodeIdentity),
-    /// A change of standby is submitted and not yet durable. No lease is valid.
-    Changing,
-}
+/// The owner has stepped down, so what was waited for may or may not happen.
+pub(crate) struct SteppedDown;
 
-#[derive(Clone)]
-pub(crate) struct ShortLease {
-    pub grantor: Grantor,
-    pub end: Option<Instant>,
-    pub is_renewing: bool,
-}
-
-impl ShortLease {
-    pub fn new(grantor: Grantor) -> Self {
-        Self {
-            grantor,
-            end: None,
-            is_renewing: false,
-        }
-    }
-
-    fn lasts(&self, duration: Duration) -> bool {
-        self.grantor == Grantor::Nobody
-            || self.end.is_some_and(|end| Instant::now() + duration < end)
-    }
-}
-
-pub(crate) enum GateError {
-    Deposed,
-    Failed(RequestError),
-}
+/// While it exists, no transaction begins.
+pub(crate) type Quiescence<'a> = (RwLockWriteGuard<'a, ()>, WriteGuard);
 
 pub(crate) struct Owner {
-    pub epoch: Epoch,
+    /// A successor may execute writes before the seal that begins this epoch has won.
+    pub first_epoch: Epoch,
+    /// The group that this seal names.
+    pub first_ownership: Option<Ownership>,
     pub started_at: Instant,
     /// The server that owned the tenant before, and may come back with a fuller file.
     pub predecessor: Option<NodeIdentity>,
     pub write_access: WriteAccess,
     pub writers: WriterQueue,
-    pub deposed: CancellationToken,
+    pub stepped_down: CancellationToken,
     pub durable_txid: watch::Sender<Txid>,
+    /// The epoch and txid of the log head.
+    pub stored: watch::Sender<(Epoch, Txid)>,
     pub commits: Mutex<CommitQueue>,
     pub commit_due: Notify,
-    pub record_stored: Notify,
-    /// Set once no earlier owner can hold a lease.
-    pub is_settled: watch::Sender<bool>,
-    pub short_lease: watch::Sender<ShortLease>,
+    pub requests: RequestTable,
     pub replication: Replication,
+    pub group_check_due: Notify,
     pub streams: Streams,
+    /// A request that may open a stream waits for this lock to be free.
+    pub stream_gate: RwLock<()>,
     pub stream_opened: Notify,
     pub compactor: Arc<Compactor>,
     pub fill: Mutex<FillState>,
@@ -90,102 +62,164 @@ pub(crate) struct Owner {
     pub has_working_set: watch::Sender<bool>,
 }
 
-impl Owner {
-    /// Runs `task` until this owner is deposed.
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.deposed.clone().run_until_cancelled_owned(task));
-    }
-
-    /// Waits until this owner's commits up to `txid` are in the bucket. Returns `None` on a timeout.
-    pub async fn wait_until_durable(
-        &self,
-        txid: Txid,
-        limit: Duration,
-    ) -> Option<Result<(), GateError>> {
-        let mut durable_txid = self.durable_txid.subscribe();
-        let wait = async {
-            tokio::select! {
-                biased;
-                _ = durable_txid.wait_for(|durable_txid| *durable_txid >= txid) => Ok(()),
-                () = self.deposed.cancelled() => Err(GateError::Deposed),
-            }
-        };
-        timeout(limit, wait).await.ok()
-    }
-
-    fn has_lease(&self, node: &Node) -> bool {
-        // Revocations depose before they renew the long lease, so deposition is checked last.
-        node.leases.has_long_lease()
-            && self.short_lease.borrow().lasts(Duration::ZERO)
-            && !self.deposed.is_cancelled()
-    }
-
-    /// Asks the standby for a grant, unless the current one has more than half of its time left.
-    fn renew_short_lease(self: &Arc<Self>, node: &Arc<Node>, replica: &Replica) {
-        let mut standby = None;
-        self.short_lease.send_if_modified(|lease| {
-            if let Grantor::Standby(grantor) = &lease.grantor
-                && !lease.is_renewing
-                && !lease.lasts(SHORT_LEASE / 2)
-            {
-                standby = Some(grantor.clone());
-                lease.is_renewing = true;
-            }
-            false
-        });
-        let Some(standby) = standby else { return };
-        let (owner, node, request) = (
-            self.clone(),
-            node.clone(),
-            TenantRequest::GrantLease { epoch: self.epoch }.address(&replica.tenant),
-        );
-        self.spawn(async move {
-            let end = Instant::now() + SHORT_LEASE;
-            let is_granted = matches!(
-                tokio::time::timeout_at(end, node.peers.call(&standby, request)).await,
-                Ok(Ok(Reply::Done))
-            );
-            if !is_granted {
-                // Reads are slow until a failed standby is replaced.
-                node.peers.start_ping(&standby, SHORT_LEASE);
-                owner.replication.update_due.notify_one();
-            }
-            owner.short_lease.send_modify(|lease| {
-                if lease.grantor == Grantor::Standby(standby) {
-                    lease.is_renewing = false;
-                    lease.end = lease.end.max(is_granted.then_some(end));
-                }
-            });
-        });
-    }
-
-    /// Establishes that, at some instant during the call, no successor had committed.
-    pub async fn confirm_ownership(
+impl Node {
+    /// Called by the driver, under its lock.
+    pub(crate) fn activate_owner(
         self: &Arc<Self>,
-        node: &Arc<Node>,
         replica: &Arc<Replica>,
-    ) -> Result<(), GateError> {
-        self.renew_short_lease(node, replica);
-        if self.has_lease(node) {
-            return Ok(());
+        first_epoch: Epoch,
+        first_ownership: Option<Ownership>,
+        predecessor: Option<NodeIdentity>,
+        stored: (Epoch, Txid),
+        durable_txid: Txid,
+    ) {
+        let txid = replica.volume.get_head_txid();
+        let owner = Arc::new(Owner {
+            first_epoch,
+            first_ownership,
+            started_at: Instant::now(),
+            predecessor: predecessor.filter(|owner| owner.id != self.identity.id),
+            write_access: WriteAccess::new(&replica.volume),
+            writers: Default::default(),
+            stepped_down: replica.closing.child_token(),
+            durable_txid: watch::Sender::new(durable_txid),
+            stored: watch::Sender::new(stored),
+            commits: CommitQueue::new(txid).into(),
+            commit_due: Default::default(),
+            requests: Default::default(),
+            replication: Default::default(),
+            group_check_due: Default::default(),
+            streams: Default::default(),
+            stream_gate: Default::default(),
+            stream_opened: Default::default(),
+            compactor: Compactor::new(
+                replica.log.clone(),
+                first_epoch,
+                self.get_scratch_directory(),
+                replica.volume.clone(),
+            ),
+            fill: Default::default(),
+            is_fill_paused: Default::default(),
+            has_working_set: Default::default(),
+        });
+        replica.set_owner(owner.clone());
+        owner.spawn(
+            owner
+                .clone()
+                .run_commits(self.clone(), replica.clone(), txid),
+        );
+        owner.spawn(owner.clone().run_store_watch(self.clone(), replica.clone()));
+        let (node, replica) = (self.clone(), replica.clone());
+        owner.clone().spawn(async move {
+            // Until its seal has won, an owner must not change the manifest or tell others of its epoch.
+            _ = owner
+                .stored
+                .subscribe()
+                .wait_for(|(epoch, _)| *epoch >= first_epoch)
+                .await;
+            owner.spawn(
+                owner
+                    .clone()
+                    .run_group_changes(node.clone(), replica.clone()),
+            );
+            owner.spawn(owner.clone().run_replication(node.clone(), replica.clone()));
+            owner.run_maintenance(node, replica).await
+        });
+    }
+}
+
+impl Owner {
+    /// Runs `task` until this owner steps down.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stepped_down.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Returns the epoch of the log head, which is before `first_epoch` until the seal has won.
+    pub fn get_epoch(&self) -> Epoch {
+        self.stored.borrow().0
+    }
+
+    pub fn observe_head(&self, head: &LogHead) {
+        let (epoch, txid) = (head.state.position.epoch, head.state.txid);
+        self.commits.lock().remove_stored_entries(txid);
+        if self.stored.send_replace((epoch, txid)).0 < epoch && epoch >= self.first_epoch {
+            self.compactor.set_epoch(epoch);
+            self.replication.update_due.notify_one();
+            self.group_check_due.notify_one();
         }
-        let mut lease = self.short_lease.subscribe();
-        _ = timeout(GRANT_TIMEOUT, lease.wait_for(|lease| !lease.is_renewing)).await;
-        if self.has_lease(node) {
-            return Ok(());
-        }
-        metrics::counter!("pagefill_reads_without_lease_total").increment(1);
-        let wait_for_lease =
-            async { while lease.changed().await.is_ok() && !self.has_lease(node) {} };
+    }
+
+    async fn wait_for_value<T>(
+        &self,
+        value: &watch::Sender<T>,
+        is_reached: impl FnMut(&T) -> bool,
+    ) -> Result<(), SteppedDown> {
+        let mut value = value.subscribe();
         tokio::select! {
             biased;
-            () = self.deposed.cancelled() => Err(GateError::Deposed),
-            () = wait_for_lease => Ok(()),
-            result = replica.probe_log() => match result {
-                // A probe that passes the end of the epoch deposes this owner before it returns.
-                Ok(()) if self.deposed.is_cancelled() => Err(GateError::Deposed),
-                result => result.map_err(|error| GateError::Failed(error.into())),
-            },
+            _ = value.wait_for(is_reached) => Ok(()),
+            () = self.stepped_down.cancelled() => Err(SteppedDown),
+        }
+    }
+
+    /// Waits until this owner's commits up to `txid` are durable at the tenant's level.
+    pub async fn wait_until_durable(&self, txid: Txid) -> Result<(), SteppedDown> {
+        self.wait_for_value(&self.durable_txid, |durable_txid| *durable_txid >= txid)
+            .await
+    }
+
+    /// Waits until this owner's seal and its commits up to `txid` are in the bucket, and hastens both.
+    pub async fn wait_until_stored(
+        &self,
+        replica: &Replica,
+        txid: Txid,
+    ) -> Result<(), SteppedDown> {
+        let is_stored = |stored: &(Epoch, Txid)| stored.0 >= self.first_epoch && stored.1 >= txid;
+        while !is_stored(&self.stored.borrow()) {
+            replica.driver.handle_event(Event::Flush);
+            // A commit that was still being encoded needs another flush.
+            if let Ok(result) = timeout(
+                10 * POLL_INTERVAL,
+                self.wait_for_value(&self.stored, is_stored),
+            )
+            .await
+            {
+                return result;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once every commit that was acknowledged before the call is in the bucket.
+    pub async fn ship_commits(&self, replica: &Replica) -> Result<(), SteppedDown> {
+        // A successor may have acknowledged commits of its own.
+        if replica.driver.confirm_read(replica).await.is_err() || self.stepped_down.is_cancelled() {
+            return Err(SteppedDown);
+        }
+        let txid = self.commits.lock().last_txid;
+        self.wait_until_stored(replica, txid).await
+    }
+
+    async fn wait_for_transactions(&self, limit: Duration) {
+        let deadline = Instant::now() + limit;
+        while self.streams.has_open_transaction() && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Stops writes until the result is dropped, and returns once every commit is in the bucket.
+    pub async fn quiesce(&self, replica: &Replica) -> Result<Quiescence<'_>, RequestError> {
+        self.wait_for_transactions(TRANSACTION_TIMEOUTS[0]).await;
+        let stream_guard = self.stream_gate.write().await;
+        self.wait_for_transactions(TRANSACTION_TIMEOUTS[1]).await;
+        let write_guard = self.write_access.lock().await?;
+        let txid = self.commits.lock().last_txid;
+        match timeout(DURABILITY_TIMEOUT, self.wait_until_stored(replica, txid)).await {
+            Ok(_) => Ok((stream_guard, write_guard)),
+            Err(_) => Err(ErrorKind::Unavailable.with_message(format!(
+                "the object store has not taken txid {txid} of tenant {} in {DURABILITY_TIMEOUT:?}",
+                replica.tenant
+            ))),
         }
     }
 }

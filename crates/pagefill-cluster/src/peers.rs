@@ -23,7 +23,7 @@ use tokio::{
 pub(crate) use crate::failure_detector::FAILURE_SILENCE;
 use crate::{
     ErrorKind, Node, RequestError, VersionRange,
-    failure_detector::{FailureDetector, PeerHealth},
+    failure_detector::{FailureDetector, Liveness, PeerHealth},
     message::{Reply, Request},
     placement::{Candidate, Load, are_partners},
     registry::Registry,
@@ -40,7 +40,7 @@ const MIN_SILENCE_TICK: Duration = Duration::from_millis(3);
 /// After this the peer's connections are closed, so that no call waits out TCP's retransmission backoff.
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Each lane has its own connection, so that pings and leases never queue behind large messages.
+/// Each lane has its own connection, so that pings never queue behind large messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     Control,
@@ -143,11 +143,7 @@ impl Peers {
             let node = self.node.upgrade().ok_or(CallError::NotSent)?;
             node.dispatch_message(peer.incarnation, message).await
         } else {
-            let lane = match &message {
-                Message::Request(request) => request.get_lane(),
-                _ => Lane::Data,
-            };
-            self.exchange(peer, &message, lane).await?
+            self.exchange(peer, &message, Lane::Data).await?
         };
         result.map_err(|_| CallError::NotSent)
     }
@@ -248,6 +244,11 @@ impl Peers {
             }
         };
         members.iter().map(create_candidate).collect()
+    }
+
+    /// Returns the liveness of `peer` as of its last ping.
+    pub fn get_liveness(&self, peer: &NodeIdentity) -> Liveness {
+        self.get_health(peer).get_liveness()
     }
 
     /// Returns the silence of `peer` as of its last ping.

@@ -28,6 +28,8 @@ const REQUEST_RATE_COST: u64 = 32 << 20;
 pub struct Load {
     pub is_draining: bool,
     pub has_store_access: bool,
+    /// It has lacked the store for seconds, while other servers had it.
+    pub is_cut_off: bool,
     pub owned_count: u64,
     pub owned_bytes: u64,
     pub requests_per_second: u64,

@@ -12,7 +12,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, OptionFuture, Shared},
 };
-use pagefill_format::{Epoch, TenantName};
+use pagefill_format::{Position, Slot, TenantName};
 use pagefill_sqlite::Database;
 use pagefill_storage::{Log, LogHead, LogObserver, StorageError, TenantBucket};
 use pagefill_store::Priority;
@@ -24,7 +24,9 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Node, RequestError, follower::FollowerState, message::Route, owner::Owner};
+use crate::{
+    Node, RequestError, follower::FollowerState, group::GroupDriver, message::Route, owner::Owner,
+};
 
 /// Requests that arrive within this time of a probe share the next one.
 const PROBE_INTERVAL: Duration = Duration::from_millis(8);
@@ -47,13 +49,17 @@ pub(crate) struct Replica {
     pub log: Arc<Log>,
     pub volume: Arc<Volume>,
     pub database: Arc<Database>,
-    /// Changed only with the log head locked.
+    pub driver: Arc<GroupDriver>,
+    /// Changed only by the driver.
     owner: Mutex<Option<Arc<Owner>>>,
     pub follower: Mutex<FollowerState>,
     /// Wakes the task that does a follower's background work.
     pub follower_wakeup: Notify,
     pub upkeep_due: Notify,
-    pub takeover_lock: tokio::sync::Mutex<()>,
+    /// Notified when a seal of this server ends, or it becomes the owner.
+    pub role_changed: Notify,
+    /// Why the last write to the log failed, if it did.
+    pub last_store_error: Mutex<Option<String>>,
     /// How many slots the first round of a probe or a seal covers.
     pub probe_window: AtomicU64,
     probes: Mutex<Probes>,
@@ -67,13 +73,7 @@ pub(crate) struct Replica {
 
 impl LogObserver for Replica {
     fn observe_head(&self, head: &LogHead) {
-        let is_current =
-            |owner: &Arc<Owner>| owner.epoch == head.state.position.epoch && !head.state.is_deleted;
-        self.depose_locked(|owner| !is_current(owner));
-        self.volume.observe_head(head);
-        if let Some(owner) = self.get_owner() {
-            owner.durable_txid.send_replace(head.state.txid);
-        }
+        self.driver.observe_head(self, head);
     }
 }
 
@@ -83,7 +83,23 @@ impl Replica {
     }
 
     pub fn get_route(&self) -> Route {
-        Route::from(&self.log.lock_head().state)
+        let mut route = Route::from(&self.log.lock_head().state);
+        if let Some(owner) = self.get_owner() {
+            route.txid = route.txid.max(*owner.durable_txid.borrow());
+            if route.position.epoch < owner.first_epoch {
+                route.position = Position {
+                    slot: Slot::MAX,
+                    ..route.position
+                };
+                route.ownership.clone_from(&owner.first_ownership);
+            }
+        }
+        route
+    }
+
+    /// Runs `task` until the replica closes.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.closing.clone().run_until_cancelled_owned(task));
     }
 
     pub fn is_deleted(&self) -> bool {
@@ -96,42 +112,34 @@ impl Replica {
             .to_byte_count(self.log.lock_head().stack.get_page_count())
     }
 
-    /// `_head` proves that the log head is locked.
-    pub fn set_owner(&self, _head: &LogHead, owner: Arc<Owner>) {
+    pub fn set_owner(&self, owner: Arc<Owner>) {
         *self.owner.lock() = Some(owner);
+        self.probe_window.store(1, Relaxed);
+        self.follower_wakeup.notify_one();
+        self.role_changed.notify_waiters();
     }
 
-    fn depose_locked(&self, should_depose: impl FnOnce(&mut Arc<Owner>) -> bool) {
-        let Some(owner) = self.owner.lock().take_if(should_depose) else {
+    pub fn remove_owner(&self) {
+        let Some(owner) = self.owner.lock().take() else {
             return;
         };
-        owner.deposed.cancel();
-        self.volume.discard_undurable_changes();
-        self.follower.lock().record_deposition();
+        owner.stepped_down.cancel();
+        self.follower.lock().record_step_down();
         self.follower_wakeup.notify_one();
-        tracing::info!(tenant = %self.tenant, epoch = %owner.epoch, "no longer the owner");
+        tracing::info!(tenant = %self.tenant, epoch = %owner.get_epoch(), "no longer the owner");
     }
 
-    /// Ends this server's ownership, if it is of `epoch` or an earlier one.
-    pub fn depose(&self, epoch: Epoch) {
-        let _head = self.log.lock_head();
-        self.depose_locked(|owner| owner.epoch <= epoch);
-    }
-
-    /// On return the replica holds every commit that was durable when the call began.
-    pub async fn probe_log(self: &Arc<Self>) -> Result<(), StorageError> {
-        let probe = {
-            let mut probes = self.probes.lock();
-            let earliest_start = probes
-                .last_start
-                .map(|start| start + PROBE_INTERVAL)
-                .filter(|start| *start > Instant::now());
-            probes
-                .next
-                .get_or_insert_with(|| self.clone().spawn_probe(earliest_start))
-                .clone()
-        };
-        probe.await
+    /// Starts a probe, after which the replica holds every commit that was durable when the call began.
+    pub fn probe_log(self: &Arc<Self>) -> Probe {
+        let mut probes = self.probes.lock();
+        let earliest_start = probes
+            .last_start
+            .map(|start| start + PROBE_INTERVAL)
+            .filter(|start| *start > Instant::now());
+        probes
+            .next
+            .get_or_insert_with(|| self.clone().spawn_probe(earliest_start))
+            .clone()
     }
 
     /// Returns once the newest probe, if there is one, has ended.
@@ -187,7 +195,10 @@ impl Node {
     ) -> tokio::sync::OwnedMutexGuard<()> {
         let lock = {
             let mut locks = self.directory_locks.lock();
-            locks.retain(|_, lock| lock.strong_count() > 0);
+            // Often enough to bound the table, and rarely enough for a burst of opens.
+            if locks.len().is_power_of_two() {
+                locks.retain(|_, lock| lock.strong_count() > 0);
+            }
             let lock = locks
                 .get(tenant)
                 .and_then(Weak::upgrade)
@@ -226,11 +237,13 @@ impl Node {
             log,
             database: Database::new(volume.clone(), self.options.get_database_options()),
             volume,
+            driver: self.get_driver(tenant),
             owner: Mutex::default(),
             follower: FollowerState::new().into(),
             follower_wakeup: Notify::new(),
             upkeep_due: Notify::new(),
-            takeover_lock: Default::default(),
+            role_changed: Notify::new(),
+            last_store_error: Mutex::default(),
             probe_window: u64::from(tail_length_hint).into(),
             probes: Mutex::default(),
             last_slow_request_log: Mutex::default(),
@@ -243,14 +256,18 @@ impl Node {
         replica
             .log
             .set_observer(Arc::downgrade(&replica) as Weak<dyn LogObserver>);
+        replica
+            .driver
+            .attach_replica(&replica, &replica.log.lock_head());
         self.replicas.lock().insert(tenant.clone(), replica.clone());
-        tokio::spawn(
-            replica
-                .closing
-                .clone()
-                .run_until_cancelled_owned(self.clone().run_follower(replica.clone())),
-        );
+        replica.spawn(self.clone().run_follower(replica.clone()));
         Ok(replica)
+    }
+
+    /// Closes `replica` in the background, and deletes its files.
+    pub(crate) fn spawn_closure(self: &Arc<Self>, replica: Arc<Replica>) {
+        let node = self.clone();
+        self.spawn(async move { node.close_replica(&replica, false).await });
     }
 
     pub(crate) async fn close_replica(&self, replica: &Arc<Replica>, keeps_files: bool) {
@@ -259,9 +276,8 @@ impl Node {
             .find_replica(&replica.tenant)
             .is_some_and(|current| Arc::ptr_eq(&current, replica))
         {
-            // An owner is activated only on a replica that is not closing, and so always on a listed one.
             replica.closing.cancel();
-            replica.depose(Epoch::MAX);
+            replica.driver.detach_replica(replica);
             self.replicas.lock().remove(&replica.tenant);
             replica.volume.close(keeps_files).await;
         }

@@ -1,9 +1,10 @@
-//! The owner's side of a standby: choosing one, keeping it current, and moving the tenant to it.
+//! The owner's side of a standby: keeping it current, and moving the tenant to it.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagefill_format::{NodeIdentity, Position};
+use pagefill_protocol::MAX_IN_FLIGHT_COUNT;
 use pagefill_storage::run_blocking;
 use pagefill_volume::HotPageBatch;
 use parking_lot::Mutex;
@@ -13,18 +14,14 @@ use tokio::{
 };
 
 use crate::{
-    Mechanism, Node,
+    Liveness, Node,
     message::{Reply, StandbyReport, TenantRequest, Update},
     owner::Owner,
-    placement::GroupPeers,
     replica::Replica,
 };
 
-/// A failover's first requests go before the new standby's, by up to twice this.
-const REBUILD_DELAY: Duration = Duration::from_millis(400);
-/// The standbys that a failure took are loaded at random times within this much for each member,
-/// since the tenants of a rack are more in a larger cluster. That is 9 s for 600 servers.
-const REBUILD_SPREAD_PER_MEMBER: Duration = Duration::from_millis(15);
+/// A failover's first requests go before those of the new standby.
+const REBUILD_DELAY: Duration = Duration::from_millis(500);
 const HOT_PAGE_INTERVAL: Duration = Duration::from_millis(100);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The standby hears from its owner at least this often.
@@ -65,6 +62,10 @@ impl Replication {
             .is_some_and(|(_, report)| report.is_ready)
     }
 
+    pub fn is_move_planned(&self) -> bool {
+        self.planned_move.lock().is_some()
+    }
+
     pub fn plan_move(&self, target: NodeIdentity, max_missing_page_count: u64) {
         *self.planned_move.lock() = Some(PlannedMove {
             target,
@@ -74,65 +75,17 @@ impl Replication {
     }
 }
 
-impl Node {
-    /// Returns a live server for the standby.
-    pub(crate) async fn find_standby(&self, replica: &Replica) -> Option<NodeIdentity> {
-        let (tenant, kept) = (&replica.tenant, GroupPeers::default());
-        (self.find_group(tenant, replica.get_size(), &kept).await).standby
-    }
-}
-
 /// What the owner knows about its current standby.
 struct StandbyLink {
     standby: Option<NodeIdentity>,
-    is_usable: bool,
     /// The manifest revision and time of the last update that it acknowledged.
     last_update: Option<(u64, Instant)>,
     last_batch: Instant,
-    /// Until then a standby only grants leases, which needs no open tenant.
+    /// Until then a standby only votes, which needs no open tenant.
     load_due_at: Instant,
 }
 
 impl Owner {
-    /// Returns the server that should be the standby now.
-    async fn select_standby(
-        &self,
-        node: &Node,
-        replica: &Replica,
-        link: &StandbyLink,
-    ) -> Option<NodeIdentity> {
-        let current = link.standby.clone().filter(|_| link.is_usable);
-        let planned = self
-            .replication
-            .planned_move
-            .lock()
-            .as_ref()
-            .map(|planned| planned.target.clone());
-        if planned.is_some() || node.options.is_disabled(Mechanism::Standby) {
-            return planned;
-        }
-        match current {
-            Some(current) if current.rack != node.identity.rack => Some(current),
-            Some(current) => {
-                let group = GroupPeers {
-                    standby: Some(current.clone()),
-                    witness: None,
-                };
-                let better = node
-                    .find_better_group(&replica.tenant, replica.get_size(), &group)
-                    .await;
-                let mut members = better.iter().flat_map(GroupPeers::iter);
-                Some(
-                    members
-                        .find(|member| member.rack != current.rack)
-                        .unwrap_or(&current)
-                        .clone(),
-                )
-            }
-            None => node.find_standby(replica).await,
-        }
-    }
-
     /// Returns the next batch of hot pages, if one is due.
     async fn take_hot_pages(
         &self,
@@ -177,10 +130,11 @@ impl Owner {
         if Instant::now() < link.load_due_at && is_answering && planned_move.is_none() {
             return;
         }
-        let (in_flight_count, is_owner_stalled) = {
-            let commits = self.commits.lock();
-            (commits.count_in_flight(), commits.is_stalled())
-        };
+        let in_flight_count = replica
+            .driver
+            .get_status()
+            .unstored_count
+            .min(MAX_IN_FLIGHT_COUNT);
         let hot_pages = self.take_hot_pages(replica, link).await;
         let is_ready = self.replication.is_standby_ready();
         let is_current = is_answering
@@ -192,7 +146,6 @@ impl Owner {
             && records.is_empty()
             && hot_pages.is_none()
             && planned_move.is_none()
-            && !is_owner_stalled
         {
             return;
         }
@@ -204,7 +157,6 @@ impl Owner {
             hot_pages,
             is_move_planned: planned_move.is_some(),
             is_owner_complete: replica.volume.is_complete(),
-            is_owner_stalled,
         };
         let request = TenantRequest::Follow(update).address(&replica.tenant);
         let reply = tokio::select! {
@@ -214,19 +166,14 @@ impl Owner {
         };
         let Some(Reply::Standby(report)) = reply else {
             link.last_update = None;
-            // A standby that failed to open the tenant, as during an outage of the store, is tried again.
-            link.is_usable = !matches!(reply, Some(Reply::Refused))
-                && node
-                    .peers
-                    .probe(&standby, STANDBY_FAILURE_SILENCE)
-                    .await
-                    .is_some();
-            if !link.is_usable {
+            if let Some(Reply::Refused) = reply {
+                // It is draining, lacks the store, or has promised a successor.
                 self.replication
                     .planned_move
                     .lock()
                     .take_if(|planned| planned.target == standby);
-                self.replication.update_due.notify_one();
+                node.peers.start_ping(&standby, UPDATE_INTERVAL);
+                replica.driver.confirm_read(replica).await.ok();
             }
             return;
         };
@@ -244,40 +191,25 @@ impl Owner {
     pub async fn run_replication(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
         let mut link = StandbyLink {
             standby: None,
-            is_usable: false,
             last_update: None,
             last_batch: Instant::now(),
             load_due_at: Instant::now(),
         };
-        let mut members = node.members.subscribe();
-        let mut selected_at = None::<Instant>;
-        node.announce_route(&replica);
-        if self.predecessor.is_some() {
-            tokio::time::sleep(REBUILD_DELAY.mul_f64(1.0 + fastrand::f64())).await;
-        }
+        let mut is_after_failure = self.predecessor.is_some();
         loop {
-            let has_new_members = members.has_changed().unwrap_or(false);
-            members.mark_unchanged();
-            let is_lost = link.standby.is_some() && !link.is_usable;
-            if is_lost
-                || has_new_members
-                || selected_at.is_none_or(|time| time.elapsed() >= UPDATE_INTERVAL / 2)
-            {
-                let standby = self.select_standby(&node, &replica, &link).await;
-                // The first record of an epoch also tells successors that earlier owners are settled.
-                if standby != link.standby || selected_at.is_none() {
-                    *self.replication.report.lock() = None;
-                    self.replace_standby(standby.clone()).await;
-                    (link.standby, link.last_update) = (standby, None);
-                    node.announce_route(&replica);
-                    if is_lost || (selected_at.is_none() && self.predecessor.is_some()) {
-                        let spread = REBUILD_SPREAD_PER_MEMBER * node.get_members().len() as u32;
-                        link.load_due_at = Instant::now() + spread.mul_f64(fastrand::f64());
-                    }
+            let standby = replica.get_peers().standby;
+            if standby != link.standby {
+                is_after_failure |= (link.standby.as_ref())
+                    .is_some_and(|old| node.peers.get_liveness(old) == Liveness::Dead);
+                if std::mem::take(&mut is_after_failure) {
+                    link.load_due_at = Instant::now() + REBUILD_DELAY + node.draw_spread_delay();
                 }
-                (link.is_usable, selected_at) = (true, Some(Instant::now()));
+                *self.replication.report.lock() = None;
+                (link.standby, link.last_update) = (standby, None);
             }
-
+            if self.replication.is_move_planned() {
+                self.group_check_due.notify_one();
+            }
             self.update_standby(&node, &replica, &mut link).await;
             let is_busy = link.standby.is_some()
                 && (replica.volume.has_unreported_hot_pages()

@@ -4,13 +4,13 @@ use std::{future::ready, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
-use pagefill_format::{Epoch, NodeIdentity, RequestId, TenantName};
+use pagefill_format::{Epoch, NodeIdentity, Ownership, RequestId, TenantName};
 use pagefill_hrana::{Intent, PipelineRequest, classify_requests};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     CallError, ErrorKind, Grant, Node, RequestError,
-    message::{Attempt, Pipeline, Reply, Request, Route, TenantRequest},
+    message::{Attempt, Pipeline, Reply, Request, Retry, Route, TenantRequest},
     peers::FAILURE_SILENCE,
     placement::rank_members,
     request_log::log_rerouted_request,
@@ -57,7 +57,7 @@ impl Rounds {
 }
 
 impl Node {
-    /// Returns the servers to try in order: the owner, its standby, and then the members by rank.
+    /// Returns the servers to try in order: the owner, its standby, its witness, and then the members by rank.
     fn iter_candidates(
         &self,
         tenant: &TenantName,
@@ -65,8 +65,8 @@ impl Node {
     ) -> impl Iterator<Item = NodeIdentity> + Send {
         let named: Vec<_> = route
             .into_iter()
-            .flat_map(|route| [route.get_owner(), route.get_standby()])
-            .flatten()
+            .flat_map(|route| &route.ownership)
+            .flat_map(Ownership::iter_members)
             .cloned()
             .collect();
         let ranked = std::iter::once(named.clone()).flat_map(move |named| {
@@ -182,7 +182,7 @@ impl Node {
     }
 
     /// Tries the tenant's candidates after the first `skipped_count`, unless `route` turns out to be stale.
-    async fn call_candidates(
+    pub(crate) async fn call_candidates(
         &self,
         tenant: &TenantName,
         route: Option<&Route>,
@@ -230,11 +230,10 @@ impl Node {
         }
     }
 
-    /// Asks for a live owner of at least `min_epoch`, starting with the standby if `skips_owner` is set.
-    async fn request_owner(
+    /// Asks for a live owner, starting with the standby if `skips_owner` is set.
+    pub(crate) async fn request_owner(
         &self,
         tenant: &TenantName,
-        min_epoch: Epoch,
         prefetch: Option<&Bytes>,
         skips_owner: bool,
     ) -> Result<(), RequestError> {
@@ -243,7 +242,6 @@ impl Node {
             .filter(|requests| requests.len() <= MAX_PREFETCH_REQUEST_BYTES)
             .cloned();
         let request = TenantRequest::Acquire {
-            min_epoch,
             prefetch,
             known_route: route.clone(),
         };
@@ -258,22 +256,20 @@ impl Node {
         Ok(())
     }
 
-    /// Returns once `owner` has fallen silent and a later epoch has begun.
+    /// Returns once `owner` has fallen silent and another server or a later epoch has taken the place of `route`.
     async fn wait_for_successor(
         &self,
         tenant: &TenantName,
         owner: &NodeIdentity,
-        epoch: Epoch,
+        route: &Route,
         prefetch: Option<&Bytes>,
     ) {
         loop {
             self.peers.wait_for_suspicion(owner).await;
-            _ = self
-                .request_owner(tenant, Epoch::ZERO, prefetch, true)
-                .await;
+            _ = self.request_owner(tenant, prefetch, true).await;
             if self
                 .get_route(tenant)
-                .is_some_and(|route| route.position.epoch > epoch)
+                .is_some_and(|newer| newer.supersedes(Some(route)))
             {
                 return;
             }
@@ -303,16 +299,16 @@ impl Node {
 
     /// Delivers a request to the owner so that it takes effect at most once.
     ///
-    /// An attempt is valid in one epoch. Once one may have been delivered, the next goes to a later
-    /// epoch only, whose owner knows from the log whether it was applied.
+    /// Once an attempt may have been delivered, the next goes to the same epoch or a later one, whose
+    /// owner finds out whether it was applied.
     pub(crate) async fn route_to_owner(
         &self,
         tenant: &TenantName,
-        mut min_epoch: Epoch,
         prefetch: Option<&Bytes>,
         create_request: impl Fn(Attempt) -> TenantRequest,
     ) -> Result<Reply, RequestError> {
-        let (request_id, mut retry_after_txid) = (RequestId::generate(), None);
+        let (request_id, mut number, mut retry) = (RequestId::generate(), 0, None);
+        let mut min_epoch = Epoch::ZERO;
         let mut rounds = Rounds::new();
         let mut needs_lookup = !self.has_recent_route(tenant);
         let error = loop {
@@ -329,7 +325,7 @@ impl Node {
                 })
             };
             if (needs_lookup || !find_route().is_some_and(is_usable))
-                && let Err(error) = self.request_owner(tenant, min_epoch, prefetch, false).await
+                && let Err(error) = self.request_owner(tenant, prefetch, false).await
             {
                 break error;
             }
@@ -338,7 +334,8 @@ impl Node {
             let request = create_request(Attempt {
                 epoch,
                 request_id,
-                retry_after_txid,
+                number,
+                retry,
             });
             let Some((receiver, request)) = self.address_owner(tenant, &route, request) else {
                 continue;
@@ -346,7 +343,7 @@ impl Node {
             let reply = tokio::select! {
                 biased;
                 reply = self.peers.call(receiver, request) => reply,
-                () = self.wait_for_successor(tenant, receiver, epoch, prefetch) => Err(CallError::Lost),
+                () = self.wait_for_successor(tenant, receiver, &route, prefetch) => Err(CallError::Lost),
             };
             needs_lookup = true;
             match reply {
@@ -356,9 +353,16 @@ impl Node {
                 }
                 Ok(Reply::Refused) | Err(CallError::NotSent) => {}
                 Ok(Reply::Interrupted) | Err(CallError::Lost) => {
-                    min_epoch = epoch + 1;
-                    if retry_after_txid.is_none() {
-                        (retry_after_txid, rounds) = (Some(route.txid), Rounds::new());
+                    (min_epoch, number) = (epoch, number + 1);
+                    if retry.is_none() {
+                        let (first_epoch, durable_txid) = (epoch, route.txid);
+                        (retry, rounds) = (
+                            Some(Retry {
+                                first_epoch,
+                                durable_txid,
+                            }),
+                            Rounds::new(),
+                        );
                     }
                 }
                 // An owner fails a retry only after it has found no receipt, or says that it cannot tell.
@@ -366,7 +370,7 @@ impl Node {
                 Ok(reply) => return Ok(reply),
             }
         };
-        match retry_after_txid {
+        match retry {
             Some(_) => Err(ErrorKind::OutcomeUnknown.with_message(format!(
                 "the request's server failed, and it may or may not have been applied: {error}"
             ))),
@@ -403,19 +407,14 @@ impl Node {
         // A baton is the client's word, so its epoch may cause a lookup but never a takeover.
         let stream_epoch = baton.stream.map(|(epoch, _)| epoch);
         if stream_epoch > self.get_route(tenant).map(|route| route.position.epoch) {
-            self.request_owner(tenant, Epoch::ZERO, None, false).await?;
+            self.request_owner(tenant, None, false).await?;
         }
         let create_request = |attempt| TenantRequest::Execute {
             pipeline: pipeline.clone(),
             attempt,
         };
         match self
-            .route_to_owner(
-                tenant,
-                Epoch::ZERO,
-                Some(&pipeline.requests),
-                create_request,
-            )
+            .route_to_owner(tenant, Some(&pipeline.requests), create_request)
             .await?
         {
             Reply::Response { body, route } => {

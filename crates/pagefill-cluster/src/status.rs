@@ -2,7 +2,7 @@
 
 use std::{fmt, path::PathBuf};
 
-use pagefill_format::{Epoch, TenantName, Txid};
+use pagefill_format::{Durability, Epoch, TenantName, Txid};
 use pagefill_storage::LogHead;
 use serde::{Deserialize, Serialize};
 
@@ -41,9 +41,16 @@ pub struct TenantStatus {
     pub owner: Option<String>,
     /// Named once it has loaded its indexes and interior pages.
     pub standby: Option<String>,
+    pub witness: Option<String>,
+    pub durability: Durability,
+    /// Whether commits are acknowledged from the group's disks. At the `replicated` level they go
+    /// to the bucket instead while the group does not span three racks.
+    pub is_replicating: bool,
     pub epoch: Epoch,
     /// The newest durable transaction.
     pub txid: Txid,
+    /// The newest transaction in the bucket.
+    pub stored_txid: Txid,
     pub state: TenantState,
     pub page_size: u32,
     pub page_count: u32,
@@ -68,6 +75,10 @@ impl TenantStatus {
             name,
             owner: None,
             standby: None,
+            witness: None,
+            durability: Durability::Bucket,
+            is_replicating: false,
+            stored_txid: Txid::ZERO,
             epoch: Epoch::ZERO,
             txid: Txid::ZERO,
             state: TenantState::Closed,
@@ -90,6 +101,9 @@ impl TenantStatus {
         Self {
             epoch: head.state.position.epoch,
             txid: head.state.txid,
+            stored_txid: head.state.txid,
+            durability: head.state.durability,
+            is_replicating: head.state.may_have_unshipped_tail(),
             page_size: head.stack.page_size.into(),
             page_count: head.stack.get_page_count(),
             missing_page_count: head.stack.get_page_count(),

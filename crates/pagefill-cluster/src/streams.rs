@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use bytes::Bytes;
 use pagefill_format::{Epoch, RequestId};
 use pagefill_hrana::Counters;
 use pagefill_sqlite::Connection;
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{ErrorKind, RequestError, wire::encode_message};
+use crate::{ErrorKind, RequestError, job::MAX_RECEIPT_RESPONSE_BYTES, wire::encode_message};
 
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_STREAM_COUNT: usize = 256;
@@ -19,7 +20,7 @@ const MAX_STREAM_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Baton {
     pub counters: Counters,
-    /// The owner's epoch, and an identifier that is valid for one request. Absent if the stream has
+    /// The owner's epoch, and the id of the request that last used the stream. Absent if the stream has
     /// no other state than `counters`, and so continues on any connection of any server.
     pub stream: Option<(Epoch, RequestId)>,
 }
@@ -49,6 +50,8 @@ pub(crate) fn report_expired_stream() -> RequestError {
 
 struct Stream {
     connection: Connection,
+    /// The response that holds its baton, for a retry of that request.
+    response: Option<Bytes>,
     expires_at: Instant,
 }
 
@@ -65,6 +68,17 @@ impl Streams {
         Ok(Some(stream.ok_or_else(report_expired_stream)?.connection))
     }
 
+    /// Returns the response of the request that left a stream open. If it was too large to keep,
+    /// no client can continue the stream, and it expires.
+    pub fn find_response(&self, request_id: RequestId) -> Option<Bytes> {
+        let mut streams = self.0.lock();
+        let stream = streams.get_mut(&request_id)?;
+        if stream.response.is_none() {
+            stream.expires_at = Instant::now();
+        }
+        stream.response.clone()
+    }
+
     pub fn check_capacity(&self) -> Result<(), RequestError> {
         let message = || format!("the tenant has {MAX_STREAM_COUNT} open streams");
         (self.0.lock().len() < MAX_STREAM_COUNT)
@@ -77,6 +91,7 @@ impl Streams {
         &self,
         stream_id: RequestId,
         connection: Connection,
+        response: &Bytes,
         transaction_timeout: Duration,
     ) {
         let timeout = if connection.session.is_in_transaction() {
@@ -86,6 +101,7 @@ impl Streams {
         };
         let stream = Stream {
             connection,
+            response: (response.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| response.clone()),
             expires_at: Instant::now() + timeout,
         };
         self.0.lock().insert(stream_id, stream);

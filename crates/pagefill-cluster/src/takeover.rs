@@ -1,63 +1,142 @@
-//! Changes of ownership: a takeover after a failure, and a handover by a live owner.
+//! Decides when this server takes a tenant over, and ends an owner's tenure by handover or by a final seal.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use pagefill_format::{Epoch, NodeIdentity, Ownership, Seal, Successor};
-use pagefill_sqlite::{WriteAccess, WriteGuard};
-use pagefill_storage::{Compactor, StorageError, get_unix_time_ms};
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use futures::{StreamExt, stream};
+use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
+use pagefill_protocol::{Event, SealMode};
+use pagefill_storage::StorageError;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
-    ErrorKind, Failover, Node, RequestError,
+    ErrorKind, Failover, Mechanism, Node, RequestError,
     message::{Reply, Route, TenantRequest},
-    owner::{DURABILITY_TIMEOUT, Grantor, Owner, ShortLease},
+    owner::{DURABILITY_TIMEOUT, Owner},
+    peers::FAILURE_SILENCE,
+    placement::{GroupPeers, Load},
     replica::Replica,
 };
 
 const MAX_RECENT_FAILOVER_COUNT: usize = 100;
-const OPEN_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(5);
-/// A deposed owner leaves its successor this long to settle leases and commit. Otherwise two servers
-/// that reach the bucket but not each other would depose each other in turn, and neither would commit.
+/// An owner that stepped down leaves its successor this long to fence and commit. Otherwise two
+/// servers that reach the bucket but not each other would succeed each other in turn, and neither would commit.
 const RETAKE_BACKOFF: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A request waits this long for a member of a replicated epoch to answer.
+const MISSING_TAIL_TIMEOUT: Duration = Duration::from_secs(2);
+const SEAL_TIMEOUT: Duration = Duration::from_secs(12);
+const STORE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// An owner whose commits are stalled passes the tenant on after this many checks that find a peer with store access.
+const MAX_STALLED_CHECK_COUNT: u32 = 4;
+const RECOVERY_CONCURRENCY: usize = 32;
+const RECOVERY_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TakeoverCause {
-    /// Take over unless another live server owns the tenant, or this one does in at least `min_epoch`.
-    Demand { min_epoch: Epoch },
+    /// Take over unless a working server owns the tenant.
+    Demand { has_request: bool },
     /// Succeed the owner of `epoch`, alive or not.
     Succession { epoch: Epoch },
 }
 
+/// A takeover whose seal is undecided.
+pub(crate) struct Takeover {
+    pub previous_owner: Option<NodeIdentity>,
+    epoch: Epoch,
+    cause: TakeoverCause,
+    started_at: Instant,
+}
+
 impl Node {
-    /// Returns whether the owner of `route` has failed, and no better successor than this server is alive.
+    /// Returns whether the owner of `route` has failed, and no better successor than this server is working.
     async fn should_succeed(&self, replica: &Replica, route: &Route) -> bool {
-        let is_third_server = route
-            .get_owner()
-            .is_some_and(|owner| *owner != self.identity)
-            && route.get_standby() != Some(&self.identity);
-        if is_third_server && replica.follower.lock().was_deposed_within(RETAKE_BACKOFF) {
+        if route.get_owner() == Some(&self.identity) {
+            return true;
+        }
+        let is_third_server =
+            route.get_owner().is_some() && route.get_standby() != Some(&self.identity);
+        if is_third_server
+            && replica
+                .follower
+                .lock()
+                .has_stepped_down_within(RETAKE_BACKOFF)
+        {
             return false;
         }
-        let is_alive =
-            async |peer: Option<&NodeIdentity>| match peer.filter(|peer| **peer != self.identity) {
-                Some(peer) => {
-                    self.peers
-                        .probe(peer, self.peers.get_takeover_silence())
-                        .await
-                }
-                None => None,
-            };
+        let probe = async |peer: Option<&NodeIdentity>| {
+            let peer = peer.filter(|peer| **peer != self.identity)?;
+            self.peers
+                .probe(peer, self.peers.get_takeover_silence())
+                .await
+        };
         let (owner, standby) =
-            tokio::join!(biased; is_alive(route.get_owner()), is_alive(route.get_standby()));
-        route.get_owner() == Some(&self.identity)
-            || (owner.is_none() && standby.is_none_or(|load| load.is_draining))
+            tokio::join!(biased; probe(route.get_owner()), probe(route.get_standby()));
+        let has_failed = |load: Option<Load>| load.is_none_or(|load| load.is_cut_off);
+        has_failed(owner) && (has_failed(standby) || standby.is_some_and(|load| load.is_draining))
+    }
+
+    /// Waits until no seal of this server is undecided, or it may execute writes.
+    pub(crate) async fn wait_for_role(&self, replica: &Replica) -> Result<(), RequestError> {
+        let started_at = Instant::now();
+        loop {
+            let role_changed = replica.role_changed.notified();
+            let status = replica.driver.get_status();
+            if !status.is_sealing || replica.get_owner().is_some() {
+                return Ok(());
+            }
+            if status.is_tail_missing && started_at.elapsed() >= MISSING_TAIL_TIMEOUT {
+                return Err(replica.report_missing_tail());
+            }
+            if started_at.elapsed() >= SEAL_TIMEOUT {
+                let cause = (replica.last_store_error.lock().clone())
+                    .unwrap_or_else(|| "the object store has not answered".to_owned());
+                return Err(ErrorKind::Unavailable.with_message(format!(
+                    "cannot take over tenant {} in {SEAL_TIMEOUT:?}: {cause}",
+                    replica.tenant
+                )));
+            }
+            _ = timeout(MISSING_TAIL_TIMEOUT, role_changed).await;
+        }
+    }
+
+    fn begin_takeover(&self, replica: &Replica, route: &Route, cause: TakeoverCause) {
+        let old_peers = route
+            .ownership
+            .iter()
+            .flat_map(|ownership| ownership.iter_members().skip(1));
+        // A peer that has just promised is known to be alive.
+        let kept = GroupPeers {
+            standby: None,
+            witness: old_peers
+                .filter(|peer| **peer != self.identity)
+                .last()
+                .cloned(),
+        };
+        let peers = match self.options.is_disabled(Mechanism::Standby) {
+            true => GroupPeers::default(),
+            false => self.choose_group(&replica.tenant, replica.get_size(), &kept),
+        };
+        let durability = replica.log.lock_head().state.durability;
+        let seal = Seal::new(Successor::Owned(
+            self.create_ownership(peers, durability).into(),
+        ));
+        let mode = match cause {
+            TakeoverCause::Demand { has_request: true } => SealMode::WithCommit,
+            _ => SealMode::Immediate,
+        };
+        let takeover = Takeover {
+            previous_owner: route
+                .get_owner()
+                .filter(|owner| **owner != self.identity)
+                .cloned(),
+            epoch: route.position.epoch.next(),
+            cause,
+            started_at: Instant::now(),
+        };
+        drop(
+            replica
+                .driver
+                .begin_seal(route.position.epoch, seal, mode, Some(takeover)),
+        );
     }
 
     /// Takes over if `cause` calls for it, and returns the newest route either way.
@@ -66,142 +145,64 @@ impl Node {
         replica: &Arc<Replica>,
         cause: TakeoverCause,
     ) -> Result<Route, RequestError> {
-        let _takeover = replica.takeover_lock.lock().await;
         // A standby is kept current by its owner, so it seals at once: the seal also finds the log's end.
-        let mut is_current =
-            replica.get_owner().is_some() || replica.is_current_standby(&self.identity);
+        let mut is_current = replica.is_current_standby(&self.identity);
         loop {
-            if !is_current {
+            self.wait_for_role(replica).await?;
+            let is_owner = || replica.get_owner().is_some();
+            if !is_current && !is_owner() {
                 replica.probe_log().await?;
             }
             if replica.is_deleted() {
                 return Err(StorageError::TenantNotFound(replica.tenant.clone()).into());
             }
             let route = replica.get_route();
-            let epoch = route.position.epoch;
-            let is_due = match cause {
-                TakeoverCause::Succession { epoch: expected } => epoch == expected,
-                TakeoverCause::Demand { min_epoch } if replica.get_owner().is_some() => {
-                    epoch < min_epoch
-                }
-                TakeoverCause::Demand { .. } => self.should_succeed(replica, &route).await,
-            };
-            if !is_due
-                || replica.closing.is_cancelled()
-                || (self.is_draining() && route.get_owner() != Some(&self.identity))
-            {
-                return Ok(route);
-            }
-            let started_at = Instant::now();
-            let successor = Successor::Owned(Ownership::new(self.identity.clone()).into());
-            if self.seal_epoch(replica, epoch, successor).await?
-                && self.activate_owner(replica, epoch + 1, &route)
-            {
-                self.record_takeover(replica, &route, cause, started_at.elapsed());
+            let is_due = !is_owner()
+                && match cause {
+                    TakeoverCause::Succession { epoch } => route.position.epoch == epoch,
+                    TakeoverCause::Demand { .. } => {
+                        self.should_succeed(replica, &route).await && !replica.driver.is_yielding()
+                    }
+                };
+            let is_declining = self.is_cut_off()
+                || (self.is_draining() && route.get_owner() != Some(&self.identity));
+            if !is_due || is_declining || replica.closing.is_cancelled() {
                 return Ok(replica.get_route());
             }
+            self.begin_takeover(replica, &route, cause);
             is_current = false;
         }
     }
 
-    /// Ends `epoch`. Returns whether this call's seal is the one that ended it.
-    pub(crate) async fn seal_epoch(
-        &self,
-        replica: &Arc<Replica>,
-        epoch: Epoch,
-        successor: Successor,
-    ) -> Result<bool, StorageError> {
-        self.retire_epoch(&replica.tenant, epoch);
-        let window = replica.probe_window.load(Relaxed);
-        let seal = replica.log.seal(epoch, Seal::new(successor), window);
-        // A commit in a slot of the window costs the seal a second round trip, unless a probe reads it meanwhile.
-        let probe = async {
-            if window > 1 {
-                _ = replica.probe_log().await;
-            }
-            std::future::pending().await
-        };
-        tokio::select! { biased; result = seal => result, never = probe => never }
-    }
-
-    fn activate_owner(
+    /// Takes over a replicated tenant, without its unshipped commits if no member supplies them.
+    pub(crate) async fn acquire_with_loss(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
-        epoch: Epoch,
-        previous: &Route,
-    ) -> bool {
-        let head = replica.log.lock_head();
-        // `retire_epoch` locks the head after it raises the minimum, so it cannot miss this owner.
-        let is_retired = self.leases.is_retired(&replica.tenant, epoch);
-        if head.state.position.epoch != epoch
-            || head.state.is_deleted
-            || is_retired
-            || replica.closing.is_cancelled()
-        {
-            return false;
+    ) -> Result<Route, RequestError> {
+        let cause = TakeoverCause::Demand { has_request: false };
+        match self.acquire_ownership(replica, cause).await {
+            Err(error) if replica.driver.get_status().is_tail_missing => {
+                let (tenant, txid) = (&replica.tenant, replica.get_route().txid);
+                tracing::warn!(%tenant, %txid, %error, "an operator has accepted the loss of any later commits");
+                metrics::counter!("pagefill_accepted_data_losses_total").increment(1);
+                replica.driver.handle_event(Event::AcceptLoss);
+                self.acquire_ownership(replica, cause).await
+            }
+            result => result,
         }
-        let compactor = Compactor::new(
-            replica.log.clone(),
-            epoch,
-            self.get_scratch_directory(),
-            replica.volume.clone(),
-        );
-        let owner = Arc::new(Owner {
-            epoch,
-            started_at: Instant::now(),
-            predecessor: previous
-                .get_owner()
-                .filter(|owner| owner.id != self.identity.id)
-                .cloned(),
-            write_access: WriteAccess::new(&replica.volume),
-            deposed: replica.closing.child_token(),
-            durable_txid: watch::Sender::new(head.state.txid),
-            writers: Default::default(),
-            commits: Default::default(),
-            commit_due: Default::default(),
-            record_stored: Default::default(),
-            is_settled: Default::default(),
-            short_lease: watch::Sender::new(ShortLease::new(Grantor::Nobody)),
-            replication: Default::default(),
-            streams: Default::default(),
-            stream_opened: Default::default(),
-            compactor,
-            fill: Default::default(),
-            is_fill_paused: Default::default(),
-            has_working_set: Default::default(),
-        });
-        replica.set_owner(&head, owner.clone());
-        drop(head);
-        replica.probe_window.store(1, Relaxed);
-        replica.follower_wakeup.notify_one();
-        owner.spawn(owner.clone().run_commits(self.clone(), replica.clone()));
-        owner.spawn(owner.clone().run_replication(self.clone(), replica.clone()));
-        owner.spawn(owner.clone().run_maintenance(self.clone(), replica.clone()));
-        true
     }
 
-    fn record_takeover(
-        &self,
-        replica: &Replica,
-        previous: &Route,
-        cause: TakeoverCause,
-        duration: Duration,
-    ) {
-        let (tenant, takeover_ms) = (&replica.tenant, duration.as_secs_f64() * 1000.0);
-        let previous_owner = previous
-            .get_owner()
-            .filter(|owner| **owner != self.identity)
-            .map(|owner| owner.id.clone());
-        let missing_page_count = replica.volume.count_missing_pages();
-        tracing::info!(
-            %tenant,
-            epoch = %previous.position.epoch.next(),
+    pub(crate) fn record_takeover(&self, tenant: &TenantName, takeover: Takeover) {
+        let Takeover {
             previous_owner,
-            ?cause,
-            takeover_ms,
-            missing_page_count,
-            "now the owner"
-        );
+            epoch,
+            cause,
+            started_at,
+        } = takeover;
+        let (previous_owner, duration) =
+            (previous_owner.map(|owner| owner.id), started_at.elapsed());
+        let takeover_ms = duration.as_secs_f64() * 1000.0;
+        tracing::info!(%tenant, %epoch, previous_owner, ?cause, takeover_ms, "now the owner");
         if let (Some(previous_owner), TakeoverCause::Demand { .. }) = (previous_owner, cause) {
             metrics::histogram!("pagefill_failover_seconds").record(duration);
             let (count, recent) = &mut *self.failovers.lock();
@@ -210,33 +211,92 @@ impl Node {
             recent.push_front(Failover {
                 tenant: tenant.clone(),
                 previous_owner,
-                unix_ms: get_unix_time_ms(),
+                unix_ms: self.store.get_unix_time_ms(),
                 takeover_ms,
             });
         }
     }
+
+    /// Has some server take over if the owner has failed, and forgets the entries of `epoch` once it has ended.
+    pub(crate) async fn request_successor(self: &Arc<Self>, tenant: &TenantName, epoch: Epoch) {
+        let current_epoch = match self.request_owner(tenant, None, false).await {
+            Ok(()) => self
+                .get_route(tenant)
+                .map_or(epoch, |route| route.position.epoch),
+            // A deletion is a seal too.
+            Err(error) if error.kind == ErrorKind::TenantNotFound => epoch.next(),
+            Err(error) => {
+                return tracing::warn!(%tenant, %epoch, %error, "commits are waiting for an owner");
+            }
+        };
+        // An owner or candidate follows its own log head.
+        let driver = self.get_driver(tenant);
+        if self.find_owner(tenant).is_none() && !driver.get_status().is_sealing {
+            driver.handle_event(Event::EpochBegun(current_epoch));
+        }
+        self.wal.release_entries(tenant, current_epoch, 0);
+    }
+
+    /// Sees to it that the entries which an earlier process left in the write-ahead log reach the bucket.
+    pub(crate) async fn ship_recovered_entries(
+        self: Arc<Self>,
+        mut recovered: Vec<(TenantName, Epoch)>,
+    ) {
+        self.joined.cancelled().await;
+        while !recovered.is_empty() {
+            sleep(RECOVERY_RETRY_DELAY.mul_f64(0.5 + fastrand::f64())).await;
+            recovered.retain(|(tenant, epoch)| self.wal.find_epoch(tenant) == Some(*epoch));
+            stream::iter(&recovered)
+                .for_each_concurrent(RECOVERY_CONCURRENCY, |(tenant, epoch)| {
+                    self.request_successor(tenant, *epoch)
+                })
+                .await;
+        }
+    }
+}
+
+impl Replica {
+    fn report_missing_tail(&self) -> RequestError {
+        let (tenant, route) = (&self.tenant, self.get_route());
+        let members = route
+            .ownership
+            .iter()
+            .flat_map(|ownership| ownership.iter_members());
+        let node_ids: Vec<_> = members.map(|member| member.id.as_str()).collect();
+        ErrorKind::Unavailable.with_message(format!(
+            "tenant {tenant} is replicated, and its commits after txid {} may exist only on the disks of \
+             servers {}, none of which answers with an intact write-ahead log; start one of them with \
+             its disk, or give those commits up with `pagefill accept-data-loss {tenant}`",
+            route.txid,
+            node_ids.join(", ")
+        ))
+    }
 }
 
 impl Owner {
-    /// Stops writes until the guard is dropped, and waits for what is in progress.
-    pub async fn quiesce(&self) -> Result<WriteGuard, RequestError> {
-        let write_guard = self.write_access.lock().await?;
-        let started_at = Instant::now();
-        while !self.deposed.is_cancelled() {
-            let is_durable = *self.is_settled.borrow() && self.commits.lock().is_empty();
-            if is_durable
-                && (!self.streams.has_open_transaction()
-                    || started_at.elapsed() > OPEN_TRANSACTION_TIMEOUT)
+    async fn request_succession(
+        &self,
+        node: &Arc<Node>,
+        replica: &Replica,
+        successor: &NodeIdentity,
+    ) -> Result<(), RequestError> {
+        let epoch = self.get_epoch();
+        let request = TenantRequest::TakeOver { epoch }.address(&replica.tenant);
+        match node.peers.call_live(successor, request).await? {
+            Reply::Route(route)
+                if route.position.epoch > epoch && route.get_owner() != Some(&node.identity) =>
             {
-                break;
+                node.learn_route(&replica.tenant, route.clone());
+                replica
+                    .driver
+                    .handle_event(Event::EpochBegun(route.position.epoch));
+                Ok(())
             }
-            if started_at.elapsed() > DURABILITY_TIMEOUT {
-                return Err(ErrorKind::Unavailable
-                    .with_message("the object store has not taken the last commits"));
-            }
-            sleep(POLL_INTERVAL).await;
+            _ => Err(ErrorKind::Unavailable.with_message(format!(
+                "server {} declined tenant {}",
+                successor.id, replica.tenant
+            ))),
         }
-        Ok(write_guard)
     }
 
     /// Passes the tenant to `successor`. Writes wait for one round trip, and none fails.
@@ -246,24 +306,73 @@ impl Owner {
         replica: &Arc<Replica>,
         successor: &NodeIdentity,
     ) -> Result<(), RequestError> {
-        let _quiescence = self.quiesce().await?;
-        match node
-            .peers
-            .call_live(
-                successor,
-                TenantRequest::TakeOver { epoch: self.epoch }.address(&replica.tenant),
-            )
-            .await?
-        {
-            Reply::Route(route) if route.position.epoch > self.epoch => {
-                node.learn_route(&replica.tenant, route);
-                node.retire_epoch(&replica.tenant, self.epoch);
-                Ok(())
+        let _quiescence = self.quiesce(replica).await?;
+        match self.stepped_down.is_cancelled() {
+            true => Ok(()),
+            false => self.request_succession(node, replica, successor).await,
+        }
+    }
+
+    /// Steps down, and ends the epoch with a seal that names no owner. The caller has quiesced.
+    ///
+    /// Returns `Reply::Done` if the seal has won, `Reply::Refused` if it was never sent, and
+    /// otherwise `Reply::Interrupted`. No error can follow a seal that may be in the log.
+    pub async fn write_final_seal(&self, replica: &Replica, successor: Successor) -> Reply {
+        let seal = async {
+            // The machine writes one seal at a time, and the owner may be changing its group.
+            while !self.stepped_down.is_cancelled() {
+                let seal = Seal::new(successor.clone());
+                match replica
+                    .driver
+                    .begin_seal(self.get_epoch(), seal, SealMode::Final, None)
+                    .await
+                {
+                    Ok(true) => return Reply::Done,
+                    _ if self.stepped_down.is_cancelled() => return Reply::Interrupted,
+                    _ => sleep(Duration::from_millis(10)).await,
+                }
             }
-            _ => Err(ErrorKind::Unavailable.with_message(format!(
-                "server {} declined tenant {}",
-                successor.id, replica.tenant
-            ))),
+            Reply::Refused
+        };
+        timeout(DURABILITY_TIMEOUT, seal)
+            .await
+            .unwrap_or(Reply::Interrupted)
+    }
+
+    /// Passes the tenant on, with its commits in flight, if other servers reach the store and this one does not.
+    pub async fn run_store_watch(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
+        let mut stalled_check_count = 0;
+        loop {
+            sleep_until(node.get_next_tick(STORE_CHECK_INTERVAL)).await;
+            let mut successor = None;
+            if node.is_cut_off() || self.is_stalled() {
+                let ownership = replica.get_route().ownership;
+                let peers = ownership
+                    .iter()
+                    .flat_map(|ownership| ownership.iter_members().skip(1));
+                let outsider =
+                    node.choose_group(&replica.tenant, replica.get_size(), &GroupPeers::default());
+                for peer in peers.chain(outsider.iter()) {
+                    let load = node.peers.probe(peer, FAILURE_SILENCE).await;
+                    if load.is_some_and(|load| load.accepts_tenants()) {
+                        successor = Some(peer.clone());
+                        break;
+                    }
+                }
+            }
+            stalled_check_count = successor.as_ref().map_or(0, |_| stalled_check_count + 1);
+            if let Some(successor) = successor
+                .filter(|_| node.is_cut_off() || stalled_check_count >= MAX_STALLED_CHECK_COUNT)
+            {
+                // The successor's fence makes this owner step down, which must not cancel the call.
+                let (owner, node, replica) = (self.clone(), node.clone(), replica.clone());
+                _ = node
+                    .clone()
+                    .spawn(
+                        async move { owner.request_succession(&node, &replica, &successor).await },
+                    )
+                    .await;
+            }
         }
     }
 }

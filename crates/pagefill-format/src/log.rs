@@ -104,14 +104,14 @@ impl Ownership {
         }
     }
 
-    pub fn iter_members(&self) -> impl Iterator<Item = &NodeIdentity> {
+    pub fn iter_members(&self) -> impl Iterator<Item = &NodeIdentity> + Clone {
         std::iter::once(&self.owner)
             .chain(&self.standby)
             .chain(&self.witness)
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId([u8; 12]);
 
 impl RequestId {
@@ -131,7 +131,7 @@ pub struct Receipt {
     pub response: Option<Bytes>,
 }
 
-/// A group of transactions, a change of standby, or neither.
+/// A group of transactions, which may be empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     pub timestamp_ms: u64,
@@ -142,8 +142,6 @@ pub struct Commit {
     pub entry_count: u64,
     pub layer: Option<LayerImage>,
     pub receipts: Vec<Receipt>,
-    /// `Some` replaces the standby.
-    pub standby: Option<Option<NodeIdentity>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -269,9 +267,6 @@ impl LogState {
             .try_for_each(|commit| self.apply_transactions(commit))?;
         match record {
             LogRecord::Commit(commit) => {
-                if let (Some(standby), Some(ownership)) = (&commit.standby, &mut self.ownership) {
-                    ownership.standby.clone_from(standby);
-                }
                 self.entry_count = self.entry_count.saturating_add(commit.entry_count);
                 self.unsettled.clear();
                 self.position = self.position.add_slots(1);

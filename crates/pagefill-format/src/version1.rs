@@ -64,7 +64,7 @@ impl From<LogRecord> for crate::LogRecord {
                 durable_slot_count,
                 layer,
                 receipts,
-                ..crate::Commit::default()
+                entry_count: 1,
             }),
             LogRecord::Seal { nonce, successor } => Self::Seal(crate::Seal {
                 nonce,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::{FromRequestParts, Path, Request, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
@@ -11,7 +12,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use metrics_exporter_prometheus::PrometheusHandle;
 use pagefill_cluster::{Node, NodeStatus, Operation, TenantStatus};
-use pagefill_format::TenantName;
+use pagefill_format::{Durability, TenantName};
+use serde::Deserialize;
 
 use crate::admin_settings::build_settings_route;
 use crate::{ApiError, Authenticator, Permission, get_bearer_token};
@@ -46,7 +48,14 @@ pub fn build_admin_router(
         .route("/admin/v1/tenants", get(list_tenants))
         .route(
             "/admin/v1/tenants/{tenant}",
-            get(get_tenant).put(create_tenant).delete(delete_tenant),
+            get(get_tenant)
+                .put(create_tenant)
+                .patch(update_tenant)
+                .delete(delete_tenant),
+        )
+        .route(
+            "/admin/v1/tenants/{tenant}/accept-data-loss",
+            post(accept_data_loss),
         )
         .route("/admin/v1/settings", build_settings_route())
         .route("/admin/v1/nodes", get(list_nodes))
@@ -124,6 +133,29 @@ async fn run_operation(
 ) -> JsonResult<TenantStatus> {
     node.run_operation(&tenant, operation).await?;
     tracing::info!(%tenant, ?operation, "ran operation");
+    Ok(Json(node.get_tenant_status(&tenant).await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TenantUpdate {
+    durability: Durability,
+}
+
+async fn update_tenant(
+    node: NodeState,
+    tenant: TenantPath,
+    body: Bytes,
+) -> JsonResult<TenantStatus> {
+    let update: TenantUpdate = serde_json::from_slice(&body).map_err(ApiError::invalid_request)?;
+    run_operation(node, tenant, Operation::SetDurability(update.durability)).await
+}
+
+async fn accept_data_loss(
+    State(node): NodeState,
+    TenantPath(tenant): TenantPath,
+) -> JsonResult<TenantStatus> {
+    node.accept_data_loss(&tenant).await?;
     Ok(Json(node.get_tenant_status(&tenant).await?))
 }
 

@@ -39,7 +39,7 @@ pub use fork::fork_tenant;
 pub use frame_run::FrameRun;
 pub use image::{plan_reads, upload_layer, write_pages};
 pub use layer::{BulkRead, Layer, SubtreeExtent};
-pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, ReceiptLookup};
+pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, Notice, ReceiptLookup};
 pub use restore::{BackupReport, restore_database};
 pub use restore_points::{RestorableState, RestorePointListing, list_restore_points};
 pub use restore_target::RestoreTarget;

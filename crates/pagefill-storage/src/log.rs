@@ -4,11 +4,12 @@
 //! - The head only moves forward, by one record at its position or by adopting a manifest.
 //! - A collected slot looks free. So a free slot or a seal counts only if a manifest read, sent
 //!   less than `COLLECTION_GRACE` earlier, had its floor at or below that slot. A commit always
-//!   counts, because only the owner of an epoch writes commits in it.
+//!   counts, because a slot only ever holds the commit that the owner of its epoch chose for it.
 //! - A slot that a later record proves to have held a commit never counts as the end of the log.
 //! - No lock is held across a request, so probes, seals and appends may run concurrently.
 
 mod head;
+mod notice;
 
 use std::{
     sync::{Arc, OnceLock, Weak},
@@ -24,7 +25,10 @@ use pagefill_store::{CreateOutcome, Priority, ReadOutcome, Version};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::watch, time::Instant};
 
-pub use self::head::{LogHead, ReceiptLookup};
+pub use self::{
+    head::{LogHead, ReceiptLookup},
+    notice::Notice,
+};
 use crate::{
     Layer, LayerStack, StorageError, TenantBucket,
     bucket::{report_corruption, retry_corrupt_read},
@@ -416,6 +420,33 @@ impl Log {
             }
         })
         .await
+    }
+
+    /// Creates `record`, whose encoding is `bytes`, at `position` if that slot is free, and moves the
+    /// head past it once every earlier slot is applied. Returns whether the slot holds that record.
+    pub async fn append_record(
+        &self,
+        position: Position,
+        record: &LogRecord,
+        bytes: &Bytes,
+        priority: Priority,
+    ) -> Result<bool, StorageError> {
+        let renew_manifest = async {
+            match record {
+                LogRecord::Seal(_) => self.renew_manifest(priority).await,
+                LogRecord::Commit(_) => Ok(()),
+            }
+        };
+        let (other, ()) = tokio::try_join!(biased; self.create_record(position, bytes, priority), renew_manifest)?;
+        if let Some(slot) = position.slot.checked_sub(1) {
+            self.wait_past(Position { slot, ..position }).await;
+        }
+        let is_own_record = other.is_none();
+        if self.apply(position, other.unwrap_or_else(|| record.clone()))? {
+            return Ok(is_own_record);
+        }
+        // The seal counts only after a newer read of the manifest.
+        self.catch_up(1, priority).await.map(|()| false)
     }
 
     /// Ends `epoch`, and returns whether the head is in the epoch that `seal` began.

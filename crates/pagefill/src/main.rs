@@ -4,6 +4,7 @@ mod admin_client;
 mod backup;
 mod demo;
 mod dev;
+mod durability;
 mod import_check;
 mod import_source;
 mod local_cluster;
@@ -60,6 +61,10 @@ enum Command {
     Create(operate::CreateArgs),
     /// Delete a tenant and its backup
     Delete(operate::DeleteArgs),
+    /// Show or set where a tenant's commits must be before they are acknowledged
+    Durability(durability::DurabilityArgs),
+    /// Open a replicated tenant whose three disks are lost, from the bucket
+    AcceptDataLoss(durability::AcceptDataLossArgs),
     /// Move every tenant off a server
     Drain(operate::DrainArgs),
     /// Show or change the cluster's retention
@@ -90,6 +95,8 @@ impl Command {
             Self::Tenants(args) => args.run().await,
             Self::Create(args) => args.run().await,
             Self::Delete(args) => args.run().await,
+            Self::Durability(args) => args.run().await,
+            Self::AcceptDataLoss(args) => args.run().await,
             Self::Drain(args) => args.run().await,
             Self::Settings(args) => args.run().await,
             Self::Keygen(args) => args.run(),

@@ -178,7 +178,14 @@ fn build_node_table(nodes: &[NodeStatus]) -> Table {
 
 fn build_tenant_table(tenants: &[TenantStatus]) -> Table {
     let mut table = create_table([
-        "TENANT", "STATE", "OWNER", "STANDBY", "TXID", "SIZE", "FILL",
+        "TENANT",
+        "STATE",
+        "OWNER",
+        "STANDBY",
+        "DURABILITY",
+        "TXID",
+        "SIZE",
+        "FILL",
     ]);
     for tenant in tenants {
         // A listing does not read the log of a closed tenant, and reports its numbers as zero.
@@ -194,6 +201,7 @@ fn build_tenant_table(tenants: &[TenantStatus]) -> Table {
             tenant.state.to_string(),
             tenant.owner.as_deref().unwrap_or("-").to_owned(),
             tenant.standby.as_deref().unwrap_or("-").to_owned(),
+            format_known(tenant.durability.to_string()),
             format_known(tenant.txid.to_string()),
             format_known(format_bytes(
                 u64::from(tenant.page_count) * u64::from(tenant.page_size),

@@ -111,15 +111,6 @@ async fn commit_sql(owner: &mut Owner, sql: &str) {
         request_id: RequestId::generate(),
         response: Some("{}".into()),
     });
-    commit.standby = Some(
-        owner
-            .log
-            .lock_head()
-            .state
-            .ownership
-            .clone()
-            .map(|ownership| ownership.owner),
-    );
     assert!(
         owner
             .append_record((position, LogRecord::Commit(commit)))

@@ -1,0 +1,517 @@
+//! Runs a tenant's protocol state machine, and performs its actions.
+//!
+//! Lock order: the log head, then the driver, then the volume. Actions on the volume and on the
+//! role run under the driver's lock, in order. Calls, timers and the bucket are tasks.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use pagefill_format::{Commit, Epoch, NodeIdentity, Ownership, Seal, Successor, TenantName, Txid};
+use pagefill_protocol::{Action, Entry, Event, Machine, MemberId, SealMode, Status};
+use pagefill_storage::{Layer, LogHead, LogObserver, StorageError};
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    Node,
+    message::{Reply, TenantRequest},
+    peers::FAILURE_SILENCE,
+    replica::Replica,
+    takeover::Takeover,
+};
+
+const YIELD_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) type Payload = Arc<Commit>;
+pub(crate) type LogEntry = Entry<Payload>;
+pub(crate) type GroupRequest = pagefill_protocol::Request<Payload>;
+pub(crate) type GroupReply = pagefill_protocol::Reply<Payload>;
+
+#[derive(Clone)]
+pub(crate) enum ConfirmationError {
+    NeedsOwner,
+    Storage(StorageError),
+}
+
+/// On success, the generation of the volume for which the confirmation holds.
+type Confirmation = Result<u64, ConfirmationError>;
+
+/// The seal that the machine is writing.
+struct PendingSeal {
+    seal: Seal,
+    takeover: Option<Takeover>,
+    outcome: oneshot::Sender<bool>,
+}
+
+struct State {
+    machine: Machine<Payload>,
+    replica: Weak<Replica>,
+    /// The servers that the log head names.
+    members: Vec<NodeIdentity>,
+    seals: Vec<PendingSeal>,
+    /// The last token of a request or round of a read.
+    last_id: u64,
+    requests: HashMap<u64, oneshot::Sender<GroupReply>>,
+    readers: VecDeque<(u64, oneshot::Sender<Confirmation>)>,
+    /// The epoch and txid of the log head.
+    stored: (Epoch, Txid),
+    durable_txid: Txid,
+    /// The last epoch that another server began to end, and when.
+    last_fence: Option<(Epoch, Instant)>,
+    timer: Option<Duration>,
+}
+
+impl State {
+    fn generate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn answer_readers(&mut self, last_round: u64, confirmation: &Confirmation) {
+        while let Some((_, reader)) = self.readers.pop_front_if(|(round, _)| *round <= last_round) {
+            _ = reader.send(confirmation.clone());
+        }
+    }
+
+    fn find_member(&self, id: MemberId) -> NodeIdentity {
+        let member = self
+            .members
+            .iter()
+            .find(|member| member.incarnation == id.0);
+        member
+            .expect("the machine calls only servers that its head names")
+            .clone()
+    }
+
+    fn find_seal(&self, nonce: u64) -> Seal {
+        let pending = self
+            .seals
+            .iter()
+            .find(|pending| pending.seal.nonce == nonce);
+        pending
+            .expect("the machine writes only seals that have not ended")
+            .seal
+            .clone()
+    }
+}
+
+/// It lives as long as the process, since a promise must never be forgotten.
+pub(crate) struct GroupDriver {
+    pub tenant: TenantName,
+    node: Weak<Node>,
+    state: Mutex<State>,
+}
+
+impl Node {
+    pub(crate) fn get_driver(self: &Arc<Self>, tenant: &TenantName) -> Arc<GroupDriver> {
+        let create_driver = || GroupDriver {
+            tenant: tenant.clone(),
+            node: Arc::downgrade(self),
+            state: Mutex::new(State {
+                machine: Machine::new(MemberId(self.identity.incarnation)),
+                replica: Weak::new(),
+                members: Vec::new(),
+                seals: Vec::new(),
+                last_id: 0,
+                requests: HashMap::new(),
+                readers: VecDeque::new(),
+                stored: Default::default(),
+                durable_txid: Txid::ZERO,
+                last_fence: None,
+                timer: None,
+            }),
+        };
+        let mut drivers = self.drivers.lock();
+        drivers
+            .entry(tenant.clone())
+            .or_insert_with(|| create_driver().into())
+            .clone()
+    }
+
+    /// Sends `request` to `member`. If it is a fence and `member` has restarted, asks for its log instead.
+    async fn call_member(
+        self: Arc<Self>,
+        tenant: TenantName,
+        member: NodeIdentity,
+        request: GroupRequest,
+    ) -> Option<GroupReply> {
+        let (epoch, is_fence) = (
+            request.get_epoch(),
+            matches!(request, GroupRequest::Fence { .. }),
+        );
+        if self.peers.get_silence(&member) < FAILURE_SILENCE {
+            let request = TenantRequest::Group(MemberId(self.identity.incarnation), request);
+            if let Ok(Reply::Group(reply)) = self
+                .peers
+                .call_live(&member, request.address(&tenant))
+                .await
+            {
+                return Some(reply);
+            }
+        }
+        self.peers.start_ping(&member, FAILURE_SILENCE / 4);
+        let is_restarted =
+            |other: &&NodeIdentity| is_fence && other.id == member.id && **other != member;
+        let restarted = self.get_members().iter().find(is_restarted)?.clone();
+        let request = TenantRequest::Donate {
+            epoch,
+            member: MemberId(member.incarnation),
+        };
+        match self
+            .peers
+            .call_live(&restarted, request.address(&tenant))
+            .await
+        {
+            Ok(Reply::Donation(tail)) => Some(GroupReply::Donated(tail)),
+            _ => None,
+        }
+    }
+}
+
+/// Lays `entries` over the volume. Returns false if one of them is damaged.
+fn apply_entries(replica: &Replica, entries: &[LogEntry]) -> bool {
+    let (volume, txid) = (&replica.volume, replica.volume.get_head_txid());
+    let new_entries = entries.iter().filter(|entry| entry.txid > txid);
+    new_entries
+        .filter_map(|entry| entry.payload.layer.clone())
+        .all(|image| {
+            Layer::new(&replica.log.bucket, volume.page_size, image)
+                .is_ok_and(|layer| volume.accept_announced_layer(&layer))
+        })
+}
+
+impl GroupDriver {
+    pub fn handle_event(self: &Arc<Self>, event: Event<Payload>) {
+        self.step(&mut self.state.lock(), event, None);
+    }
+
+    /// Like `handle_event`, unless `is_valid` fails. It is called under the driver's lock.
+    pub fn handle_event_if(
+        self: &Arc<Self>,
+        event: Event<Payload>,
+        is_valid: impl FnOnce() -> bool,
+    ) {
+        let mut state = self.state.lock();
+        if is_valid() {
+            self.step(&mut state, event, None);
+        }
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.state.lock().machine.get_status()
+    }
+
+    /// Returns whether another server has just begun to take over, and should be left to finish.
+    pub fn is_yielding(&self) -> bool {
+        let state = self.state.lock();
+        !state.machine.get_status().is_sealing
+            && (state.last_fence).is_some_and(|(epoch, time)| {
+                epoch == state.stored.0 && time.elapsed() < YIELD_TIMEOUT
+            })
+    }
+
+    /// Returns the first result of `find` on an entry that the log head lacks. The caller has locked the head.
+    pub fn find_in_entries<T>(
+        &self,
+        _head: &LogHead,
+        find: impl FnMut(&LogEntry) -> Option<T>,
+    ) -> Option<T> {
+        self.state
+            .lock()
+            .machine
+            .iter_unstored_entries()
+            .find_map(find)
+    }
+
+    /// Returns the newest durable txid. It is that of the volume, unless the generation changes afterwards.
+    pub fn get_durable_txid(&self) -> Txid {
+        self.state.lock().durable_txid
+    }
+
+    /// Makes `replica` the one whose log and volume the machine follows. The caller has locked its head.
+    pub fn attach_replica(self: &Arc<Self>, replica: &Arc<Replica>, head: &LogHead) {
+        self.state.lock().replica = Arc::downgrade(replica);
+        self.observe_head(replica, head);
+    }
+
+    pub fn detach_replica(self: &Arc<Self>, replica: &Replica) {
+        let mut state = self.state.lock();
+        if std::ptr::eq(state.replica.as_ptr(), replica) {
+            self.step(&mut state, Event::Closed, None);
+            (state.replica, state.members, state.readers) = Default::default();
+        }
+    }
+
+    pub fn observe_head(self: &Arc<Self>, replica: &Replica, head: &LogHead) {
+        let mut state = self.state.lock();
+        if !std::ptr::eq(state.replica.as_ptr(), replica) {
+            return;
+        }
+        let unsettled = head.state.unsettled.iter().map(|(_, ownership)| ownership);
+        let members = unsettled
+            .chain(&head.state.ownership)
+            .flat_map(|ownership| ownership.iter_members());
+        if !members.clone().eq(&state.members) {
+            state.members = members.cloned().collect();
+        }
+        state.stored = (head.state.position.epoch, head.state.txid);
+        self.step(&mut state, Event::Head((&head.state).into()), Some(head));
+        if let Some(owner) = replica.get_owner() {
+            owner.observe_head(head);
+        }
+    }
+
+    pub async fn answer_request(
+        self: &Arc<Self>,
+        sender: MemberId,
+        request: GroupRequest,
+    ) -> GroupReply {
+        let (reply_sender, reply) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            if let GroupRequest::Fence { epoch, .. } = request
+                && state
+                    .last_fence
+                    .is_none_or(|(last_epoch, _)| last_epoch <= epoch)
+            {
+                state.last_fence = Some((epoch, Instant::now()));
+            }
+            let token = state.generate_id();
+            state.requests.insert(token, reply_sender);
+            self.step(
+                &mut state,
+                Event::Request {
+                    token,
+                    sender,
+                    request,
+                },
+                None,
+            );
+        }
+        reply.await.unwrap_or(GroupReply::Refused)
+    }
+
+    /// Returns once the volume of `replica` holds every commit that was revealed before the call.
+    pub async fn confirm_read(self: &Arc<Self>, replica: &Replica) -> Confirmation {
+        let (sender, confirmation) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            if !std::ptr::eq(state.replica.as_ptr(), replica) {
+                return Err(ConfirmationError::NeedsOwner);
+            }
+            let round = state.generate_id();
+            state.readers.push_back((round, sender));
+            self.step(&mut state, Event::Confirm { round }, None);
+        }
+        confirmation
+            .await
+            .unwrap_or(Err(ConfirmationError::NeedsOwner))
+    }
+
+    /// Starts to end `epoch` with `seal`. The result says whether that seal began the next epoch.
+    pub fn begin_seal(
+        self: &Arc<Self>,
+        epoch: Epoch,
+        seal: Seal,
+        mode: SealMode,
+        takeover: Option<Takeover>,
+    ) -> oneshot::Receiver<bool> {
+        let ((outcome, has_won), nonce) = (oneshot::channel(), seal.nonce);
+        let mut state = self.state.lock();
+        state.seals.push(PendingSeal {
+            seal,
+            takeover,
+            outcome,
+        });
+        self.step(&mut state, Event::Seal { epoch, nonce, mode }, None);
+        has_won
+    }
+
+    fn step(self: &Arc<Self>, state: &mut State, event: Event<Payload>, head: Option<&LogHead>) {
+        let Some(node) = self.node.upgrade() else {
+            return;
+        };
+        let replica = state.replica.upgrade();
+        let mut is_damaged = false;
+        for action in state.machine.step(event, node.read_clock()) {
+            match (action, &replica) {
+                (Action::ApplyEntries(entries), Some(replica)) => {
+                    is_damaged |= !apply_entries(replica, &entries)
+                }
+                (Action::Confirmed { .. } | Action::Activate { .. }, _) if is_damaged => {}
+                (action, _) => self.perform_action(&node, state, action, replica.as_ref(), head),
+            }
+        }
+        if let Some(replica) = replica.filter(|_| is_damaged) {
+            tracing::error!(tenant = %self.tenant, "an announced commit cannot be applied; closing the tenant");
+            self.step(state, Event::Closed, None);
+            (state.replica, state.readers) = Default::default();
+            node.spawn_closure(replica);
+        }
+    }
+
+    fn perform_action(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        state: &mut State,
+        action: Action<Payload>,
+        replica: Option<&Arc<Replica>>,
+        head: Option<&LogHead>,
+    ) {
+        let driver = self.clone();
+        match action {
+            Action::WakeAt(time) if state.timer.is_some_and(|timer| timer <= time) => {}
+            Action::WakeAt(time) => {
+                state.timer = Some(time);
+                node.spawn(driver.run_timer(time, node.started_at + time));
+            }
+            Action::Call {
+                token,
+                member,
+                request,
+            } => {
+                let call = node.clone().call_member(
+                    self.tenant.clone(),
+                    state.find_member(member),
+                    request,
+                );
+                node.spawn(async move {
+                    let reply = call.await;
+                    driver.handle_event(Event::Reply { token, reply });
+                });
+            }
+            Action::Reply { token, reply } => {
+                _ = state
+                    .requests
+                    .remove(&token)
+                    .map(|sender| sender.send(reply))
+            }
+            Action::Persist {
+                epoch,
+                first_index,
+                entries,
+            } => node.wal.append_entries(driver, epoch, first_index, entries),
+            Action::Release { epoch, entry_count } => {
+                node.wal.release_entries(&self.tenant, epoch, entry_count)
+            }
+            Action::RequestOwner => {
+                let (node, epoch) = (node.clone(), state.machine.get_status().epoch);
+                node.clone()
+                    .spawn(async move { node.request_successor(&driver.tenant, epoch).await });
+            }
+            Action::Unconfirmed { round } => {
+                state.answer_readers(round, &Err(ConfirmationError::NeedsOwner))
+            }
+            Action::SealEnded { nonce, has_won } => {
+                for pending in state
+                    .seals
+                    .extract_if(.., |pending| pending.seal.nonce == nonce)
+                {
+                    if let Some(takeover) = pending.takeover.filter(|_| has_won) {
+                        node.record_takeover(&self.tenant, takeover);
+                    }
+                    _ = pending.outcome.send(has_won);
+                }
+                replica.inspect(|replica| replica.role_changed.notify_waiters());
+            }
+            action => {
+                if let Some(replica) = replica {
+                    self.perform_replica_action(node, state, action, replica, head);
+                }
+            }
+        }
+    }
+
+    fn perform_replica_action(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        state: &mut State,
+        action: Action<Payload>,
+        replica: &Arc<Replica>,
+        head: Option<&LogHead>,
+    ) {
+        let driver = self.clone();
+        match action {
+            Action::PutCommit { position, entries } => {
+                replica.spawn(replica.clone().put_commit(position, entries))
+            }
+            Action::PutSeal {
+                position,
+                nonce,
+                entries,
+            } => replica.spawn(
+                replica
+                    .clone()
+                    .put_seal(position, state.find_seal(nonce), entries),
+            ),
+            Action::ClaimSlots { epoch, nonce } => {
+                replica.spawn(replica.clone().claim_slots(epoch, state.find_seal(nonce)))
+            }
+            Action::Probe { round } => {
+                let probe = replica.probe_log();
+                replica.spawn(async move {
+                    match probe.await {
+                        Ok(()) => driver.handle_event(Event::Probed { round }),
+                        Err(error) => (driver.state.lock())
+                            .answer_readers(round, &Err(ConfirmationError::Storage(error))),
+                    }
+                });
+            }
+            Action::Revoke { epoch, member } => {
+                let node = node.clone();
+                replica.spawn(async move {
+                    node.revoke_member(&driver.tenant, epoch, member).await;
+                    driver.handle_event(Event::RevocationStored { epoch, member });
+                });
+            }
+            Action::DiscardUnstored => replica.volume.discard_undurable_changes(),
+            Action::ApplyHead => replica
+                .volume
+                .observe_head(head.expect("the event was a head")),
+            Action::Activate { epoch } => {
+                let pending = state
+                    .seals
+                    .iter()
+                    .find_map(|pending| Some((&pending.seal, pending.takeover.as_ref()?)));
+                let ownership = pending.and_then(|(seal, _)| match &seal.successor {
+                    Successor::Owned(ownership) => Some(Ownership::clone(ownership)),
+                    _ => None,
+                });
+                let predecessor = pending.and_then(|(_, takeover)| takeover.previous_owner.clone());
+                node.activate_owner(
+                    replica,
+                    epoch,
+                    ownership,
+                    predecessor,
+                    state.stored,
+                    state.durable_txid,
+                );
+            }
+            Action::StepDown => replica.remove_owner(),
+            Action::Durable(txid) => {
+                state.durable_txid = txid;
+                if let Some(owner) = replica.get_owner() {
+                    owner.durable_txid.send_replace(txid);
+                }
+            }
+            Action::Confirmed { round } => {
+                state.answer_readers(round, &Ok(replica.volume.get_generation()))
+            }
+            action => unreachable!("{action:?} needs no replica"),
+        }
+    }
+
+    async fn run_timer(self: Arc<Self>, time: Duration, deadline: Instant) {
+        sleep_until(deadline).await;
+        let mut state = self.state.lock();
+        if state.timer.take_if(|timer| *timer == time).is_some() {
+            self.step(&mut state, Event::Tick, None);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Messages to a server through the bucket, for senders that cannot reach it.
+
+use std::time::Duration;
+
+use pagefill_format::{Epoch, TenantName};
+use pagefill_store::Priority;
+use tokio::time::{Instant, sleep};
+
+use crate::{Log, StorageError};
+
+const SHIPPING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A server deletes a request to ship that it has not fulfilled only after this.
+const SHIPPING_EXPIRY: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// An empty object under the prefix of a server process, which lists that prefix to renew its lease.
+pub enum Notice {
+    /// The server must take no more part in this epoch or an earlier one.
+    Revocation(TenantName, Epoch),
+    /// The owner deletes this once every commit that it has acknowledged is in the bucket.
+    Shipping {
+        tenant: TenantName,
+        expires_at_ms: u64,
+        nonce: u64,
+    },
+}
+
+impl Notice {
+    pub fn format_prefix(incarnation: u64) -> String {
+        format!("revocations/{incarnation:016x}/")
+    }
+
+    pub fn format_key(&self, incarnation: u64) -> String {
+        let prefix = Self::format_prefix(incarnation);
+        match self {
+            Self::Revocation(tenant, epoch) => format!("{prefix}{tenant},{epoch}"),
+            Self::Shipping {
+                tenant,
+                expires_at_ms,
+                nonce,
+            } => format!("{prefix}{tenant},ship,{expires_at_ms},{nonce}"),
+        }
+    }
+
+    pub fn parse_key(key: &str) -> Option<Self> {
+        match key.rsplit('/').next()?.split(',').collect::<Vec<_>>()[..] {
+            [tenant, epoch] => Some(Self::Revocation(tenant.parse().ok()?, epoch.parse().ok()?)),
+            [tenant, "ship", expires_at_ms, nonce] => Some(Self::Shipping {
+                tenant: tenant.parse().ok()?,
+                expires_at_ms: expires_at_ms.parse().ok()?,
+                nonce: nonce.parse().ok()?,
+            }),
+            _ => None,
+        }
+    }
+}
+
+impl Log {
+    /// Has the owner of a replicated epoch ship its commits, and reads them. The head must be at the
+    /// end of the log. Returns whether it now holds every commit that was acknowledged before that
+    /// end was read, which is false if no owner answers.
+    pub async fn request_shipping(&self) -> Result<bool, StorageError> {
+        let (epoch, incarnation) = match &self.lock_head().state {
+            state if state.is_deleted || !state.may_have_unshipped_tail() => return Ok(true),
+            state => (
+                state.position.epoch,
+                state
+                    .ownership
+                    .as_ref()
+                    .map_or(0, |ownership| ownership.owner.incarnation),
+            ),
+        };
+        let (store, deadline) = (&self.bucket.store, Instant::now() + SHIPPING_TIMEOUT);
+        let notice = Notice::Shipping {
+            tenant: self.bucket.tenant.clone(),
+            expires_at_ms: store.get_unix_time_ms() + SHIPPING_EXPIRY.as_millis() as u64,
+            nonce: fastrand::u64(..),
+        };
+        let key = notice.format_key(incarnation);
+        store
+            .put(&key, Default::default(), Priority::Commit)
+            .await?;
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let is_answered =
+                store.get(&key, Priority::Commit).await?.is_none() && Instant::now() < deadline;
+            self.catch_up(2, Priority::Commit).await?;
+            // The seal of a replicated epoch holds whatever its owner did not ship.
+            let is_shipped = is_answered || self.get_position().epoch > epoch;
+            if is_shipped || Instant::now() >= deadline {
+                store.delete(&[key], Priority::Commit).await?;
+                return Ok(is_shipped);
+            }
+        }
+    }
+}
