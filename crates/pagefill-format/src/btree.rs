@@ -41,6 +41,8 @@ pub struct DatabaseHeader {
     /// `None` when the last writer did not maintain the field.
     pub page_count: Option<u32>,
     pub first_freelist_trunk: PageNumber,
+    pub free_page_count: u32,
+    pub has_pointer_maps: bool,
 }
 
 impl DatabaseHeader {
@@ -64,6 +66,8 @@ impl DatabaseHeader {
             page_count: Some(read_field(28))
                 .filter(|count| *count > 0 && read_field(24) == read_field(92)),
             first_freelist_trunk: read_field(32),
+            free_page_count: read_field(36),
+            has_pointer_maps: read_field(52) != 0,
         })
     }
 }
@@ -96,6 +100,8 @@ pub struct Cell<'a> {
     pub rowid: i64,
     pub local_payload: &'a [u8],
     pub first_overflow_page: Option<PageNumber>,
+    /// The bytes of the payload that are in overflow pages.
+    pub overflow_length: u64,
     /// The cell without its child pointer.
     pub body: &'a [u8],
 }
@@ -179,6 +185,7 @@ impl<'a> BtreePage<'a> {
             rowid,
             local_payload,
             first_overflow_page,
+            overflow_length: payload_length - local_payload.len() as u64,
             body: &body[..body.len() - remainder.len()],
         })
     }
@@ -214,7 +221,12 @@ pub struct Column<'a> {
     pub bytes: &'a [u8],
 }
 
-impl Column<'_> {
+impl<'a> Column<'a> {
+    /// Orders integers among themselves, and strings as the binary collation does.
+    pub fn get_sort_key(self) -> (i64, &'a [u8]) {
+        (self.to_integer()).map_or((i64::MAX, self.bytes), |value| (value, &[]))
+    }
+
     pub fn is_blob_or_null(self) -> bool {
         self.serial_type == 0 || (self.serial_type >= 12 && self.serial_type.is_multiple_of(2))
     }

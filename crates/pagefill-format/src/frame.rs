@@ -11,7 +11,7 @@ use crate::{FormatError, LayerId, PageNumber, PageSize, compute_checksum};
 const NAME: &str = "page frame";
 /// Checksum (4), payload length (4) and page count (1).
 const HEADER_BYTES: usize = 9;
-const TARGET_RAW_BYTES: usize = 16 << 10;
+const MAX_RAW_BYTES: usize = 16 << 10;
 const COMPRESSION_LEVEL: i32 = 1;
 
 thread_local! {
@@ -21,7 +21,7 @@ thread_local! {
 }
 
 pub fn get_pages_per_frame(page_size: PageSize) -> usize {
-    (TARGET_RAW_BYTES / page_size.get()).max(1)
+    (MAX_RAW_BYTES / page_size.get()).max(1)
 }
 
 /// Encodes `page_data`, the concatenated contents of `page_numbers`.

@@ -1,8 +1,8 @@
 //! A layer holds the newest version of every page written in a range of transactions.
 //!
 //! Commits, compacted change files and snapshots share this one format. A layer is a byte
-//! stream, in this order: subtree frames, other frames, interior frames, page index, boot frames,
-//! summary. Its *trailer* is the suffix that readers keep in memory.
+//! stream, in this order: subtree frames, other frames, interior frames, lookup hints, page index,
+//! boot frames, summary. Its *trailer* is the suffix that readers keep in memory.
 
 use std::fmt;
 
@@ -147,22 +147,29 @@ pub struct Subtree {
 pub struct LayerSummary {
     pub nonce: u64,
     pub pages: RoaringBitmap,
-    /// Interior pages, boot pages and small trees: what a standby keeps regardless of traffic.
+    /// Interior pages, boot pages, pointer maps, edge leaves and small trees: what a standby keeps regardless of traffic.
     pub skeleton_pages: RoaringBitmap,
     pub subtrees: Vec<Subtree>,
     /// The index ends at `boot_offset`. It is empty when every page is a boot page.
     pub index_offset: u64,
     pub boot_offset: u64,
     pub divisions: Divisions,
+    /// The lookup hints end at `index_offset`.
+    pub hint_length: u64,
 }
 
 impl Envelope for LayerSummary {
     const NAME: &'static str = "layer summary";
     const MAGIC: [u8; 4] = *b"PFLS";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 
-    /// Version 1 lacks the three lists of `divisions`.
+    /// Version 2 lacks `hint_length`, and version 1 also the three lists of `divisions`.
     fn upgrade_body(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        (version == 1).then(|| [body, &[0; 3]].concat())
+        let empty_fields: &[u8] = match version {
+            1 => &[0; 4],
+            2 => &[0],
+            _ => return None,
+        };
+        Some([body, empty_fields].concat())
     }
 }

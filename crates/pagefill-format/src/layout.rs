@@ -8,8 +8,9 @@ use std::collections::HashMap;
 use roaring::RoaringBitmap;
 
 use crate::{
-    PageNumber,
-    btree::{BtreePage, DatabaseHeader, iter_columns, read_u32},
+    PageNumber, PointerMaps,
+    btree::{BtreePage, DatabaseHeader, read_u32},
+    schema::{SchemaEntry, list_schema_entries},
 };
 
 const MAX_TREE_HEIGHT: usize = 20;
@@ -23,6 +24,8 @@ const BOOT_LEVEL_BYTES_PER_CHILD: usize = 4 << 10;
 const MAX_BOOT_OVERFLOW_BYTES_PER_TREE: usize = 128 << 10;
 /// Statistics tables are read whole when a connection loads the schema.
 const MAX_STATISTICS_PAGE_COUNT: usize = 256;
+/// SQLite balances this many siblings together.
+const EDGE_LEAF_COUNT: usize = 3;
 const MIN_SMALL_TREE_FAN_OUT: usize = 16;
 
 pub trait PageSource: Send + Sync {
@@ -89,40 +92,22 @@ impl TreeReader<'_> {
         pages
     }
 
-    /// Returns the root of each tree that the schema names, and whether the tree holds statistics.
-    fn list_roots(&self, schema_pages: &[PageNumber]) -> Vec<(PageNumber, bool)> {
-        let read_roots = |page: BtreePage| -> Vec<_> {
-            let roots = page.iter_cells().filter_map(|cell| {
-                let mut payload = cell.local_payload.to_vec();
-                if let Some(Ok(overflow)) = cell
-                    .first_overflow_page
-                    .map(|page| self.source.read_page(page))
-                {
-                    payload.extend(overflow.get(4..self.usable_size)?);
+    /// Returns the leaves at both ends of a tree, which appends and their balancing touch.
+    fn list_edge_leaves(&self, root: PageNumber, height: usize) -> Vec<PageNumber> {
+        let list_edge = |is_right: bool| {
+            (0..height).try_fold(vec![root], |level, _| {
+                let mut children = self.list_children(*level.first()?);
+                if is_right {
+                    children.reverse();
                 }
-                let [_, name, _, root] = iter_columns(&payload).take(4).collect::<Vec<_>>()[..]
-                else {
-                    return None;
-                };
-                // Dropping zero bytes turns an ASCII name in either UTF-16 encoding into UTF-8.
-                let is_statistics = name
-                    .bytes
-                    .iter()
-                    .filter(|byte| **byte != 0)
-                    .take(11)
-                    .eq(b"sqlite_stat");
-                Some((
-                    PageNumber::try_from(root.to_integer()?)
-                        .ok()
-                        .filter(|root| *root > 1)?,
-                    is_statistics,
-                ))
-            });
-            roots.collect()
+                children.truncate(EDGE_LEAF_COUNT);
+                Some(children)
+            })
         };
-        schema_pages
-            .iter()
-            .filter_map(|page| self.with_page(*page, read_roots))
+        [false, true]
+            .map(list_edge)
+            .into_iter()
+            .flatten()
             .flatten()
             .collect()
     }
@@ -188,6 +173,9 @@ pub(crate) struct Layout {
     pub(crate) ancestors: HashMap<PageNumber, Vec<PageNumber>>,
     /// The root of each tree, and its number of interior levels.
     pub(crate) trees: Vec<(PageNumber, usize)>,
+    pub(crate) edge_leaves: Vec<PageNumber>,
+    pub(crate) pointer_maps: Option<PointerMaps>,
+    pub(crate) schema_entries: Vec<SchemaEntry>,
 }
 
 impl Layout {
@@ -208,19 +196,23 @@ impl Layout {
         let mut layout = Self {
             usable_size: header.usable_size,
             boot_pages: reader.list_tree(1),
+            pointer_maps: PointerMaps::new(&header),
             ..Self::default()
         };
         let mut visited: RoaringBitmap = layout.boot_pages.iter().collect();
-        for (root, is_statistics) in reader.list_roots(&layout.boot_pages) {
+        let entries = list_schema_entries(&reader, &layout.boot_pages);
+        for entry in &entries {
+            let root = entry.root;
             if !visited.insert(root) {
                 continue;
             }
-            if is_statistics {
+            if entry.name.starts_with(b"sqlite_stat") {
                 let pages = reader.list_tree(root).into_iter();
                 (layout.boot_pages).extend(pages.take(MAX_STATISTICS_PAGE_COUNT));
             }
             layout.add_tree(&reader, root, page_size, &mut visited);
         }
+        layout.schema_entries = entries;
         layout.boot_pages.truncate(MAX_BOOT_BYTES / page_size);
         layout
     }
@@ -255,6 +247,8 @@ impl Layout {
         }
         if height > 0 {
             self.trees.push((root, height));
+            self.edge_leaves
+                .extend(reader.list_edge_leaves(root, height));
             self.subtree_roots.extend(level);
             let mut page_counts = 0..MAX_BOOT_OVERFLOW_BYTES_PER_TREE / page_size;
             let claim = |page| page_counts.next().is_some() && visited.insert(page);

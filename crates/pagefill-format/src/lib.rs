@@ -10,14 +10,18 @@ mod encoder;
 pub mod envelope;
 mod error;
 pub mod frame;
+pub mod hint;
 mod layer;
 mod layout;
 mod log;
 mod manifest;
 mod outline;
 pub mod page_index;
+mod pointer_map;
 mod resident;
+mod schema;
 mod settings;
+mod standby;
 mod types;
 mod version1;
 
@@ -38,6 +42,8 @@ pub use manifest::{
     TenantLifecycle, Timeline,
 };
 pub use outline::Outline;
+pub use pointer_map::PointerMaps;
 pub use resident::encode_resident_layer;
 pub use settings::ClusterSettings;
+pub use standby::get_standby_budget;
 pub use types::{PageNumber, PageSize, TenantName, compute_checksum};

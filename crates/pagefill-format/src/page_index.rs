@@ -15,7 +15,8 @@ const ENTRY_BYTES: u64 = 8;
 const CHECKSUM_BYTES: u64 = 4;
 const LENGTH_BITS: u32 = 20;
 pub const ENTRIES_PER_BLOCK: u64 = 512;
-pub const BLOCK_BYTES: u64 = ENTRIES_PER_BLOCK * ENTRY_BYTES + CHECKSUM_BYTES;
+pub const BLOCK_PAYLOAD_BYTES: usize = (ENTRIES_PER_BLOCK * ENTRY_BYTES) as usize;
+pub const BLOCK_BYTES: u64 = BLOCK_PAYLOAD_BYTES as u64 + CHECKSUM_BYTES;
 
 pub(crate) fn pack_entry(offset: u64, length: usize) -> u64 {
     offset << LENGTH_BITS | length as u64
@@ -39,12 +40,20 @@ fn compute_block_checksum(layer_id: LayerId, block_number: u64, entries: &[u8]) 
     ])
 }
 
+pub(crate) fn encode_block(
+    layer_id: LayerId,
+    block_number: u64,
+    payload: &[u8],
+    output: &mut Vec<u8>,
+) {
+    output.extend(payload);
+    output.extend(compute_block_checksum(layer_id, block_number, payload).to_le_bytes());
+}
+
 pub(crate) fn encode_index(layer_id: LayerId, entries: &[u64], output: &mut Vec<u8>) {
     for (block_number, block) in (0..).zip(entries.chunks(ENTRIES_PER_BLOCK as usize)) {
-        let start = output.len();
-        output.extend(block.iter().flat_map(|entry| entry.to_le_bytes()));
-        output
-            .extend(compute_block_checksum(layer_id, block_number, &output[start..]).to_le_bytes());
+        let payload = Vec::from_iter(block.iter().flat_map(|entry| entry.to_le_bytes()));
+        encode_block(layer_id, block_number, &payload, output);
     }
 }
 

@@ -57,7 +57,7 @@ impl StoredSql {
     }
 
     /// Applies `request` if it is `store_sql` or `close_sql`, ignoring errors.
-    pub(crate) fn apply_request(&mut self, request: &StreamRequest) {
+    pub fn apply_request(&mut self, request: &StreamRequest) {
         match request {
             StreamRequest::StoreSql { sql_id, sql } => drop(self.insert(*sql_id, sql)),
             StreamRequest::CloseSql { sql_id } => self.remove(*sql_id),

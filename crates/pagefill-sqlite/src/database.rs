@@ -14,6 +14,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::{
     FileError, MissStatistics, Workload,
+    auto_vacuum::observe_vacuums,
     live_file::{LOCK_TIMEOUT, LiveFile},
     miss::MissResolver,
     run_ahead::RunAhead,
@@ -96,10 +97,6 @@ impl Database {
         })
     }
 
-    fn create_miss_resolver(&self, workload: Option<Arc<Workload>>) -> MissResolver {
-        MissResolver::new(self.volume.clone(), self.run_ahead.clone(), workload)
-    }
-
     /// Fetches the pages that `workload` is going to need, as far as run-ahead can tell. It takes no
     /// lock and needs no current state, so it can overlap a catch-up, a takeover or another writer.
     pub async fn prefetch(self: &Arc<Self>, workload: &Arc<Workload>) {
@@ -107,11 +104,11 @@ impl Database {
             if self.volume.count_missing_pages() == 0 {
                 return;
             }
-            let findings = self.run_ahead.run_pass(workload).await;
+            let misses = self.run_ahead.run_pass(workload).await;
             self.warm_connection();
-            let is_bounded = findings.scan.is_none() && !findings.is_over_miss_budget;
-            let has_misses = !findings.list_missed_pages().is_empty();
-            let round = self.run_ahead.fetch_round(Some(workload), findings, 0);
+            let is_bounded = misses.scan.is_none() && !misses.is_over_miss_budget;
+            let has_misses = !misses.list_missed_pages().is_empty();
+            let round = self.run_ahead.fetch_round(Some(workload), misses);
             if !(is_bounded && has_misses && round.await) {
                 return;
             }
@@ -139,9 +136,11 @@ impl Database {
             return Ok(connection);
         }
         self.has_connection.store(true, Relaxed);
+        let misses = MissResolver::new(self.volume.clone(), self.run_ahead.clone(), None);
+        let vacuum_page_count = misses.vacuum_page_count.clone();
         let file = Arc::new(Mutex::new(LiveFile::new(
             self.volume.clone(),
-            self.create_miss_resolver(None),
+            misses,
             self.options.max_transaction_bytes,
         )));
         let take_failure = {
@@ -149,6 +148,7 @@ impl Database {
             Box::new(move || file.lock().take_failure())
         };
         let session = open_connection(file.clone()).and_then(|connection| {
+            observe_vacuums(&connection, vacuum_page_count);
             Session::new(connection, self.options.limits.clone(), take_failure)
         });
         match session {
@@ -199,7 +199,7 @@ impl Database {
     ) -> Execution {
         {
             let mut file = connection.file.lock();
-            file.misses = self.create_miss_resolver(Some(workload.clone()));
+            file.misses.reset(Some(workload.clone()));
             file.write_access = write_access;
             file.write_guard = file.write_guard.take().or(write_guard);
             file.start_request();
@@ -217,7 +217,7 @@ impl Database {
             },
             dependency_txid: file.dependency.finish_request(depends_on_allocation),
             is_expired: file.is_expired,
-            misses: std::mem::replace(&mut file.misses, self.create_miss_resolver(None)).statistics,
+            misses: file.misses.reset(None),
         }
     }
 }

@@ -4,10 +4,14 @@
 //! lock is a snapshot of the volume, writes collect in memory, and a commit hands them to the
 //! volume as one change. So readers never block the writer, and there is no WAL to capture.
 
+mod auto_vacuum;
+mod chain;
 mod database;
 mod dependency;
 mod heap;
+mod index_search;
 mod live_file;
+mod lookup_hint;
 mod miss;
 mod placeholder;
 mod round;

@@ -6,6 +6,7 @@ use pagefill_format::PageNumber;
 use pagefill_hrana::FileFailure;
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Volume, VolumeError};
+use tokio::time::Instant;
 
 use crate::{
     FileError, WriteAccess, WriteGuard,
@@ -16,6 +17,8 @@ use crate::{
 };
 
 pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
+/// The hot set sees no cache hit, so it would forget the hottest pages if the cache lasted.
+const MAX_PAGE_CACHE_AGE: Duration = Duration::from_secs(5);
 /// A scan contributes this many pages to the hot set, so that it cannot displace the rest.
 const MAX_HOT_PAGES_PER_TRANSACTION: usize = 256;
 
@@ -36,6 +39,7 @@ pub(crate) struct LiveFile {
     pub dependency: Dependency,
     /// Whether SQLite may use the pages that it cached before the current transaction.
     keeps_page_cache: bool,
+    cache_emptied_at: Instant,
     pub last_error: Option<FileError>,
     /// Set from a failed read until the session has taken `last_error`, which is then its cause.
     has_failed_read: bool,
@@ -59,6 +63,7 @@ impl LiveFile {
             change_page_count: 0,
             dependency: Dependency::default(),
             keeps_page_cache: false,
+            cache_emptied_at: Instant::now(),
             last_error: None,
             has_failed_read: false,
             is_expired: false,
@@ -98,7 +103,11 @@ impl DatabaseFile for LiveFile {
         if transaction.snapshot.generation != self.generation {
             return Err(VolumeError::SnapshotExpired.into());
         }
-        self.keeps_page_cache = self.dependency.start_transaction(&transaction.snapshot);
+        self.keeps_page_cache = self.dependency.start_transaction(&transaction.snapshot)
+            && self.cache_emptied_at.elapsed() < MAX_PAGE_CACHE_AGE;
+        if !self.keeps_page_cache {
+            self.cache_emptied_at = Instant::now();
+        }
         self.transaction = Some(transaction);
         Ok(())
     }

@@ -1,20 +1,25 @@
 //! Decides what else to fetch when a live connection misses a page.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use pagefill_format::{PageNumber, PageSource, btree::BtreePage};
+use pagefill_hrana::Intent;
 use pagefill_storage::block_on;
 use pagefill_volume::{FetchOptions, Scan, Volume, VolumeError};
 
 use crate::{
-    round::MIN_READ_AHEAD_BYTES,
+    auto_vacuum::fetch_moved_pages,
     run_ahead::{RunAhead, Workload},
-    trace::{Budget, Findings},
+    trace::{Budget, PredictedMisses},
 };
 
+const MIN_READ_AHEAD_BYTES: u64 = 64 << 10;
 const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
 const MAX_SCAN_COUNT: usize = 4;
 
@@ -37,6 +42,8 @@ pub(crate) struct MissResolver {
     unpredicted_count: u32,
     read_ahead_bytes: u64,
     scans: Vec<Scan>,
+    /// The free pages of the last commit with `auto_vacuum = FULL`.
+    pub vacuum_page_count: Arc<AtomicU32>,
     pub statistics: MissStatistics,
 }
 
@@ -54,8 +61,20 @@ impl MissResolver {
             unpredicted_count: 0,
             read_ahead_bytes: 0,
             scans: Vec::new(),
+            vacuum_page_count: Arc::default(),
             statistics: MissStatistics::default(),
         }
+    }
+
+    /// Starts on another request, and returns the statistics of the last.
+    pub fn reset(&mut self, workload: Option<Arc<Workload>>) -> MissStatistics {
+        let vacuum_page_count = self.vacuum_page_count.clone();
+        vacuum_page_count.store(0, Relaxed);
+        let resolver = Self {
+            vacuum_page_count,
+            ..Self::new(self.volume.clone(), self.run_ahead.clone(), workload)
+        };
+        std::mem::replace(self, resolver).statistics
     }
 
     pub fn observe_read(&mut self, page_number: PageNumber) {
@@ -71,9 +90,9 @@ impl MissResolver {
         let mut result = Ok(());
         if !block_on(self.wait_for_scans(page_number)) {
             let run_ahead_started_at = Instant::now();
-            let findings = self.find_misses(page_number);
+            let misses = self.find_misses(page_number);
             run_ahead_time = run_ahead_started_at.elapsed();
-            result = block_on(self.fetch(page_number, findings));
+            result = block_on(self.fetch(page_number, misses));
         }
         self.statistics.wait_count += 1;
         self.statistics.run_ahead_time += run_ahead_time;
@@ -90,32 +109,32 @@ impl MissResolver {
         false
     }
 
-    fn find_misses(&mut self, page_number: PageNumber) -> Findings {
+    fn find_misses(&mut self, page_number: PageNumber) -> PredictedMisses {
         let should_speculate =
             self.unpredicted_count == 0 || self.unpredicted_count.is_power_of_two();
-        let findings = match self.workload.as_ref().filter(|_| should_speculate) {
+        let misses = match self.workload.as_ref().filter(|_| should_speculate) {
             Some(workload) => self.run_ahead.speculate(workload, self.budget),
-            None => Findings::default(),
+            None => PredictedMisses::default(),
         };
-        self.budget = self.budget.grow(&findings);
+        self.budget = self.budget.grow(&misses);
         let is_predicted =
-            findings.predicts_tree_page(page_number) || findings.other_pages.contains(&page_number);
+            misses.predicts_tree_page(page_number) || misses.other_pages.contains_key(&page_number);
         self.unpredicted_count = if is_predicted {
             0
         } else {
             self.unpredicted_count + 1
         };
-        findings
+        misses
     }
 
     async fn fetch(
         &mut self,
         page_number: PageNumber,
-        mut findings: Findings,
+        mut misses: PredictedMisses,
     ) -> Result<(), VolumeError> {
-        let is_tree_page = findings.predicts_tree_page(page_number);
-        let workload = self.workload.clone().filter(|_| findings.scan.is_none());
-        if let Some(found) = findings.scan.take()
+        let is_tree_page = misses.predicts_tree_page(page_number);
+        let workload = self.workload.clone().filter(|_| misses.scan.is_none());
+        if let Some(found) = misses.scan.take()
             && !self.scans.iter().any(|scan| {
                 found
                     .path
@@ -132,34 +151,46 @@ impl MissResolver {
             self.scans
                 .drain(..self.scans.len().saturating_sub(MAX_SCAN_COUNT - 1));
             self.scans.push(scan);
-            findings.edges.clear();
-            findings
+            misses.edges.clear();
+            misses
                 .tree_pages
                 .retain(|page_number| !found.pages.contains(page_number));
             if found.pages.contains(&page_number) && self.wait_for_scans(page_number).await {
                 return Ok(());
             }
         }
-        // An unpredicted miss is probably an overflow chain or a scan, and both continue in storage order.
+        let is_predicted = self.unpredicted_count == 0;
+        if !is_predicted
+            && (self.workload.as_ref()).is_some_and(|workload| workload.intent != Intent::ReadOnly)
+        {
+            let free_page_count = self.vacuum_page_count.load(Relaxed);
+            fetch_moved_pages(&self.volume, page_number, free_page_count).await?;
+        }
+        // Many chains in a row, or an unpredicted miss, are probably a scan, which continues in storage order.
+        for options in misses.other_pages.values_mut() {
+            options.read_ahead_bytes = options.read_ahead_bytes.max(self.read_ahead_bytes);
+        }
         if !is_tree_page && self.run_ahead.is_enabled() {
             self.read_ahead_bytes =
                 (self.read_ahead_bytes * 4).clamp(MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES);
         }
-        let options = FetchOptions {
-            read_ahead_bytes: if is_tree_page {
-                0
-            } else {
-                self.read_ahead_bytes
-            },
-            read_behind_bytes: if self.unpredicted_count > 2 {
-                self.read_ahead_bytes
-            } else {
-                0
+        let options = match (is_predicted, self.unpredicted_count > 2) {
+            (true, _) => misses
+                .other_pages
+                .get(&page_number)
+                .copied()
+                .unwrap_or_default(),
+            (false, is_irregular) => FetchOptions {
+                read_ahead_bytes: self.read_ahead_bytes,
+                read_behind_bytes: if is_irregular {
+                    self.read_ahead_bytes
+                } else {
+                    0
+                },
+                ..FetchOptions::default()
             },
         };
-        let others = self
-            .run_ahead
-            .fetch_round(workload.as_ref(), findings, self.read_ahead_bytes);
+        let others = (self.run_ahead).fetch_round(workload.as_ref(), misses);
         tokio::join!(biased; others, self.volume.fetch_pages(vec![page_number], options)).1?;
 
         let is_overflow =

@@ -57,17 +57,7 @@ fn write_leaf(page: &mut [u8], page_type: u8, cells: impl Iterator<Item = impl A
 
 /// Returns rowids that the missing table page may hold: all of them if they fit, else the likely ones.
 fn choose_rowids(location: &Location, tracker: &TreeTracker, capacity: usize) -> BTreeSet<i64> {
-    let find_bound = |cell_offset: usize| {
-        location.iter_ancestry().find_map(|location| {
-            Some(
-                location
-                    .parent
-                    .parse()?
-                    .get_cell(location.child_index.checked_sub(cell_offset)?)?
-                    .rowid,
-            )
-        })
-    };
+    let find_bound = |cell_offset| location.find_divider(cell_offset).map(|cell| cell.rowid);
     let divider = find_bound(0);
     let last = divider.unwrap_or(i64::MAX);
     let first = find_bound(1).map_or(last.min(1), |previous| previous.saturating_add(1).min(last));
@@ -75,7 +65,7 @@ fn choose_rowids(location: &Location, tracker: &TreeTracker, capacity: usize) ->
         return (first..=last).collect();
     }
     let mut rowids: BTreeSet<_> = tracker
-        .iter_indexed_rowids()
+        .iter_indexed_rowids(location)
         .filter(|rowid| (first..=last).contains(rowid))
         .take(capacity)
         .collect();
@@ -105,15 +95,25 @@ pub(crate) fn write_tree_placeholder(
         let encode_cell = |rowid: i64| [&length, &encode_varint(rowid as u64), record].concat();
         let rowids = choose_rowids(location, tracker, capacity);
         write_leaf(page, TABLE_LEAF, rowids.into_iter().map(encode_cell));
+        Some(())
     } else {
-        let divider =
-            parent.get_cell(location.child_index.min(parent.cell_count.checked_sub(1)?))?;
-        write_leaf(
-            page,
-            INDEX_LEAF,
-            std::iter::repeat_n(divider.body, TYPICAL_ROW_COUNT),
-        );
+        write_index_placeholder(page, location, TYPICAL_ROW_COUNT)
     }
+}
+
+/// Writes an index leaf with up to `entry_count` copies of its divider.
+pub(crate) fn write_index_placeholder(
+    page: &mut [u8],
+    location: &Location,
+    entry_count: usize,
+) -> Option<()> {
+    let parent = location.parent.parse()?;
+    let divider = parent.get_cell(location.child_index.min(parent.cell_count.checked_sub(1)?))?;
+    write_leaf(
+        page,
+        INDEX_LEAF,
+        std::iter::repeat_n(divider.body, entry_count),
+    );
     Some(())
 }
 

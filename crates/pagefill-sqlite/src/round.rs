@@ -1,6 +1,10 @@
 //! Fetches what a pass of run-ahead found, and follows each page's dependents as it arrives.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::try_join_all;
 use pagefill_format::PageNumber;
@@ -9,36 +13,43 @@ use pagefill_volume::{FetchOptions, Volume};
 
 use crate::{
     run_ahead::{RunAhead, Workload},
-    trace::{Budget, Findings},
+    trace::{Budget, PredictedMisses},
 };
 
-pub(crate) const MIN_READ_AHEAD_BYTES: u64 = 64 << 10;
 /// Up to this many pages are fetched separately, so that the store duplicates each request.
 const MAX_SEPARATE_FETCH_COUNT: usize = 6;
 /// Pages that arrive within this time share a pass. It doubles after a pass that finds nothing new.
 const MIN_PASS_DELAY: Duration = Duration::from_millis(4);
 
-/// Returns whether the missed pages are readable; their siblings may still be in flight.
+/// Returns whether the missed pages are readable; their siblings and hinted pages may still be in flight.
 /// Failures are left to the connection that really needs the page.
-async fn fetch_findings(volume: Arc<Volume>, findings: Findings, read_ahead_bytes: u64) -> bool {
-    volume.start_part_reads(&findings.edges);
-    let missed_pages = findings.list_missed_pages();
+async fn fetch_misses(volume: Arc<Volume>, misses: PredictedMisses) -> bool {
+    volume.start_part_reads(&misses.edges);
+    let missed_pages = misses.list_missed_pages();
     let add_siblings = |page_number: &PageNumber| {
-        let siblings = findings.siblings.get(page_number);
+        let siblings = misses.siblings.get(page_number);
         [vec![*page_number], siblings.cloned().unwrap_or_default()].concat()
     };
-    let mut groups: Vec<_> = findings.tree_pages.iter().map(add_siblings).collect();
+    let mut groups: Vec<_> = misses.tree_pages.iter().map(add_siblings).collect();
     if groups.len() > MAX_SEPARATE_FETCH_COUNT {
         groups = vec![BTreeSet::from_iter(groups.concat()).into_iter().collect()];
     }
-    let chain_options = FetchOptions {
-        read_ahead_bytes: read_ahead_bytes.max(MIN_READ_AHEAD_BYTES),
-        read_behind_bytes: 0,
+    let hint_options = FetchOptions {
+        skips_descents: true,
+        ..FetchOptions::default()
     };
-    let fetches = groups
+    let mut other_groups = BTreeMap::from([(
+        hint_options,
+        volume.list_hinted_fetches(misses.hinted_pages),
+    )]);
+    for (page_number, options) in misses.other_pages {
+        other_groups.entry(options).or_default().push(page_number);
+    }
+    let groups = groups
         .into_iter()
-        .map(|pages| volume.fetch_pages(pages, FetchOptions::default()))
-        .chain([volume.fetch_pages(findings.other_pages, chain_options)]);
+        .map(|pages| (FetchOptions::default(), pages));
+    let fetches =
+        (groups.chain(other_groups)).map(|(options, pages)| volume.fetch_pages(pages, options));
     tokio::select! {
         biased;
         result = try_join_all(fetches) => result.is_ok(),
@@ -47,24 +58,23 @@ async fn fetch_findings(volume: Arc<Volume>, findings: Findings, read_ahead_byte
 }
 
 impl RunAhead {
-    pub async fn run_pass(self: &Arc<Self>, workload: &Arc<Workload>) -> Findings {
+    pub async fn run_pass(self: &Arc<Self>, workload: &Arc<Workload>) -> PredictedMisses {
         let (run_ahead, workload) = (self.clone(), workload.clone());
         run_blocking(move || run_ahead.speculate(&workload, Budget::INITIAL)).await
     }
 
-    /// Fetches the pages of `findings`, and meanwhile starts to fetch those that they lead to.
+    /// Fetches the pages of `misses`, and meanwhile starts to fetch those that they lead to.
     /// Returns whether `workload` can proceed.
     pub async fn fetch_round(
         self: &Arc<Self>,
         workload: Option<&Arc<Workload>>,
-        findings: Findings,
-        read_ahead_bytes: u64,
+        misses: PredictedMisses,
     ) -> bool {
-        let missed_pages = findings.list_missed_pages();
-        let workload = workload.filter(|_| findings.is_complete());
+        let missed_pages = misses.list_missed_pages();
+        let workload = workload.filter(|_| misses.is_complete());
         tokio::select! {
             biased;
-            is_fetched = fetch_findings(self.volume.clone(), findings, read_ahead_bytes) => is_fetched,
+            is_fetched = fetch_misses(self.volume.clone(), misses) => is_fetched,
             Some(()) = async { self.fetch_dependents(workload?, missed_pages).await } => true,
         }
     }
@@ -81,16 +91,16 @@ impl RunAhead {
         while !missed_pages.is_empty() {
             self.volume.wait_for_any_page(&missed_pages).await;
             tokio::time::sleep(delay).await;
-            let mut findings = Some(self.run_pass(workload).await).filter(Findings::is_complete)?;
-            missed_pages = findings.list_missed_pages();
-            for pages in [&mut findings.tree_pages, &mut findings.other_pages] {
-                pages.retain(|page_number| requested_pages.insert(*page_number));
-            }
-            if findings.list_missed_pages().is_empty() {
+            let mut misses =
+                Some(self.run_pass(workload).await).filter(PredictedMisses::is_complete)?;
+            missed_pages = misses.list_missed_pages();
+            (misses.tree_pages).retain(|page_number| requested_pages.insert(*page_number));
+            (misses.other_pages).retain(|page_number, _| requested_pages.insert(*page_number));
+            if misses.list_missed_pages().is_empty() {
                 delay *= 2;
             } else {
                 delay = MIN_PASS_DELAY;
-                tokio::spawn(fetch_findings(self.volume.clone(), findings, 0));
+                tokio::spawn(fetch_misses(self.volume.clone(), misses));
             }
         }
         Some(())

@@ -1,7 +1,7 @@
 //! Run-ahead: finds many of a request's misses at once, where SQLite alone finds one at a time.
 //!
 //! The request runs on a separate connection whose file answers each miss with a placeholder. The
-//! only thing that leaves that connection is `Findings`, which holds page numbers and no contents.
+//! only thing that leaves that connection is `PredictedMisses`, which holds page numbers and no contents.
 
 use std::{sync::Arc, time::Instant};
 
@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 
 use crate::{
     DatabaseOptions, FileError,
-    trace::{Budget, Findings, Trace},
+    lookup_hint::add_hinted_pages,
+    trace::{Budget, PredictedMisses, Trace},
     transaction::{Transaction, require_transaction},
     vfs::{DatabaseFile, open_connection},
 };
@@ -115,9 +116,9 @@ impl RunAhead {
     }
 
     /// Runs `workload` against the local pages, and returns the pages that it would have to wait for.
-    pub fn speculate(&self, workload: &Workload, budget: Budget) -> Findings {
+    pub fn speculate(&self, workload: &Workload, budget: Budget) -> PredictedMisses {
         if !self.is_enabled() {
-            return Findings::default();
+            return PredictedMisses::default();
         }
         let started_at = Instant::now();
         let idle = self.idle_speculators.lock().pop();
@@ -146,22 +147,28 @@ impl RunAhead {
                 Arc::new(should_stop),
             );
         }
-        let findings = std::mem::take(&mut file.lock().trace).findings;
+        let mut misses =
+            std::mem::replace(&mut file.lock().trace, Trace::new(budget, workload.intent)).misses;
+        if let Some(session) = session.as_mut().filter(|_| misses.is_complete()) {
+            add_hinted_pages(&self.volume, session, workload, &mut misses);
+        }
+        file.lock().trace = Trace::default();
         let session = session.and_then(|mut session| session.reset().then_some(session));
         tracing::trace!(
-            tenant = %self.volume.get_tenant(),
-            intent = ?workload.intent,
-            tree_pages = ?findings.tree_pages,
-            other_pages = ?findings.other_pages,
-            is_scan = findings.scan.is_some(),
-            is_over_budget = findings.is_over_miss_budget || findings.is_over_step_budget,
-            elapsed_ms = started_at.elapsed().as_secs_f64() * 1000.0,
-            "run-ahead pass"
-        );
+                   tenant = %self.volume.get_tenant(),
+                   intent = ?workload.intent,
+                   tree_pages = ?misses.tree_pages,
+                   other_pages = ?misses.other_pages.keys(),
+        hinted_pages = ?misses.hinted_pages,
+                   is_scan = misses.scan.is_some(),
+                   is_over_budget = misses.is_over_miss_budget || misses.is_over_step_budget,
+                   elapsed_ms = started_at.elapsed().as_secs_f64() * 1000.0,
+                   "run-ahead pass"
+               );
         let mut idle_speculators = self.idle_speculators.lock();
         if idle_speculators.len() < MAX_IDLE_SPECULATOR_COUNT {
             idle_speculators.push(Speculator { file, session });
         }
-        findings
+        misses
     }
 }

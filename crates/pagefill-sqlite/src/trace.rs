@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use pagefill_format::{PageNumber, btree::DatabaseHeader};
 use pagefill_hrana::Intent;
-use pagefill_volume::{Edge, ScanDirection, Snapshot, Volume};
+use pagefill_volume::{Edge, FetchOptions, ScanDirection, Snapshot, Volume};
 
 use crate::{
     FileError,
-    placeholder::{write_overflow_placeholder, write_tree_placeholder},
+    chain::ChainTracker,
+    index_search::IndexSearchDetector,
+    lookup_hint::IndexMiss,
+    placeholder::{write_index_placeholder, write_overflow_placeholder, write_tree_placeholder},
     tree_tracker::{Location, TreeTracker},
 };
 
@@ -19,6 +22,7 @@ const SUBTREE_SCAN_COST: usize = 24;
 const SUBTREE_BUDGET_COST: usize = 3;
 /// Each edge may cause the read of a part.
 const MAX_EDGE_COUNT: usize = 64;
+const MAX_INDEX_MISS_COUNT: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
@@ -38,13 +42,13 @@ impl Budget {
     };
 
     /// Each round starts the request again, so geometric growth keeps the total work linear.
-    pub fn grow(self, findings: &Findings) -> Self {
-        let (cost_factor, step_factor) = match findings {
-            Findings {
+    pub fn grow(self, misses: &PredictedMisses) -> Self {
+        let (cost_factor, step_factor) = match misses {
+            PredictedMisses {
                 is_over_miss_budget: true,
                 ..
             } => (8, 3),
-            Findings {
+            PredictedMisses {
                 is_over_step_budget: true,
                 ..
             } => (1, 3),
@@ -66,12 +70,16 @@ pub(crate) struct FoundScan {
 }
 
 #[derive(Default)]
-pub(crate) struct Findings {
+pub(crate) struct PredictedMisses {
     pub tree_pages: Vec<PageNumber>,
     /// For a missed leaf, the neighbours that the request may need next.
     pub siblings: BTreeMap<PageNumber, Vec<PageNumber>>,
-    /// Overflow and freelist pages.
-    pub other_pages: Vec<PageNumber>,
+    /// Overflow and freelist pages, each with how to fetch it.
+    pub other_pages: BTreeMap<PageNumber, FetchOptions>,
+    /// Empty unless the volume has lookup hints.
+    pub index_misses: Vec<IndexMiss>,
+    /// Table leaves that the request probably needs after its index leaves.
+    pub hinted_pages: BTreeSet<PageNumber>,
     /// The steps to missing pages, and from outlines.
     pub edges: Vec<Edge>,
     pub scan: Option<FoundScan>,
@@ -79,9 +87,14 @@ pub(crate) struct Findings {
     pub is_over_step_budget: bool,
 }
 
-impl Findings {
+impl PredictedMisses {
     pub fn list_missed_pages(&self) -> Vec<PageNumber> {
-        [&self.tree_pages[..], &self.other_pages].concat()
+        Vec::from_iter(
+            self.tree_pages
+                .iter()
+                .chain(self.other_pages.keys())
+                .copied(),
+        )
     }
 
     pub fn predicts_tree_page(&self, page_number: PageNumber) -> bool {
@@ -125,13 +138,15 @@ impl Run {
 pub(crate) struct Trace {
     remaining_cost: usize,
     remaining_step_count: usize,
-    fetches_siblings: bool,
+    is_write: bool,
     usable_size: usize,
     tracker: TreeTracker,
+    chains: ChainTracker,
     /// By root page and depth.
     runs: HashMap<(PageNumber, usize), Run>,
     missed_pages: BTreeSet<PageNumber>,
-    pub findings: Findings,
+    index_searches: IndexSearchDetector,
+    pub misses: PredictedMisses,
 }
 
 impl Trace {
@@ -139,7 +154,7 @@ impl Trace {
         Self {
             remaining_cost: budget.miss_cost,
             remaining_step_count: budget.step_count,
-            fetches_siblings: intent == Intent::Write,
+            is_write: intent == Intent::Write,
             ..Self::default()
         }
     }
@@ -147,10 +162,10 @@ impl Trace {
     /// Counts one step, and returns whether the speculation is to end.
     pub fn take_step(&mut self) -> bool {
         self.remaining_step_count = self.remaining_step_count.saturating_sub(1);
-        self.findings.is_over_step_budget = self.remaining_step_count == 0;
-        self.findings.is_over_step_budget
-            || self.findings.is_over_miss_budget
-            || self.findings.scan.is_some()
+        self.misses.is_over_step_budget = self.remaining_step_count == 0;
+        self.misses.is_over_step_budget
+            || self.misses.is_over_miss_budget
+            || self.misses.scan.is_some()
     }
 
     /// `miss_cost` is zero for a present page.
@@ -180,7 +195,7 @@ impl Trace {
             };
         scan.pages.extend((miss_cost > 0).then_some(page_number));
         match cost >= SCAN_COST {
-            true => self.findings.scan = Some(scan),
+            true => self.misses.scan = Some(scan),
             false => drop(self.runs.insert(
                 key,
                 Run {
@@ -193,7 +208,7 @@ impl Trace {
     }
 
     fn record_edge(&mut self, parent: PageNumber, child: PageNumber) {
-        let edges = &mut self.findings.edges;
+        let edges = &mut self.misses.edges;
         if edges.len() < MAX_EDGE_COUNT && edges.iter().all(|edge| edge.child != child) {
             edges.push(Edge { parent, child });
         }
@@ -202,11 +217,14 @@ impl Trace {
     fn record_miss(&mut self, page_number: PageNumber, is_tree_page: bool, cost: usize) {
         if self.missed_pages.insert(page_number) {
             match is_tree_page {
-                true => self.findings.tree_pages.push(page_number),
-                false => self.findings.other_pages.push(page_number),
+                true => self.misses.tree_pages.push(page_number),
+                false => {
+                    let options = self.chains.plan_fetch(page_number, self.usable_size);
+                    self.misses.other_pages.insert(page_number, options);
+                }
             }
             self.remaining_cost = self.remaining_cost.saturating_sub(cost);
-            self.findings.is_over_miss_budget = self.remaining_cost == 0;
+            self.misses.is_over_miss_budget = self.remaining_cost == 0;
         }
     }
 
@@ -227,6 +245,13 @@ impl Trace {
                 .min(page.len());
         }
         let location = self.tracker.locate(page_number);
+        if let Some(location) = location.as_ref().filter(|_| self.is_write)
+            && self.index_searches.observe_read(location, is_present)
+        {
+            page.fill(0);
+            return write_index_placeholder(&mut page[..self.usable_size], location, 1)
+                .ok_or(FileError::SpeculationEnded);
+        }
         let is_subtree = !is_present && volume.is_subtree_root(page_number);
         if let Some(location) = &location {
             self.extend_run(
@@ -248,6 +273,8 @@ impl Trace {
             self.record_edge(parent, page_number);
         }
         if is_present {
+            self.chains
+                .observe_page(page_number, &page[..self.usable_size]);
             self.tracker
                 .observe_page(page_number, &page[..self.usable_size], location);
             return Ok(());
@@ -277,12 +304,25 @@ impl Trace {
                     .parent
                     .parse()
                     .is_some_and(|parent| !parent.is_table());
-                if (self.fetches_siblings || is_index) && !is_subtree && !is_anchor {
+                if (self.is_write || is_index) && !is_subtree && !is_anchor {
                     // A write may split or merge this leaf, and an index range may run past it.
                     // The siblings are stored beside it, so they seldom take a further request.
-                    self.findings
+                    self.misses
                         .siblings
                         .insert(page_number, location.list_siblings());
+                }
+                let index_misses = &mut self.misses.index_misses;
+                if is_index
+                    && !is_subtree
+                    && index_misses.len() < MAX_INDEX_MISS_COUNT
+                    && volume.has_lookup_hints()
+                {
+                    index_misses.push(IndexMiss {
+                        root: location.get_root(),
+                        leaf: page_number,
+                        siblings: location.list_siblings(),
+                        join_keys: self.tracker.list_join_keys(&location),
+                    });
                 }
                 write_tree_placeholder(&mut page[..self.usable_size], &location, &self.tracker)
                     .ok_or(FileError::SpeculationEnded)?;

@@ -1,18 +1,23 @@
 //! Works out, from the pages that a connection has read, where in its B-tree the next page is.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     sync::Arc,
 };
 
 use pagefill_format::{
     PageNumber,
     btree::{BtreePage, Cell, iter_columns},
+    hint::Fingerprint,
 };
+
+use crate::lookup_hint::JoinKey;
 
 /// More than SQLite's page cache holds, so the parent of any page that it asks for is still known.
 const MAX_NODE_COUNT: usize = 1024;
-const MAX_RECENT_INDEX_PAGE_COUNT: usize = 4;
+const MAX_RECENT_NODE_COUNT: usize = 16;
+const MAX_JOIN_KEY_COUNT: usize = 32;
+const RECENT_LEAVES_PER_TREE: usize = 2;
 
 /// An interior page that the connection has read.
 pub(crate) struct Node {
@@ -39,6 +44,13 @@ impl Location {
     /// Returns this location, and then that of each ancestor below the root.
     pub fn iter_ancestry(&self) -> impl Iterator<Item = &Location> {
         std::iter::successors(Some(self), |location| location.parent.location.as_ref())
+    }
+
+    /// Returns the interior cell after the page if `cell_offset` is 0, and that before it if it is 1.
+    pub fn find_divider(&self, cell_offset: usize) -> Option<Cell<'_>> {
+        self.iter_ancestry().find_map(|location| {
+            (location.parent.parse()?).get_cell(location.child_index.checked_sub(cell_offset)?)
+        })
     }
 
     /// Returns the two pages with which SQLite balances this one: its neighbours, or the nearest two.
@@ -74,7 +86,8 @@ impl Location {
 pub(crate) struct TreeTracker {
     /// Most recently used first.
     nodes: VecDeque<Arc<Node>>,
-    recent_index_pages: VecDeque<(PageNumber, Vec<u8>)>,
+    /// By root page, the leaves that were read last.
+    recent_leaves: BTreeMap<PageNumber, VecDeque<(PageNumber, Vec<u8>)>>,
     /// By root page, an opaque record from the leaf of that table that was read last.
     sample_records: HashMap<PageNumber, Vec<u8>>,
 }
@@ -124,11 +137,11 @@ impl TreeTracker {
         let Some(parsed) = BtreePage::parse(page_number, page, page.len()) else {
             return;
         };
-        if !parsed.is_table() {
-            self.recent_index_pages
-                .truncate(MAX_RECENT_INDEX_PAGE_COUNT - 1);
-            self.recent_index_pages
-                .push_front((page_number, page.to_vec()));
+        if !parsed.is_interior() {
+            let root = location.as_ref().map_or(page_number, Location::get_root);
+            let leaves = self.recent_leaves.entry(root).or_default();
+            leaves.truncate(RECENT_LEAVES_PER_TREE - 1);
+            leaves.push_front((page_number, page.to_vec()));
         }
         if let Some(location) = location
             .as_ref()
@@ -154,15 +167,59 @@ impl TreeTracker {
         }
     }
 
-    /// Returns the rowids that recently read index entries point to: the rows that may be looked up next.
-    pub fn iter_indexed_rowids(&self) -> impl Iterator<Item = i64> {
-        let pages = self
-            .recent_index_pages
+    /// Returns the recent leaves of every tree but that of `location`.
+    fn iter_other_leaves(&self, location: &Location) -> impl Iterator<Item = BtreePage<'_>> {
+        let root = location.get_root();
+        let trees = self
+            .recent_leaves
             .iter()
-            .filter_map(|(page_number, page)| BtreePage::parse(*page_number, page, page.len()));
-        pages
+            .filter(move |(other, _)| ![1, root].contains(other));
+        let leaves = trees.flat_map(|(_, leaves)| leaves);
+        leaves.filter_map(|(page_number, page)| BtreePage::parse(*page_number, page, page.len()))
+    }
+
+    /// Returns the rowids that recently read index entries point to: the rows that may be looked up next.
+    pub fn iter_indexed_rowids<'a>(&'a self, location: &'a Location) -> impl Iterator<Item = i64> {
+        // An entry that is a divider is in an interior page.
+        let interior_pages = self
+            .nodes
+            .iter()
+            .take(MAX_RECENT_NODE_COUNT)
+            .filter_map(|node| node.parse());
+        (self.iter_other_leaves(location).chain(interior_pages))
+            .filter(|page| !page.is_table())
             .flat_map(BtreePage::iter_cells)
             .filter_map(|cell| iter_columns(cell.local_payload).last()?.to_integer())
+    }
+
+    /// Returns the values in recently read leaves of other trees that lie between the dividers of
+    /// an index leaf: the keys that a join may be seeking in it.
+    pub fn list_join_keys(&self, location: &Location) -> Vec<JoinKey> {
+        let find_bound = |cell_offset| {
+            let column = iter_columns(location.find_divider(cell_offset)?.local_payload).next();
+            Some(column?.get_sort_key())
+        };
+        let (Some(first), Some(last)) = (find_bound(1), find_bound(0)) else {
+            return Vec::new();
+        };
+        let range = first.min(last)..=first.max(last);
+        let mut keys = Vec::new();
+        for page in self.iter_other_leaves(location) {
+            for cell in page.iter_cells() {
+                let mut columns = iter_columns(cell.local_payload);
+                let index_key = (!page.is_table()).then(|| columns.next()).flatten();
+                let columns = columns.filter(|column| range.contains(&column.get_sort_key()));
+                keys.extend(
+                    columns
+                        .take(MAX_JOIN_KEY_COUNT - keys.len())
+                        .map(|column| JoinKey {
+                            fingerprint: Fingerprint::from_column(column),
+                            index_key: index_key.map(Fingerprint::from_column),
+                        }),
+                );
+            }
+        }
+        keys
     }
 }
 

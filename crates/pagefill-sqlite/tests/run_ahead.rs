@@ -5,7 +5,7 @@ mod gated_store;
 use std::{path::Path, sync::Arc};
 
 use gated_store::GatedStore;
-use pagefill_hrana::{Access, Limits, Session, Stmt, StreamRequest, classify_requests};
+use pagefill_hrana::{Access, Limits, Session, Stmt, StreamRequest, Value, classify_requests};
 use pagefill_sqlite::{Database, DatabaseOptions, Execution, Workload, WriteAccess};
 use pagefill_storage::{Log, TenantBucket, import_database, run_blocking};
 use pagefill_store::{Priority, Store, Tuning};
@@ -242,10 +242,10 @@ async fn a_stalled_page_delays_only_its_own_dependents() {
         "SELECT note FROM orders WHERE code = printf('%x', 31000 * 2654435761 % 4294967291)",
     ]);
     let database = fixture.open_standby(false).await;
-    fixture.backend.stall_next_range();
+    fixture.backend.stall_next_ranges(1);
     let observe_reads = async {
         fixture.backend.wait_for_ranges(3).await;
-        fixture.backend.release_range();
+        fixture.backend.release_ranges();
     };
     tokio::join!(database.prefetch(&workload), observe_reads);
     assert_eq!(fixture.backend.count_ranges(), 4);
@@ -273,8 +273,145 @@ async fn a_full_text_lookup_fetches_its_segments_together() {
         let wait_counts = [with_run_ahead, without_run_ahead].map(|run| run.misses.wait_count);
         println!("{wait_counts:?} {sql}");
         assert!(
-            wait_counts[0] <= 5 && wait_counts[1] > 12,
+            wait_counts[0] <= 5 && wait_counts[1] >= 10,
             "{sql}: {wait_counts:?}"
         );
     }
+}
+
+impl Fixture {
+    /// Prefetches `sql` on a new standby while the store answers none of the first `stalled_count`
+    /// reads until all of them are sent. Returns the number of reads in all.
+    async fn count_prefetch_reads(&self, stmt: Stmt, stalled_count: usize) -> usize {
+        let requests = vec![StreamRequest::Execute { stmt }];
+        let workload = Arc::new(Workload {
+            intent: classify_requests(&requests),
+            requests,
+            stored_sql: Default::default(),
+        });
+        let database = self.open_standby(false).await;
+        self.backend.stall_next_ranges(stalled_count);
+        let observe_reads = async {
+            self.backend.wait_for_ranges(stalled_count).await;
+            self.backend.release_ranges();
+        };
+        tokio::join!(database.prefetch(&workload), observe_reads);
+        database.volume.close(false).await;
+        self.backend.count_ranges()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hints_fetch_rows_together_with_their_index_leaf() {
+    for (encoding, id, options) in [
+        (
+            "UTF-8",
+            "n * 2654435761 % 4294967291",
+            "id INTEGER PRIMARY KEY",
+        ),
+        (
+            "UTF-16le",
+            "printf('%x', n * 7919 % 20011)",
+            "id TEXT PRIMARY KEY DESC",
+        ),
+    ] {
+        let suffix = if encoding == "UTF-8" {
+            ""
+        } else {
+            "WITHOUT ROWID"
+        };
+        let schema = format!(
+            "PRAGMA encoding = '{encoding}';
+            CREATE TABLE users ({options}, team INTEGER, email TEXT, bio TEXT) {suffix};
+            CREATE UNIQUE INDEX users_by_email ON users (lower(email));
+            CREATE INDEX users_by_team ON users (team);
+            WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
+            INSERT INTO users SELECT {id}, n % 4000, printf('User%d@example.com', n), hex(randomblob(100)) || printf('%100d', n) FROM series;"
+        );
+        let fixture = Fixture::new(&schema).await;
+        let email = Value::Text {
+            value: "USER4321@example.com".into(),
+        };
+        let team = Value::Float { value: 2345.0 };
+        // Each case has the reads of its first round, and the most of all rounds.
+        for (sql, arguments, expected_counts) in [
+            (
+                "SELECT bio FROM users WHERE lower(email) = lower(?)",
+                vec![email],
+                [2, 2],
+            ),
+            ("SELECT bio FROM users WHERE team = ?", vec![team], [6, 6]),
+            ("SELECT bio FROM users WHERE team = 1234", vec![], [6, 6]),
+            (
+                "SELECT bio FROM users WHERE team = 1234 LIMIT 1",
+                vec![],
+                [1, 2],
+            ),
+            (
+                "SELECT count(*) FROM users WHERE team = 1234",
+                vec![],
+                [1, 1],
+            ),
+        ] {
+            let read_count = fixture
+                .count_prefetch_reads(Stmt::new(sql, arguments), expected_counts[0])
+                .await;
+            assert!(
+                read_count <= expected_counts[1],
+                "{encoding}: {sql}: {read_count} reads"
+            );
+        }
+        fixture
+            .execute(&["SELECT * FROM users WHERE team = 1234"], false)
+            .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_blob_in_reused_pages_is_read_and_deleted_in_a_few_waits() {
+    for auto_vacuum in ["NONE", "FULL"] {
+        // The blob takes free pages in random order. The file ends in the leaves of random keys.
+        let schema = format!(
+            "PRAGMA page_size = 1024; PRAGMA auto_vacuum = {auto_vacuum}; BEGIN;
+            CREATE TABLE blobs (body BLOB);
+            CREATE TABLE filler (id INTEGER PRIMARY KEY, body BLOB);
+            WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 30000)
+            INSERT INTO filler SELECT n * 2654435761 % 4294967291, randomblob(900) FROM series;
+            DELETE FROM filler WHERE id % 5 = 0;
+            INSERT INTO blobs VALUES (randomblob(2000000));
+            COMMIT;"
+        );
+        let fixture = Fixture::new(&schema).await;
+        for sql in [
+            "SELECT length(hex(body)) FROM blobs",
+            "DELETE FROM blobs WHERE rowid = 1",
+        ] {
+            let (execution, _) = fixture.execute(&[sql], false).await;
+            assert!(
+                (1..=6).contains(&execution.misses.wait_count),
+                "{auto_vacuum}: {sql}: {:?}",
+                execution.misses
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn placeholders_neither_end_a_join_nor_cause_a_scan() {
+    let schema = "CREATE TABLE parents (id INTEGER PRIMARY KEY, kind INTEGER, name TEXT);
+        CREATE INDEX parents_by_kind ON parents (kind);
+        CREATE INDEX parents_by_name ON parents (lower(name));
+        CREATE TABLE children (parent INTEGER, name TEXT);
+        CREATE INDEX children_by_parent ON children (parent);
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 40000)
+        INSERT INTO parents SELECT n * 2654435761 % 4294967291, n % 2000, printf('%0100d', n) FROM series;
+        INSERT INTO children SELECT id, name FROM parents;";
+    let fixture = Fixture::new(schema).await;
+    // An expression has no hint.
+    let join = "SELECT parents.name, children.name FROM parents CROSS JOIN children ON parent = id WHERE kind = 700 + 77";
+    let (execution, _) = fixture.execute(&[join], false).await;
+    assert!(execution.misses.wait_count <= 4, "{:?}", execution.misses);
+    let update = "UPDATE parents SET name = 'new' WHERE id = 20000 * 2654435761 % 4294967291";
+    let (_, fetched_page_count) = fixture.execute(&[update], false).await;
+    assert!(fetched_page_count < 30, "{fetched_page_count} pages");
 }

@@ -1,8 +1,5 @@
 use bytes::Bytes;
-use pagefill_format::{
-    FormatError, LayerId, PageNumber, PageSize,
-    frame::{Frame, get_pages_per_frame},
-};
+use pagefill_format::{FormatError, LayerId, PageNumber, PageSize, frame::Frame};
 
 /// Reads are sized in stored bytes, and 1 MiB of empty pages decodes to hundreds.
 const MAX_PART_BYTES: usize = 4 << 20;
@@ -20,19 +17,26 @@ impl FrameRun {
         self.split_by_size(MAX_PART_BYTES)
     }
 
-    /// Divides the run into parts that decode to `max_bytes` at most, which is at least one frame.
+    /// Divides the run into parts that decode to `max_bytes` at most, or are one frame.
     pub fn split_by_size(&self, max_bytes: usize) -> Result<Vec<Self>, FormatError> {
-        let frames_per_part =
-            max_bytes / (get_pages_per_frame(self.page_size) * self.page_size.get());
+        let (mut lengths, mut page_bytes) = (Vec::new(), 0);
+        for frame in Frame::parse_all(self.layer_id, &self.bytes)? {
+            let frame_bytes = frame.iter_page_numbers().count() * self.page_size.get();
+            page_bytes += frame_bytes;
+            match lengths.last_mut().filter(|_| page_bytes <= max_bytes) {
+                Some(length) => *length += frame.get_stored_length(),
+                None => {
+                    lengths.push(frame.get_stored_length());
+                    page_bytes = frame_bytes;
+                }
+            }
+        }
         let mut remainder = self.bytes.clone();
-        let take_part = |frames: &[Frame]| Self {
-            bytes: remainder.split_to(frames.iter().map(Frame::get_stored_length).sum()),
+        let take_part = |length| Self {
+            bytes: remainder.split_to(length),
             ..*self
         };
-        Ok(Frame::parse_all(self.layer_id, &self.bytes)?
-            .chunks(frames_per_part)
-            .map(take_part)
-            .collect())
+        Ok(lengths.into_iter().map(take_part).collect())
     }
 
     /// Decompresses the pages that `is_needed` selects, and returns them by page number.

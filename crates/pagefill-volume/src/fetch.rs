@@ -19,7 +19,7 @@ use crate::{Volume, VolumeError};
 pub(crate) const MAX_READ_BYTES: u64 = 2 << 20;
 /// More misses than this at once are a bulk access: they are coalesced widely and sent as prefetch.
 const MAX_URGENT_PAGE_COUNT: usize = 128;
-const URGENT_GAP_BYTES: u64 = 32 << 10;
+const URGENT_GAP_BYTES: u64 = 8 << 10;
 pub(crate) const BULK_GAP_BYTES: u64 = 64 << 10;
 /// A round achieves nothing when compaction replaces a layer while it is being read.
 const MAX_ROUND_COUNT: usize = 16;
@@ -51,12 +51,17 @@ impl PendingReads {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FetchOptions {
     /// Bytes to read after each page. An overflow chain continues there.
     pub read_ahead_bytes: u64,
     /// Bytes to read before each page, for an access pattern that nothing has recognized.
     pub read_behind_bytes: u64,
+    /// Bytes to read on each side of a page that is stored outside the subtrees, where the rest of
+    /// its overflow chain may lie in any order.
+    pub unordered_bytes: u64,
+    /// Reads an interior page without its leaves, as the caller knows which of them it needs.
+    pub skips_descents: bool,
 }
 
 /// Fails if there is a page that no layer holds.
@@ -184,6 +189,17 @@ impl Volume {
         }
     }
 
+    /// Returns whether a read in flight holds the indexed copy of an interior page.
+    fn is_being_read(&self, stack: &LayerStack, page_number: PageNumber) -> bool {
+        let layer = stack
+            .find_layer(page_number)
+            .filter(|layer| layer.skeleton_pages.contains(page_number));
+        let find_read = |layer: &Arc<Layer>| {
+            (self.pending_reads).find(layer.get_id(), &layer.locate_page(page_number)?)
+        };
+        layer.and_then(find_read).is_some()
+    }
+
     async fn fetch_once(
         self: &Arc<Self>,
         stack: &LayerStack,
@@ -199,7 +215,11 @@ impl Volume {
         let mut descents = Vec::new();
         let mut indexed_pages = RoaringBitmap::new();
         for &page_number in pages {
-            match self.start_descent(stack, page_number) {
+            let descends = !options.skips_descents && !self.is_being_read(stack, page_number);
+            match descends
+                .then(|| self.start_descent(stack, page_number))
+                .flatten()
+            {
                 Some(reads) => descents.extend(reads),
                 None => drop(indexed_pages.insert(page_number)),
             }
@@ -221,7 +241,14 @@ impl Volume {
                         range.start =
                             layer.find_boundary_before(range.start, options.read_behind_bytes);
                     }
-                    self.start_read(&layer, range, options.read_ahead_bytes, priority)
+                    let mut extra_bytes = options.read_ahead_bytes;
+                    if let (Some(page), distance @ 1..) = (pages.min(), options.unordered_bytes)
+                        && layer.find_unordered_range().contains(&range.start)
+                    {
+                        range.start = layer.find_unordered_boundary(page, range.start, distance);
+                        extra_bytes = extra_bytes.max(distance);
+                    }
+                    self.start_read(&layer, range, extra_bytes, priority)
                 })
                 .collect();
             try_join_all(reads).await

@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use pagefill_format::{PageSource, btree::DatabaseHeader};
+use pagefill_format::{PageSource, btree::DatabaseHeader, get_standby_budget};
 use pagefill_storage::{Layer, LayerStack, plan_reads, run_blocking};
 use pagefill_store::Priority;
 use roaring::{MultiOps, RoaringBitmap};
@@ -21,33 +21,31 @@ const MIN_LIMITED_READ_BYTES: u64 = 64 << 10;
 const SPARSE_GAP_BYTES: u64 = 16 << 10;
 const SPARSE_READ_BYTES: u64 = 1 << 20;
 const PAGES_PER_SCRUB: usize = 4096;
-const STANDBY_BUDGET_PERCENT: u64 = 2;
-const MIN_STANDBY_BUDGET_BYTES: u64 = 8 << 20;
-/// The page index and the checksum of each page, present or not.
-const OVERHEAD_BYTES_PER_PAGE: u64 = 16;
+
+fn list_all_skeleton_pages(stack: &LayerStack) -> RoaringBitmap {
+    (stack.layers.iter().map(|layer| &layer.skeleton_pages)).union()
+}
 
 impl Volume {
     /// Returns how many pages a standby may keep.
     fn get_standby_page_budget(&self, stack: &LayerStack) -> u64 {
-        let page_count = u64::from(stack.get_page_count());
-        let budget_bytes = (self.page_size.to_byte_count(page_count) * STANDBY_BUDGET_PERCENT
-            / 100)
-            .max(MIN_STANDBY_BUDGET_BYTES);
-        budget_bytes.saturating_sub(page_count * OVERHEAD_BYTES_PER_PAGE)
-            / self.page_size.get() as u64
+        let budget_bytes = get_standby_budget(self.page_size, stack.get_page_count());
+        budget_bytes.saturating_sub(stack.layers[0].get_hint_length()) / self.page_size.get() as u64
     }
 
-    /// Returns the schema and interior pages, as far as they fit in three quarters of a standby's budget.
+    /// Returns the pages of a standby's budget less a reserve for new commits, which the skeleton and the hot set share.
+    fn get_working_set_budget(&self, stack: &LayerStack) -> u64 {
+        self.get_standby_page_budget(stack) * 7 / 8
+    }
+
+    /// Returns the schema and interior pages, as far as the hot set leaves room for them.
     ///
     /// Wide rows in a `WITHOUT ROWID` table make many interior pages with few leaves each. Those are
     /// left out first: a miss reads one together with its leaves, in the same round trip.
     fn list_skeleton_pages(&self, stack: &LayerStack) -> RoaringBitmap {
-        let mut pages = stack
-            .layers
-            .iter()
-            .map(|layer| &layer.skeleton_pages)
-            .union();
-        let max_page_count = self.get_standby_page_budget(stack) * 3 / 4;
+        let mut pages = list_all_skeleton_pages(stack);
+        let max_page_count = (self.get_working_set_budget(stack))
+            .saturating_sub(self.hot_set.lock().get_reserved_length());
         let excess_count = pages.len().saturating_sub(max_page_count);
         if excess_count > 0 {
             let roots = stack
@@ -63,13 +61,14 @@ impl Volume {
         pages
     }
 
-    /// Gives the hot set what the skeleton leaves of the budget, less a reserve for new commits.
+    /// Gives the hot set what the skeleton leaves. It may displace part of a skeleton that exceeds
+    /// half of the budget, as the interior pages of such a tree save bytes and no round trip.
     pub(crate) fn resize_hot_set(&self) {
         let stack = self.get_base_stack();
-        let budget = self.get_standby_page_budget(&stack);
-        self.hot_set.lock().capacity = (budget * 7 / 8)
-            .saturating_sub(self.list_skeleton_pages(&stack).len())
-            .max(budget / 8);
+        let budget = self.get_working_set_budget(&stack);
+        let skeleton_length =
+            Some(list_all_skeleton_pages(&stack).len()).filter(|length| *length <= budget / 2);
+        self.hot_set.lock().capacity = budget - skeleton_length.unwrap_or(budget / 4);
     }
 
     /// Assigns the absent pages among `pages` to the layers that hold them, newest first.
@@ -204,7 +203,14 @@ impl Volume {
         let mut hot_pages = self.hot_set.lock().list_pages();
         hot_pages -=
             RoaringBitmap::from_iter(self.state.read().staged.iter_from(0).map(|(page, _)| page));
-        self.copy_pages(stack, hot_pages).await
+        self.copy_pages(stack, hot_pages).await?;
+        let (directory, reads) = (
+            self.file.get_parent_directory(),
+            &self.limits.maintenance_reads,
+        );
+        Ok(stack.layers[0]
+            .download_hints(directory, reads, Priority::Upkeep)
+            .await?)
     }
 
     /// Brings the page indexes, interior pages and hot set up to date.

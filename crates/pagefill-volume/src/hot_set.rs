@@ -32,6 +32,11 @@ impl HotSet {
         }
     }
 
+    /// Returns the size that the set has once its current generation is full. It never falls.
+    pub fn get_reserved_length(&self) -> u64 {
+        self.capacity * (self.older.len() as u64 + 1) / GENERATION_COUNT as u64
+    }
+
     pub fn list_pages(&self) -> RoaringBitmap {
         self.older.iter().chain([&self.current]).union()
     }

@@ -12,6 +12,7 @@ mod fetch;
 mod file_cache;
 mod fill;
 mod follow;
+mod hints;
 mod hot_pages;
 mod hot_set;
 mod limits;

@@ -210,13 +210,13 @@ impl Volume {
             && !self.needs_scrub.load(Relaxed)
     }
 
-    /// Returns the disk space of the pages, their checksums and the page indexes.
+    /// Returns the disk space of the pages, their checksums, the page indexes and the hints.
     pub fn measure_disk_usage(&self) -> u64 {
         let index_bytes: u64 = self
             .get_base_stack()
             .layers
             .iter()
-            .map(|layer| layer.get_index_file_length())
+            .map(|layer| layer.measure_disk_usage())
             .sum();
         index_bytes + self.file.measure_disk_usage()
     }

@@ -1,5 +1,6 @@
 //! Turns pages into the byte stream of a layer, in bounded memory.
 
+mod hints;
 mod trailer;
 
 use std::{
@@ -15,7 +16,7 @@ use crate::{
     Divisions, FormatError, LayerDescriptor, LayerId, LayerImage, LayerSummary, PageNumber,
     PageSize, PageSource, SEGMENT_BYTES, Subtree, Txid,
     btree::is_interior_page,
-    frame::{encode_frame, get_pages_per_frame},
+    frame::encode_frame,
     layout::{Layout, list_overflow_pages},
     page_index::pack_entry,
 };
@@ -29,7 +30,9 @@ const SUBTREES_PER_ORDERED_PAGE: u64 = 8;
 const PAGES_PER_SMALL_TREE_PAGE: usize = 500;
 /// A standby keeps at least one page in this many.
 const PAGES_PER_STANDBY_PAGE: usize = 100;
-const FRAMES_PER_BATCH: usize = 2048;
+/// A miss reads a whole frame, and bytes limit a rack loss. See `journal/first-answer-cost.md`.
+const FRAME_BYTES: usize = 4 << 10;
+const FRAMES_PER_BATCH: usize = 4096;
 pub(crate) const MIN_FRAMES_PER_THREAD: usize = 32;
 const SUBTREES_PER_BATCH: usize = 64;
 
@@ -50,7 +53,7 @@ pub struct LayerEncoder {
     summary: LayerSummary,
     boot_pages: Vec<PageNumber>,
     /// Interior pages are stored twice: beside their leaves for a cold descent, and together for
-    /// a standby. The index names the second copy.
+    /// a standby. The index names the second copy. Pointer maps are stored with that one.
     interior_pages: Vec<PageNumber>,
     /// The index entries of the first copies.
     first_entries: HashMap<PageNumber, u64>,
@@ -60,6 +63,8 @@ pub struct LayerEncoder {
     /// Pages that no section has taken yet.
     unclaimed_pages: RoaringBitmap,
     next_subtree_index: usize,
+    /// Once the subtrees are planned, the other pages whose overflow chains are not planned yet.
+    chain_owners: Option<VecDeque<PageNumber>>,
     planned_frames: VecDeque<(Section, Vec<PageNumber>)>,
     index_entries: Vec<u64>,
     output: Vec<u8>,
@@ -89,12 +94,22 @@ impl LayerEncoder {
         }
         let small_tree_page_count = pages.len() as usize / PAGES_PER_SMALL_TREE_PAGE;
         let small_tree_leaves = match first_txid {
-            Txid::FIRST => layout.list_small_tree_leaves(&*source, small_tree_page_count) & &pages,
+            Txid::FIRST => layout.list_small_tree_leaves(&*source, small_tree_page_count),
             _ => RoaringBitmap::new(),
         };
         let mut interior_pages: Vec<_> = layout.ancestors.values().flatten().copied().collect();
         interior_pages.sort_unstable();
         interior_pages.extend(&layout.subtree_roots);
+        let pointer_maps = layout.pointer_maps.iter();
+        let pointer_maps =
+            Vec::from_iter(pointer_maps.flat_map(|maps| maps.iter_maps(database_page_count)));
+        interior_pages.extend(&pointer_maps);
+        let pinned_pages: RoaringBitmap = (pointer_maps
+            .iter()
+            .chain(&layout.edge_leaves)
+            .chain(&layout.boot_pages))
+        .collect();
+        let skeleton_pages = (small_tree_leaves | pinned_pages) & &pages;
         let mut unclaimed_pages = pages.clone();
         let mut claim_pages = |pages: &[PageNumber]| -> Vec<_> {
             pages
@@ -124,7 +139,7 @@ impl LayerEncoder {
             summary: LayerSummary {
                 nonce: id.nonce,
                 pages,
-                skeleton_pages: small_tree_leaves | RoaringBitmap::from_iter(&boot_pages),
+                skeleton_pages,
                 ..LayerSummary::default()
             },
             boot_pages,
@@ -134,6 +149,7 @@ impl LayerEncoder {
             older_divisions: Vec::new(),
             unclaimed_pages,
             next_subtree_index: 0,
+            chain_owners: None,
             planned_frames: VecDeque::new(),
             output: Vec::new(),
             output_offset: 0,
@@ -194,8 +210,9 @@ impl LayerEncoder {
     }
 
     fn plan_section(&mut self, section: Section, pages: &[PageNumber]) {
+        let pages_per_frame = (FRAME_BYTES / self.page_size.get()).max(1);
         let frames = pages
-            .chunks(get_pages_per_frame(self.page_size))
+            .chunks(pages_per_frame)
             .map(|pages| (section, pages.to_vec()));
         self.planned_frames.extend(frames);
     }
@@ -204,6 +221,12 @@ impl LayerEncoder {
     fn plan_frames(&mut self) -> bool {
         if self.next_subtree_index < self.layout.subtree_roots.len() {
             self.plan_subtrees();
+        } else if self
+            .chain_owners
+            .as_ref()
+            .is_none_or(|owners| !owners.is_empty())
+        {
+            self.plan_other_chains();
         } else if !self.unclaimed_pages.is_empty() {
             let pages: Vec<_> = self.unclaimed_pages.iter().take(FRAMES_PER_BATCH).collect();
             self.unclaimed_pages.remove_smallest(pages.len() as u64);
@@ -225,6 +248,37 @@ impl LayerEncoder {
         true
     }
 
+    /// Claims those of `chains`, the overflow pages of `owner`, that no section has taken.
+    fn claim_chains(&mut self, owner: PageNumber, mut chains: Vec<PageNumber>) -> Vec<PageNumber> {
+        chains.retain(|page| self.unclaimed_pages.remove(*page));
+        if let (Some(first), Some(last)) = (chains.first(), chains.last()) {
+            self.chain_ends.insert(owner, [*first, *last]);
+        }
+        chains
+    }
+
+    fn list_unclaimed_chains(&self, owner: PageNumber) -> Vec<PageNumber> {
+        let mut visited = RoaringBitmap::new();
+        let claim = |page| self.unclaimed_pages.contains(page) && visited.insert(page);
+        list_overflow_pages(&*self.source, self.layout.usable_size, &[owner], claim)
+    }
+
+    /// Plans the overflow chains of some pages outside subtrees. In reused free pages, the order of
+    /// a chain has nothing to do with its page numbers.
+    fn plan_other_chains(&mut self) {
+        // Boot pages come first: the others may be free, with stale links into live chains.
+        let mut owners = self.chain_owners.take().unwrap_or_else(|| {
+            let boot_pages = self.layout.boot_pages.iter().copied();
+            boot_pages.chain(&self.unclaimed_pages).collect()
+        });
+        let mut pages = Vec::new();
+        for owner in owners.drain(..owners.len().min(FRAMES_PER_BATCH)) {
+            pages.extend(self.claim_chains(owner, self.list_unclaimed_chains(owner)));
+        }
+        self.chain_owners = Some(owners);
+        self.plan_section(Section::Other, &pages);
+    }
+
     fn plan_subtrees(&mut self) {
         let roots = &self.layout.subtree_roots[self.next_subtree_index..];
         let roots = &roots[..roots.len().min(SUBTREES_PER_BATCH)];
@@ -235,13 +289,7 @@ impl LayerEncoder {
             let ancestors = self.layout.ancestors.get(root).into_iter().flatten();
             let mut interior_pages: Vec<_> = ancestors.chain([root]).copied().collect();
             interior_pages.retain(|page| self.summary.pages.contains(*page));
-            let mut visited = RoaringBitmap::new();
-            let list_chains = |page: &PageNumber| {
-                let claim = |page| self.unclaimed_pages.contains(page) && visited.insert(page);
-                let usable_size = self.layout.usable_size;
-                let chains = list_overflow_pages(&*self.source, usable_size, &[*page], claim);
-                (*page, chains)
-            };
+            let list_chains = |page: &PageNumber| (*page, self.list_unclaimed_chains(*page));
             let chains: Vec<_> = interior_pages
                 .iter()
                 .chain(&leaves)
@@ -255,12 +303,8 @@ impl LayerEncoder {
             leaves.splice(..0, interior_pages);
             if !leaves.is_empty() {
                 let mut overflow_pages = Vec::new();
-                for (page, mut chains) in chains {
-                    chains.retain(|page| self.unclaimed_pages.remove(*page));
-                    if let (Some(first), Some(last)) = (chains.first(), chains.last()) {
-                        self.chain_ends.insert(page, [*first, *last]);
-                    }
-                    overflow_pages.extend(chains);
+                for (page, chains) in chains {
+                    overflow_pages.extend(self.claim_chains(page, chains));
                 }
                 let index = self.summary.subtrees.len();
                 self.summary.subtrees.push(Subtree {

@@ -1,18 +1,19 @@
-//! Writes what follows a layer's frames: the index, the boot frames and the summary.
+//! Writes what follows a layer's frames: the hints, the index, the boot frames and the summary.
 
 use std::{collections::HashMap, ops::Range};
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 
-use super::LayerEncoder;
+use super::{LayerEncoder, MAX_SMALL_LAYER_PAGE_COUNT};
 use crate::{
-    Divisions, FormatError, PageNumber, Subtree,
+    Divisions, FormatError, PageNumber, Subtree, Txid,
     division::{DivisionInput, Extent, divide_trees, join_ranges},
     envelope::Envelope,
     frame::get_pages_per_frame,
+    hint::FIRST_HINT_BLOCK_NUMBER,
     layout::TreeReader,
-    page_index::{encode_index, pack_entry, unpack_entry},
+    page_index::{BLOCK_PAYLOAD_BYTES, encode_block, encode_index, pack_entry, unpack_entry},
 };
 
 /// An index of at most this many entries is in the trailer.
@@ -99,8 +100,20 @@ impl LayerEncoder {
                 reason,
             });
         }
-        self.summary.index_offset = self.get_offset();
         self.summary.divisions = self.divide_trees();
+        let hint_offset = self.get_offset();
+        if self.descriptor.first_txid == Txid::FIRST
+            && self.summary.pages.len() > MAX_SMALL_LAYER_PAGE_COUNT
+        {
+            let payloads = self.build_hints();
+            for (number, payload) in
+                (FIRST_HINT_BLOCK_NUMBER..).zip(payloads.chunks(BLOCK_PAYLOAD_BYTES))
+            {
+                encode_block(self.descriptor.id, number, payload, &mut self.output);
+            }
+        }
+        self.summary.index_offset = self.get_offset();
+        self.summary.hint_length = self.summary.index_offset - hint_offset;
         let chain_entries = self.list_chain_entries();
         let mut entries = std::mem::take(&mut self.index_entries);
         entries.extend(chain_entries);

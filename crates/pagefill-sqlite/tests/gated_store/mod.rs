@@ -1,4 +1,4 @@
-//! An in-memory store that counts the distinct ranges read, and can stall the reads of one.
+//! An in-memory store that counts the distinct ranges read, and can stall the first of them.
 
 use std::{fmt, time::Duration};
 
@@ -13,7 +13,8 @@ use tokio::sync::watch;
 #[derive(Debug, Default)]
 struct Gate {
     ranges: Vec<Option<GetRange>>,
-    is_first_range_stalled: bool,
+    /// How many of the first ranges are stalled.
+    stalled_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -23,16 +24,16 @@ pub struct GatedStore {
 }
 
 impl GatedStore {
-    /// Restarts the count, and stalls every read of the next range until `release_range`.
-    pub fn stall_next_range(&self) {
+    /// Restarts the count, and stalls every read of the next `stalled_count` ranges until `release_ranges`.
+    pub fn stall_next_ranges(&self, stalled_count: usize) {
         self.gate.send_replace(Gate {
             ranges: Vec::new(),
-            is_first_range_stalled: true,
+            stalled_count,
         });
     }
 
-    pub fn release_range(&self) {
-        (self.gate).send_modify(|gate| gate.is_first_range_stalled = false);
+    pub fn release_ranges(&self) {
+        (self.gate).send_modify(|gate| gate.stalled_count = 0);
     }
 
     pub fn count_ranges(&self) -> usize {
@@ -62,7 +63,8 @@ impl ObjectStore for GatedStore {
             }
         });
         let is_open = |gate: &Gate| {
-            !gate.is_first_range_stalled || gate.ranges.first() != Some(&options.range)
+            let mut stalled_ranges = gate.ranges.iter().take(gate.stalled_count);
+            stalled_ranges.all(|range| *range != options.range)
         };
         _ = self.gate.subscribe().wait_for(is_open).await;
         self.objects.get_opts(path, options).await

@@ -1,6 +1,6 @@
 //! Locates pages through a layer's page index, which is in memory, in a local file or in the bucket.
 
-use std::{collections::BTreeMap, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, path::Path};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -12,12 +12,15 @@ use pagefill_store::Priority;
 use roaring::RoaringBitmap;
 use tokio::sync::Semaphore;
 
-use super::{Layer, verify_blocks};
-use crate::{StorageError, image::create_unlinked_file, reads::coalesce_ranges, run_blocking};
+use super::{
+    Layer,
+    blocks::{BLOCK_READ_BYTES, BLOCK_READ_CONCURRENCY},
+};
+use crate::{StorageError, reads::coalesce_ranges};
 
 const MAX_CACHED_BLOCK_COUNT: usize = 128;
-const INDEX_READ_BYTES: u64 = 256 * BLOCK_BYTES;
-const INDEX_READ_CONCURRENCY: usize = 16;
+const PAGES_PER_BOUNDARY_PROBE: usize = 16;
+const MAX_BOUNDARY_PROBE_COUNT: usize = 1024;
 /// A batch is located without yielding, so it is kept to a few milliseconds.
 const PAGES_PER_PLANNING_BATCH: usize = 1 << 14;
 /// The size of a bulk read: small enough that it never holds a link for long.
@@ -30,72 +33,15 @@ pub struct BulkRead {
 }
 
 impl Layer {
-    fn get_block_range(&self, block_number: u64) -> Range<u64> {
-        let start = self.index_range.start + block_number * BLOCK_BYTES;
-        start..(start + BLOCK_BYTES).min(self.index_range.end)
-    }
-
-    /// Reads whole index blocks, and returns each with its number.
-    async fn read_blocks(
-        &self,
-        range: Range<u64>,
-        priority: Priority,
-    ) -> Result<Vec<(u64, Bytes)>, StorageError> {
-        let first_block_number = (range.start - self.index_range.start) / BLOCK_BYTES;
-        let verify = |bytes: &[u8]| verify_blocks(self.get_id(), first_block_number, bytes);
-        let bytes = self.read_verified(range, priority, verify).await?;
-        Ok((first_block_number..)
-            .zip(
-                bytes
-                    .chunks(BLOCK_BYTES as usize)
-                    .map(Bytes::copy_from_slice),
-            )
-            .collect())
-    }
-
-    /// Reads the whole index, and fails unless every block has a valid checksum.
-    pub(crate) async fn verify_index(&self, priority: Priority) -> Result<(), StorageError> {
-        let verify_range = async |range| self.read_blocks(range, priority).await.map(drop);
-        stream::iter(self.split_index_range())
-            .map(Ok)
-            .try_for_each_concurrent(INDEX_READ_CONCURRENCY, verify_range)
-            .await
-    }
-
-    fn split_index_range(&self) -> impl Iterator<Item = Range<u64>> + use<> {
-        let end = self.index_range.end;
-        let starts = self.index_range.clone().step_by(INDEX_READ_BYTES as usize);
-        starts.map(move |start| start..(start + INDEX_READ_BYTES).min(end))
-    }
-
     fn get_local_block(&self, block_number: u64) -> Option<Bytes> {
-        let range = self.get_block_range(block_number);
-        let read_from_file = || {
-            let mut block = vec![0; (range.end - range.start) as usize];
-            self.index_file
-                .get()?
-                .read_exact_at(&mut block, block_number * BLOCK_BYTES)
-                .ok()?;
-            IndexBlock::parse(self.get_id(), block_number, &block)
-                .is_ok()
-                .then(|| block.into())
-        };
-        let read_from_cache = || self.cached_blocks.lock().get(&block_number).cloned();
-        self.get_trailer_bytes(&range)
-            .or_else(read_from_file)
-            .or_else(read_from_cache)
+        self.get_trailer_bytes(&self.index.get_block_range(block_number))
+            .or_else(|| self.index.read_local_block(self.get_id(), block_number))
+            .or_else(|| self.cached_blocks.lock().get(&block_number).cloned())
     }
 
     /// Returns whether `locate_pages` needs no request.
     pub fn is_index_local(&self) -> bool {
-        self.index_range.start >= self.descriptor.trailer_offset || self.index_file.get().is_some()
-    }
-
-    /// Returns the disk space that the index occupies.
-    pub fn get_index_file_length(&self) -> u64 {
-        self.index_file
-            .get()
-            .map_or(0, |_| self.index_range.end - self.index_range.start)
+        self.index.range.start >= self.descriptor.trailer_offset || self.index.is_downloaded()
     }
 
     /// Copies the index to an unlinked file in `directory`, so that later lookups need no request.
@@ -106,31 +52,25 @@ impl Layer {
         read_limit: &Semaphore,
         priority: Priority,
     ) -> Result<(), StorageError> {
-        if self.is_index_local() {
-            return Ok(());
+        if !self.is_index_local() {
+            (self.download_section(&self.index, directory, read_limit, priority)).await?;
+            self.cached_blocks.lock().clear();
         }
-        let file = Arc::new(create_unlinked_file(directory).await?);
-        let copy_blocks = async |range| {
-            let _read = read_limit.acquire().await;
-            let (blocks, file) = (self.read_blocks(range, priority).await?, file.clone());
-            let write = move || {
-                blocks
-                    .iter()
-                    .try_for_each(|(number, block)| file.write_all_at(block, number * BLOCK_BYTES))
-            };
-            run_blocking(write)
-                .await
-                .map_err(StorageError::for_path(directory))
-        };
-        stream::iter(self.split_index_range())
-            .map(Ok)
-            .try_for_each_concurrent(INDEX_READ_CONCURRENCY, copy_blocks)
-            .await?;
-        if let Some(file) = Arc::into_inner(file) {
-            self.index_file.get_or_init(|| file);
-        }
-        self.cached_blocks.lock().clear();
         Ok(())
+    }
+
+    /// Reads whole index blocks, and returns each with its number.
+    async fn read_index_blocks(
+        &self,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Vec<(u64, Bytes)>, StorageError> {
+        let first_number = (range.start - self.index.range.start) / BLOCK_BYTES;
+        let bytes = self.read_blocks(&self.index, range, priority).await?;
+        let blocks = bytes
+            .chunks(BLOCK_BYTES as usize)
+            .map(Bytes::copy_from_slice);
+        Ok((first_number..).zip(blocks).collect())
     }
 
     /// Returns the frames that hold `pages`, which must be in this layer and ascending.
@@ -161,13 +101,13 @@ impl Layer {
         for block_number in group_ranks().map(|ranks| ranks[0] / ENTRIES_PER_BLOCK) {
             match self.get_local_block(block_number) {
                 Some(block) => blocks.extend([(block_number, block)]),
-                None => remote_ranges.push(self.get_block_range(block_number)),
+                None => remote_ranges.push(self.index.get_block_range(block_number)),
             }
         }
-        let reads = coalesce_ranges(remote_ranges, 16 * BLOCK_BYTES, INDEX_READ_BYTES);
+        let reads = coalesce_ranges(remote_ranges, 16 * BLOCK_BYTES, BLOCK_READ_BYTES);
         let reads = reads
             .into_iter()
-            .map(|range| self.read_blocks(range, priority));
+            .map(|range| self.read_index_blocks(range, priority));
         for (block_number, block) in try_join_all(reads).await?.concat() {
             let mut cached_blocks = self.cached_blocks.lock();
             if cached_blocks.len() >= MAX_CACHED_BLOCK_COUNT {
@@ -180,23 +120,59 @@ impl Layer {
             let block_number = ranks[0] / ENTRIES_PER_BLOCK;
             let block = IndexBlock::parse(self.get_id(), block_number, &blocks[&block_number])?;
             for rank in ranks {
-                frames.push(block.get_frame_range(*rank, self.index_range.start)?);
+                frames.push(block.get_frame_range(*rank, self.get_frame_range().end)?);
             }
         }
         Ok(frames)
     }
 
-    /// Returns the frames of the overflow chains of a page, if a local block of the index has them.
-    pub fn locate_chains(&self, page_number: PageNumber) -> Option<Range<u64>> {
-        let index_length = self.index_range.end - self.index_range.start;
-        if index_length <= get_index_length(self.pages.len()) || !self.pages.contains(page_number) {
+    /// Returns the frames that a local block of the index has for a page, in one half of the index.
+    fn read_local_entry(&self, page_number: PageNumber, half_index: u64) -> Option<Range<u64>> {
+        let entry_count = (half_index + 1) * self.pages.len();
+        if self.index.get_length() < get_index_length(entry_count)
+            || !self.pages.contains(page_number)
+        {
             return None;
         }
-        let position = self.pages.len() + self.pages.rank(page_number) - 1;
+        let position = half_index * self.pages.len() + self.pages.rank(page_number) - 1;
         let block_number = position / ENTRIES_PER_BLOCK;
         let block = self.get_local_block(block_number)?;
         let block = IndexBlock::parse(self.get_id(), block_number, &block).ok()?;
-        block.get_frame_range(position, self.index_range.start).ok()
+        block
+            .get_frame_range(position, self.get_frame_range().end)
+            .ok()
+    }
+
+    /// Returns the frame of a page, if a local block of the index has it.
+    pub fn locate_page(&self, page_number: PageNumber) -> Option<Range<u64>> {
+        self.read_local_entry(page_number, 0)
+    }
+
+    /// Returns the frames of the overflow chains of a page, if a local block of the index has them.
+    pub fn locate_chains(&self, page_number: PageNumber) -> Option<Range<u64>> {
+        self.read_local_entry(page_number, 1)
+    }
+
+    /// Returns the start of the earliest frame outside the subtrees, at most `max_distance` before
+    /// `offset`, that holds one of the pages before `page_number`. Only local blocks are searched.
+    pub fn find_unordered_boundary(
+        &self,
+        page_number: PageNumber,
+        offset: u64,
+        max_distance: u64,
+    ) -> u64 {
+        let range = offset
+            .saturating_sub(max_distance)
+            .max(self.find_unordered_range().start)..offset;
+        let step = PAGES_PER_BOUNDARY_PROBE;
+        let earlier_pages = self.pages.range(..page_number).rev().step_by(step);
+        let frames = earlier_pages
+            .take(MAX_BOUNDARY_PROBE_COUNT)
+            .filter_map(|page| self.locate_page(page));
+        let starts = frames
+            .map(|frame| frame.start)
+            .filter(|start| range.contains(start));
+        starts.fold(offset, u64::min)
     }
 
     /// Returns reads of about `BULK_READ_BYTES` or less that cover `pages`, in storage order.
@@ -232,7 +208,7 @@ impl Layer {
         let concurrency = if self.is_index_local() {
             1
         } else {
-            4 * INDEX_READ_CONCURRENCY
+            4 * BLOCK_READ_CONCURRENCY
         };
         let mut located = stream::iter(batches)
             .map(locate_batch)
@@ -243,7 +219,7 @@ impl Layer {
             for frame in frames {
                 // The index lies between the other frames and the boot frames, so no read spans both.
                 let key = (
-                    frame.start >= self.index_range.end,
+                    frame.start >= self.index.range.end,
                     frame.start / BULK_READ_BYTES,
                 );
                 let read = reads.entry(key).or_insert(BulkRead {

@@ -1,12 +1,13 @@
 //! Opens one layer from its trailer, and reads its frames by ranged requests.
 
+mod blocks;
+mod hints;
 mod index;
 
 use std::{
     collections::{BTreeMap, HashMap},
-    fs::File,
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::Arc,
 };
 
 use bytes::Bytes;
@@ -16,12 +17,14 @@ use pagefill_format::{
     PageNumber, PageSize, SEGMENT_BYTES, Subtree,
     envelope::Envelope,
     frame::{Frame, measure_whole_frames},
-    page_index::{BLOCK_BYTES, IndexBlock, get_index_length},
+    hint::FIRST_HINT_BLOCK_NUMBER,
+    page_index::get_index_length,
 };
 use pagefill_store::Priority;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
+use self::blocks::BlockSection;
 pub use self::index::BulkRead;
 use crate::{
     FrameRun, StorageError, TenantBucket,
@@ -49,9 +52,9 @@ pub struct Layer {
     page_size: PageSize,
     /// Sorted by root.
     subtrees: Vec<SubtreeExtent>,
-    index_range: Range<u64>,
+    hints: BlockSection,
+    index: BlockSection,
     boot_frames: HashMap<PageNumber, Range<u64>>,
-    index_file: OnceLock<File>,
     cached_blocks: Mutex<BTreeMap<u64, Bytes>>,
 }
 
@@ -60,12 +63,6 @@ fn get_origin_bucket(bucket: &TenantBucket, descriptor: &LayerDescriptor) -> Ten
         &bucket.store,
         descriptor.origin.as_ref().unwrap_or(&bucket.tenant),
     )
-}
-
-fn verify_blocks(layer_id: LayerId, first_number: u64, bytes: &[u8]) -> Result<(), FormatError> {
-    (first_number..)
-        .zip(bytes.chunks(BLOCK_BYTES as usize))
-        .try_for_each(|(number, block)| IndexBlock::parse(layer_id, number, block).map(drop))
 }
 
 /// Returns the extent of each subtree, sorted by root, and the offset at which the last one ends.
@@ -197,11 +194,13 @@ impl Layer {
         }
 
         let (subtrees, end) = locate_subtrees(&summary.subtrees);
+        let frame_end =
+            (summary.index_offset.checked_sub(summary.hint_length)).ok_or_else(reject)?;
         let is_consistent = trailer.len() as u64 == descriptor.length - descriptor.trailer_offset
             && summary.nonce == descriptor.id.nonce
-            && end <= summary.index_offset
+            && end <= frame_end
             && (summary.divisions.parts.iter())
-                .all(|part| part.offset.saturating_add(part.length) <= summary.index_offset)
+                .all(|part| part.offset.saturating_add(part.length) <= frame_end)
             && !summary.pages.contains(0)
             && boot_frames
                 .keys()
@@ -218,8 +217,12 @@ impl Layer {
             };
         is_consistent.then_some(()).ok_or_else(reject)?;
         // An index in the trailer is never read again, so damage in transit must be found now.
-        let index = get_section(summary.index_offset..summary.boot_offset).unwrap_or_default();
-        verify_blocks(descriptor.id, 0, index)?;
+        let index = BlockSection::new(summary.index_offset..summary.boot_offset, 0);
+        index.verify_blocks(
+            descriptor.id,
+            0,
+            get_section(index.range.clone()).unwrap_or_default(),
+        )?;
         Ok(Self {
             descriptor,
             pages: summary.pages,
@@ -229,9 +232,9 @@ impl Layer {
             bucket,
             page_size,
             subtrees,
-            index_range: summary.index_offset..summary.boot_offset,
+            hints: BlockSection::new(frame_end..summary.index_offset, FIRST_HINT_BLOCK_NUMBER),
+            index,
             boot_frames,
-            index_file: OnceLock::new(),
             cached_blocks: Mutex::default(),
         })
     }
@@ -284,9 +287,17 @@ impl Layer {
     pub fn find_boundary_before(&self, offset: u64, max_distance: u64) -> u64 {
         let starts = self.subtrees.iter().map(|subtree| subtree.start).chain([0]);
         let is_near = |start: &u64| {
-            offset < self.index_range.start && offset.abs_diff(*start) <= max_distance
+            offset < self.hints.range.start && offset.abs_diff(*start) <= max_distance
         };
         starts.filter(is_near).fold(offset, u64::min)
+    }
+
+    /// Returns the root of the subtree whose frames include `offset`.
+    pub fn find_subtree_root(&self, offset: u64) -> Option<PageNumber> {
+        let mut subtrees = self.subtrees.iter();
+        subtrees
+            .find(|subtree| (subtree.start..subtree.end).contains(&offset))
+            .map(|subtree| subtree.root)
     }
 
     /// Returns whether the pages are grouped by subtree, as they are in every layer of some size.
@@ -303,7 +314,7 @@ impl Layer {
 
     /// Returns the range of all frames that the trailer does not hold.
     pub fn get_frame_range(&self) -> Range<u64> {
-        0..self.index_range.start
+        0..self.hints.range.start
     }
 
     /// Returns the range of the frames that belong to no subtree.
@@ -321,7 +332,7 @@ impl Layer {
     ) -> Vec<Range<u64>> {
         let (boot, others): (Vec<_>, _) = frames
             .into_iter()
-            .partition(|frame| frame.start >= self.index_range.end);
+            .partition(|frame| frame.start >= self.index.range.end);
         [boot, others]
             .into_iter()
             .flat_map(|frames| coalesce_ranges(frames, max_gap, max_length))
@@ -354,7 +365,7 @@ impl Layer {
 
     /// Returns every frame, when the trailer is the whole layer.
     pub fn get_resident_frames(&self) -> Option<FrameRun> {
-        let is_resident = self.index_range.end == 0;
+        let is_resident = self.index.range.end == 0;
         self.get_trailer_bytes(&(0..self.descriptor.summary_offset))
             .filter(|_| is_resident)
             .map(|bytes| self.to_frame_run(bytes))
@@ -391,7 +402,7 @@ impl Layer {
         priority: Priority,
     ) -> Result<FrameRun, StorageError> {
         let end = (range.end + extra_bytes)
-            .min(self.index_range.start)
+            .min(self.hints.range.start)
             .max(range.end);
         let measure =
             |bytes: &[u8]| measure_whole_frames(bytes).max((range.end - range.start) as usize);

@@ -1,0 +1,155 @@
+//! A section of a layer that is read in checksummed blocks, and that a server may copy to its disk.
+
+use std::{
+    fs::File,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagefill_format::{
+    FormatError, LayerId,
+    page_index::{BLOCK_BYTES, IndexBlock},
+};
+use pagefill_store::Priority;
+use tokio::sync::Semaphore;
+
+use super::Layer;
+use crate::{StorageError, image::create_unlinked_file, run_blocking};
+
+pub(super) const BLOCK_READ_BYTES: u64 = 256 * BLOCK_BYTES;
+pub(super) const BLOCK_READ_CONCURRENCY: usize = 16;
+
+pub(super) struct BlockSection {
+    pub range: Range<u64>,
+    /// The number of the first block in its checksum.
+    first_number: u64,
+    file: OnceLock<File>,
+}
+
+impl BlockSection {
+    pub fn new(range: Range<u64>, first_number: u64) -> Self {
+        Self {
+            range,
+            first_number,
+            file: OnceLock::new(),
+        }
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    pub fn is_downloaded(&self) -> bool {
+        self.file.get().is_some()
+    }
+
+    pub fn get_block_range(&self, block_index: u64) -> Range<u64> {
+        let start = self.range.start + block_index * BLOCK_BYTES;
+        start..(start + BLOCK_BYTES).min(self.range.end)
+    }
+
+    /// `bytes` are whole blocks, from the one at `first_index`.
+    pub fn verify_blocks(
+        &self,
+        layer_id: LayerId,
+        first_index: u64,
+        bytes: &[u8],
+    ) -> Result<(), FormatError> {
+        (self.first_number + first_index..)
+            .zip(bytes.chunks(BLOCK_BYTES as usize))
+            .try_for_each(|(number, block)| IndexBlock::parse(layer_id, number, block).map(drop))
+    }
+
+    /// Returns a block of the local copy, unless it is damaged.
+    pub fn read_local_block(&self, layer_id: LayerId, block_index: u64) -> Option<Bytes> {
+        let (file, range) = (self.file.get()?, self.get_block_range(block_index));
+        let mut block = vec![0; range.end.checked_sub(range.start)? as usize];
+        file.read_exact_at(&mut block, block_index * BLOCK_BYTES)
+            .ok()?;
+        self.verify_blocks(layer_id, block_index, &block).ok()?;
+        Some(block.into())
+    }
+
+    fn split_range(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let (starts, end) = (
+            self.range.clone().step_by(BLOCK_READ_BYTES as usize),
+            self.range.end,
+        );
+        starts.map(move |start| start..(start + BLOCK_READ_BYTES).min(end))
+    }
+}
+
+impl Layer {
+    /// Reads and verifies whole blocks of `section`.
+    pub(super) async fn read_blocks(
+        &self,
+        section: &BlockSection,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes, StorageError> {
+        let first_index = (range.start - section.range.start) / BLOCK_BYTES;
+        let verify = |bytes: &[u8]| section.verify_blocks(self.get_id(), first_index, bytes);
+        self.read_verified(range, priority, verify).await
+    }
+
+    /// Reads the whole index and the hints, and fails unless every block has a valid checksum.
+    pub(crate) async fn verify_index(&self, priority: Priority) -> Result<(), StorageError> {
+        for section in [&self.hints, &self.index] {
+            let verify_range =
+                async |range| self.read_blocks(section, range, priority).await.map(drop);
+            stream::iter(section.split_range())
+                .map(Ok)
+                .try_for_each_concurrent(BLOCK_READ_CONCURRENCY, verify_range)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Copies `section` to an unlinked file in `directory`. Each read in flight holds a permit of `read_limit`.
+    pub(super) async fn download_section(
+        &self,
+        section: &BlockSection,
+        directory: &Path,
+        read_limit: &Semaphore,
+        priority: Priority,
+    ) -> Result<(), StorageError> {
+        if section.is_downloaded() || section.range.is_empty() {
+            return Ok(());
+        }
+        let file = Arc::new(create_unlinked_file(directory).await?);
+        let copy_blocks = async |range: Range<u64>| {
+            let (_read, offset) = (
+                read_limit.acquire().await,
+                range.start - section.range.start,
+            );
+            let (bytes, file) = (
+                self.read_blocks(section, range, priority).await?,
+                file.clone(),
+            );
+            run_blocking(move || file.write_all_at(&bytes, offset))
+                .await
+                .map_err(StorageError::for_path(directory))
+        };
+        stream::iter(section.split_range())
+            .map(Ok)
+            .try_for_each_concurrent(BLOCK_READ_CONCURRENCY, copy_blocks)
+            .await?;
+        if let Some(file) = Arc::into_inner(file) {
+            section.file.get_or_init(|| file);
+        }
+        Ok(())
+    }
+
+    /// Returns the disk space that the index and the hints occupy.
+    pub fn measure_disk_usage(&self) -> u64 {
+        let sections = [&self.hints, &self.index].into_iter();
+        (sections
+            .filter(|section| section.is_downloaded())
+            .map(BlockSection::get_length))
+        .sum()
+    }
+}

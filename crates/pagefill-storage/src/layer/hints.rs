@@ -1,0 +1,59 @@
+//! Searches the local copy of a snapshot's lookup hints. A search never makes a request.
+
+use std::path::Path;
+
+use pagefill_format::{
+    PageNumber,
+    hint::{Fingerprint, Hint, HintCodec},
+    page_index::{BLOCK_BYTES, BLOCK_PAYLOAD_BYTES},
+};
+use pagefill_store::Priority;
+use tokio::sync::Semaphore;
+
+use super::Layer;
+use crate::StorageError;
+
+impl Layer {
+    pub fn get_hint_length(&self) -> u64 {
+        self.hints.get_length()
+    }
+
+    pub fn has_local_hints(&self) -> bool {
+        self.hints.is_downloaded()
+    }
+
+    /// Copies the hints to an unlinked file in `directory`. Each read in flight holds a permit of `read_limit`.
+    pub async fn download_hints(
+        &self,
+        directory: &Path,
+        read_limit: &Semaphore,
+        priority: Priority,
+    ) -> Result<(), StorageError> {
+        (self.download_section(&self.hints, directory, read_limit, priority)).await
+    }
+
+    /// Returns the hints of `index_leaf` that have one of `fingerprints`, which ascend.
+    pub fn find_hints(&self, index_leaf: PageNumber, fingerprints: &[Fingerprint]) -> Vec<Hint> {
+        let read_block = |block_index| {
+            let block = self.hints.read_local_block(self.get_id(), block_index)?;
+            let payload = block.slice(..block.len().min(BLOCK_PAYLOAD_BYTES));
+            Some((HintCodec::read_first_leaf(&payload)?, payload))
+        };
+        let block_count = self.get_hint_length() / BLOCK_BYTES;
+        // Finds the last block that starts with an earlier leaf, or else the first block.
+        let (mut start, mut end) = (0, block_count);
+        while start + 1 < end {
+            let middle = start.midpoint(end);
+            match read_block(middle) {
+                Some((first_leaf, _)) if first_leaf < index_leaf => start = middle,
+                _ => end = middle,
+            }
+        }
+        let codec = HintCodec::new(self.descriptor.database_page_count);
+        (start..block_count)
+            .map_while(read_block)
+            .take_while(|(first_leaf, _)| *first_leaf <= index_leaf)
+            .flat_map(|(_, payload)| codec.find_hints(&payload, index_leaf, fingerprints))
+            .collect()
+    }
+}
