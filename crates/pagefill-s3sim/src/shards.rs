@@ -29,9 +29,9 @@ use crate::{
     storage::{ETag, ListEntry, ListQuery, Metadata, Object, Storage, Summary},
 };
 
-/// Idle connections from a gateway to one shard. Without a bound, the start-up probes of 600
-/// servers leave 24,000 on the shard of their prefix, which exceeds a common descriptor limit.
-const MAX_IDLE_CONNECTION_COUNT: usize = 128;
+/// Closes unused connections to shards. The start-up probes of 600 servers open 24,000 to the
+/// shard of their prefix, which exceeds a common descriptor limit if all stay open.
+const IDLE_CONNECTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(8);
 
 pub const CALL_PATH: &str = "/_shard";
 
@@ -90,11 +90,7 @@ impl Shards {
             storage,
             http_client: Client::builder(TokioExecutor::new())
                 .pool_timer(TokioTimer::new())
-                .pool_max_idle_per_host(
-                    config
-                        .shard
-                        .map_or(MAX_IDLE_CONNECTION_COUNT, |_| usize::MAX),
-                )
+                .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
                 .build(connector),
         })
     }

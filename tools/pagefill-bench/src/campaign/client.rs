@@ -26,8 +26,8 @@ use crate::tokens::Tokens;
 use crate::traffic::{PlannedRequest, Sample, run_schedule};
 
 const SECOND: Duration = Duration::from_secs(1);
-/// Untimed requests in flight, over all clients.
-const SETUP_CONCURRENCY: usize = 2048;
+/// Untimed requests in flight over all clients, or one for each server if that is more.
+const MIN_SETUP_CONCURRENCY: usize = 512;
 const DEFAULT_TEMPLATES: [&str; 6] = [
     "orders:200MB",
     "text-keys:200MB",
@@ -123,7 +123,9 @@ pub async fn run(
     tracing::info!("every server answers");
     let tenants = create_tenants(options, arguments, index).await?;
     let tokens = Tokens::create(options, &arguments.key_file, &tenants).await?;
-    let concurrency = SETUP_CONCURRENCY.div_ceil(arguments.client_hosts.len());
+    let concurrency = MIN_SETUP_CONCURRENCY
+        .max(plans.len())
+        .div_ceil(arguments.client_hosts.len());
     let servers = Servers::new(urls, options, &tokens)?.with_max_concurrency(concurrency);
     wait_until("every server has joined", START_TIMEOUT, || async {
         let nodes = servers.select_admin().list_nodes().await?;

@@ -23,7 +23,7 @@ use crate::traffic::sleep_until_precisely;
 
 pub const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// Hosts start their servers one after another, with this much time for each server.
-const START_INTERVAL: Duration = Duration::from_millis(20);
+const START_INTERVAL: Duration = Duration::from_millis(40);
 /// The clock is read again this long before each fault.
 pub const SYNCHRONIZATION_LEAD: Duration = Duration::from_secs(4);
 /// CPU use before a fault is measured over this interval.
