@@ -5,7 +5,8 @@ import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
+import { after, afterEach, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
@@ -60,6 +61,33 @@ async function openPage(url) {
   return page;
 }
 
+/**
+ * Starts a cluster of one server on a bucket of its own.
+ * @param {string} name
+ * @param {string[]} flags
+ */
+async function startServer(name, ...flags) {
+  const args = `serve --store s3://${name} --data-dir ${name} --listen 127.0.0.1:0 --peer-listen 127.0.0.1:0`.split(
+    " ",
+  );
+  args.push("--node-id", "only", "--rack", "rack-1", "--log-format", "json", ...flags);
+  const { url } = await startPagefill(args, "stderr", "url");
+  return { url, child: children[children.length - 1] };
+}
+
+/**
+ * Advances the paused clock of `page` in steps of `stepMs` until `condition` holds.
+ * @type {(page: import("playwright-core").Page, stepMs: number, condition: () => Promise<boolean>) => Promise<void>}
+ */
+async function advanceUntil(page, stepMs, condition) {
+  const deadline = Date.now() + TIMEOUT_MS;
+  while (!(await condition())) {
+    assert.ok(Date.now() < deadline, `timeout while waiting for ${condition}`);
+    await page.clock.runFor(stepMs);
+    await setTimeout(50);
+  }
+}
+
 before(async () => {
   const args = ["dev", "--servers", "4", "--dir", "dev", "--json", "--", "--fill-mb-per-s", "4"];
   cluster = await startPagefill(args, "stdout", "servers");
@@ -71,6 +99,8 @@ before(async () => {
     PAGEFILL_URL: cluster.servers[0].url,
   });
 });
+
+afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
 
 after(async () => {
   await browser.close();
@@ -101,6 +131,8 @@ test("shows a failover and the fill that follows it", async () => {
   await page.getByText("4 of 4").waitFor();
   assert.deepEqual(await page.locator("#racks h3").allTextContents(), ["rack-1", "rack-2", "rack-3"]);
   assert.equal(await page.locator("#tenants tr").count(), TENANTS.length);
+  await runPagefill("durability", "acme", "replicated");
+  await page.locator("#tenants tr", { hasText: /^acme(server-\d){3}replicated\d/ }).waitFor();
 
   process.kill(victim.pid, "SIGKILL");
   const lostNames = listOwned(victim).map((tenant) => tenant.name);
@@ -123,14 +155,69 @@ test("shows a failover and the fill that follows it", async () => {
   await page.getByLabel("Filter").fill(" ACME");
   assert.equal(await page.locator("#tenants tr").count(), 1);
   process.kill(survivor.pid, "SIGKILL");
-  await page.getByText("Not live").waitFor();
+  await page.getByRole("alert").getByText("cannot be reached").waitFor();
+});
+
+test("stops claiming to be live while its server hangs, and recovers after a slow poll", async () => {
+  const { url, child } = await startServer("hang", "--no-auth");
+  const page = await browser.newPage();
+  page.setDefaultTimeout(TIMEOUT_MS);
+  await page.clock.install();
+  await page.goto(url);
+  await page.getByText("Live from").waitFor();
+  // From here on, time passes only on request, so the page's timeouts cannot end the hang.
+  await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 60_000);
+  await advanceUntil(page, 100, () => page.getByText("Live from").isVisible());
+  child.kill("SIGSTOP");
+  try {
+    // The first step lets an answer that was already on its way arrive.
+    await page.clock.runFor(1000);
+    await setTimeout(200);
+    await page.clock.runFor(14_000);
+    assert.match(await page.getByRole("alert").innerText(), /Not live.*\d+ s old/s);
+    assert.doesNotMatch(await page.locator("body").innerText(), /Live from/);
+    assert.match(await page.title(), /^Not live/);
+    assert.notEqual(await page.locator("#dashboard").evaluate((element) => getComputedStyle(element).filter), "none");
+  } finally {
+    child.kill("SIGCONT");
+  }
+  await page.getByText("Live from").waitFor();
+  let pollCount = 0;
+  page.on("request", (request) => {
+    pollCount += Number(request.url().endsWith("/nodes"));
+  });
+  await page.clock.runFor(3000);
+  await advanceUntil(page, 0, async () => pollCount > 0);
+});
+
+test("shows closed tenants, exact matches, draining servers and all failovers", async () => {
+  const { url } = await startServer("details", "--no-auth");
+  const names = [...Array.from({ length: 5 }, (_, index) => `a${index}-shop`), "shop"];
+  await Promise.all(names.map((name) => fetch(`${url}/admin/v1/tenants/${name}`, { method: "PUT" })));
+  const page = await openPage(url);
+  await page.getByLabel("Filter").fill("shop");
+  await page.locator("#tenants tr.closed:first-child", { hasText: /^shop.*4\.1 kB/ }).waitFor();
+
+  await page.route("**/admin/v1/nodes", async (route) => {
+    const [node] = await (await route.fetch()).json();
+    const states = ["up", "draining", "unreachable"];
+    await route.fulfill({ json: states.map((state) => ({ ...node, id: state, state, failover_count: 700 })) });
+  });
+  await page.locator("#summary .card", { hasText: /1 of 3.*1 draining · 1 unreachable/ }).waitFor();
+  await page.locator("#summary .card", { hasText: /Failovers.*2,100/ }).waitFor();
+  const colors = await page
+    .locator("#racks .indicator")
+    .evaluateAll((names) => names.map((name) => getComputedStyle(name, "::before").color));
+  assert.equal(new Set(colors).size, 3);
+
+  await page.route("**/admin/v1/tenants", (route) => route.fulfill({ status: 502, body: "<h1>Bad Gateway</h1>" }));
+  await page.getByRole("alert").getByText("answered with HTTP status 502").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("asks for a token and renders markup as text", async () => {
   await runPagefill("keygen", "cluster.key");
-  const args = "serve --store s3://other --listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 --data-dir data".split(" ");
-  args.push("--node-id", "only", "--rack", "rack-1", "--key-file", "cluster.key", "--log-format", "json");
-  const page = await openPage((await startPagefill(args, "stderr", "url")).url);
+  const page = await openPage((await startServer("other", "--key-file", "cluster.key")).url);
   /** @param {string[]} tokenArgs */
   const signIn = async (...tokenArgs) => {
     await page.getByLabel("Paste a token").fill(await runPagefill("token", "--key-file", "cluster.key", ...tokenArgs));
@@ -141,10 +228,15 @@ test("asks for a token and renders markup as text", async () => {
     const response = await route.fetch();
     await route.fulfill({ response, body: (await response.text()).replace("rack-1", MARKUP) });
   });
+  await page.getByLabel("Paste a token").fill("eyJ…");
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await page.locator("#sign-in").getByText("“…” cannot be part of a token").waitFor();
+  await page.reload();
   await signIn("acme");
-  await page.getByText("not an admin token").waitFor();
+  await page.locator("#sign-in").getByText("not an admin token").waitFor();
   await signIn("--admin", "--read-only");
   assert.equal(await page.locator("#racks h3").textContent(), MARKUP);
   assert.equal(await page.locator("img").count(), 0);
   assert.ok(await page.locator("#sign-in").isHidden());
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
