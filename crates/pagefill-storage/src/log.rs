@@ -61,10 +61,9 @@ pub struct Log {
 
 impl Log {
     /// Reads the manifest and boot pack in one round trip. The head is at the manifest's floor.
-    pub async fn open(bucket: TenantBucket, mut priority: Priority) -> Result<Self, StorageError> {
+    pub async fn open(bucket: TenantBucket, priority: Priority) -> Result<Self, StorageError> {
         if priority == Priority::Urgent {
             bucket.store.reserve_link();
-            priority = Priority::Critical;
         }
         let (manifest_read_at, boot_key) = (Instant::now(), bucket.format_key("boot"));
         let (manifest, boot_pack) = tokio::join!(

@@ -17,7 +17,7 @@ use clap::Parser;
 use futures::{StreamExt, future::join_all, stream};
 use network::{CONTENTS, Link, Network, SimulatedBackend};
 use pagefill_s3sim::{Config, LatencyProfile};
-use pagefill_store::{Credentials, Priority, Store, StoreError, StoreOptions, Tuning};
+use pagefill_store::{Credentials, Priority, Store, StoreClock, StoreError, StoreOptions, Tuning};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const TENANT_COUNT: usize = 16;
@@ -55,6 +55,9 @@ struct Arguments {
     /// Each server first reads 200 pages behind a queue of up to this length (virtual time only)
     #[arg(long, default_value_t = 0)]
     initial_queue_ms: u64,
+    /// Adds this to the latency as the fill starts (virtual time only)
+    #[arg(long, default_value_t = 0)]
+    latency_shift_ms: u64,
     /// Replaces a tenant with another after a random size with this mean (virtual time only)
     #[arg(long, default_value_t = f64::INFINITY)]
     tenant_mb: f64,
@@ -329,15 +332,11 @@ async fn run_in_virtual_time(arguments: &Arguments) {
     network.lock().links =
         Vec::from_iter(shares.iter().map(|share| Link::new(share * bytes_per_s)));
     network.lock().is_long_tailed = arguments.long_tail;
-    let stores = join_all((0..arguments.servers).map(async |_| {
-        sleep(Duration::from_millis(fastrand::u64(
-            ..=arguments.clock_skew_ms,
-        )))
-        .await;
+    let stores = Vec::from_iter((0..arguments.servers).map(|_| {
         let backend = SimulatedBackend::new(&network, arguments.client_mb_per_s);
-        Store::from_object_store(backend, arguments.get_tuning())
+        let clock = StoreClock::new(fastrand::u64(..=arguments.clock_skew_ms));
+        Store::from_object_store_with_clock(backend, clock.into(), arguments.get_tuning())
     }));
-    let stores = stores.await;
     for store in stores.iter().filter(|_| arguments.initial_queue_ms > 0) {
         network.lock().extra_latency =
             Duration::from_millis(fastrand::u64(..arguments.initial_queue_ms));
@@ -357,7 +356,11 @@ async fn run_in_virtual_time(arguments: &Arguments) {
         let network = network.lock();
         (network.request_count, network.throttled_count)
     };
-    run_benchmark(arguments, &stores, get_counts).await;
+    let shift_latency = async {
+        sleep(Duration::from_secs(arguments.idle_seconds)).await;
+        network.lock().extra_latency = Duration::from_millis(arguments.latency_shift_ms);
+    };
+    tokio::join!(biased; run_benchmark(arguments, &stores, get_counts), shift_latency);
 }
 
 #[tokio::main(worker_threads = 8)]

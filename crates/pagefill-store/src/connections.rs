@@ -10,7 +10,7 @@ use futures::future::join_all;
 use object_store::{GetOptions, ObjectStore};
 use tokio::time::{sleep, timeout};
 
-use crate::{Store, http::LocalAddress, request::Client};
+use crate::{Store, client::Client, http::LocalAddress};
 
 const INITIAL_CONNECTION_COUNT: usize = 32;
 /// Two copies of one read for each of four tenants.

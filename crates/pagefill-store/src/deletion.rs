@@ -70,7 +70,7 @@ fn is_unsupported(cause: &str) -> bool {
 async fn delete_paths(attempt: Attempt, paths: Vec<Path>) -> Result<(), Failure> {
     let paths = stream::iter(paths).map(Ok).boxed();
     let mut results = attempt.start_request("delete").delete_stream(paths);
-    while let Some(result) = attempt.await_progress(results.next()).await? {
+    while let Some(result) = attempt.await_progress(results.next()).await {
         match result.map_err(Failure::from) {
             Ok(_) | Err(Failure::NotFound) => {}
             Err(failure) => return Err(failure),

@@ -1,153 +1,138 @@
-//! The order in which one lane admits its tenants' requests: weighted start-time fair queueing.
+//! The order in which a lane admits its tenants' requests. Every operation takes logarithmic time.
 //!
-//! A background tenant is skipped while its own window is full, and its weight falls while its
-//! delay exceeds the mean. See `journal/fill-scheduler.md`.
+//! The tenant with the fewest bytes in flight goes first, and equal ones take turns. So backlogged
+//! tenants have equal shares, and a tenant whose replies are slow sends less often.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use tokio::{sync::Notify, time::Instant};
+use tokio::sync::Notify;
 
-use crate::flow_window::FlowWindow;
+use crate::window::Window;
 
-/// A smaller request counts as this many bytes.
-const MINIMUM_COST: u64 = 16 << 10;
-/// The penalty for a unit of excess inflation, and the time over which that is averaged.
-const PENALTY_GAIN: f64 = 15.0;
-const AVERAGING_TIME_S: f64 = 12.0;
-/// Noise alone causes this much excess, and tenants on one path are to get equal shares.
-const IGNORED_EXCESS: f64 = 0.008;
-const MAXIMUM_PENALTY: f64 = 3.0;
-/// A sample stands for at most this long.
-const MAXIMUM_SAMPLE_INTERVAL_S: f64 = 0.3;
-/// The weight of one sample in the lane's mean inflation.
-const MEAN_SAMPLE_WEIGHT: f64 = 0.05;
-/// A flow without requests keeps its weight and window for this long.
-const FLOW_LIFETIME: Duration = Duration::from_secs(2);
+/// This many throttled tenants halve a lane's connection limit. One may have exceeded the rate of
+/// its own prefix, but many have met a limit that further requests would meet too.
+const THROTTLED_FLOW_COUNT: f64 = 8.0;
 
 /// Orders a flow's waiters: whether the request is large, then its arrival number.
 type Rank = (bool, u64);
 
+/// The requests of one tenant in one lane.
 #[derive(Default)]
-struct Flow {
+pub(crate) struct Flow {
     waiters: BTreeMap<Rank, Arc<Notify>>,
-    /// The virtual time at which its next request is due.
-    start_time: f64,
-    /// The moving mean of the flow's inflation less the lane's.
-    excess: f64,
-    sampled_at: Option<Instant>,
-    in_flight_count: usize,
-    window: FlowWindow,
-}
-
-impl Flow {
-    fn is_active(&self) -> bool {
-        !self.waiters.is_empty() || self.in_flight_count > 0
-    }
-
-    /// Returns the logarithm of the virtual time that one byte costs.
-    fn compute_penalty(&self) -> f64 {
-        let excess = self.excess - self.excess.clamp(-IGNORED_EXCESS, IGNORED_EXCESS);
-        (PENALTY_GAIN * excess).clamp(-MAXIMUM_PENALTY, MAXIMUM_PENALTY)
-    }
+    /// When the flow became active or last sent a request, as a sequence number.
+    turn: u64,
+    pub request_count: usize,
+    pub bytes_in_flight: u64,
+    /// Keys of one tenant share a path through the store, whose queue a server's mean delay hides.
+    pub window: Option<Window>,
+    pub is_paused: bool,
+    /// Whether the store has throttled a request since the flow last completed one.
+    pub is_throttled: bool,
 }
 
 /// Identifies a waiter.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Ticket {
-    pub flow: u64,
+    pub flow_id: u64,
     rank: Rank,
 }
 
-#[derive(Default)]
 pub(crate) struct FairQueue {
     flows: BTreeMap<u64, Flow>,
-    virtual_time: f64,
-    arrival_count: u64,
-    mean_inflation: f64,
+    /// The bytes in flight, turn and id of each flow that has a waiter and may send.
+    ready_flows: BTreeSet<(u64, u64, u64)>,
+    sequence_number: u64,
+    request_limit: usize,
+    throttled_flow_count: usize,
+    pub request_count: usize,
+    pub bytes_in_flight: u64,
 }
 
 impl FairQueue {
-    pub fn insert_waiter(&mut self, flow: u64, is_large: bool, notify: Arc<Notify>) -> Ticket {
-        if !self.flows.get(&flow).is_some_and(Flow::is_active) {
-            let is_backlogged = self.find_first_waiter().is_some();
-            self.flows.retain(|_, flow| {
-                flow.is_active()
-                    || (is_backlogged && flow.start_time > self.virtual_time)
-                    || (flow.sampled_at).is_some_and(|at| at.elapsed() < FLOW_LIFETIME)
-            });
+    pub fn new(request_limit: usize) -> Self {
+        Self {
+            flows: BTreeMap::new(),
+            ready_flows: BTreeSet::new(),
+            sequence_number: 0,
+            request_limit,
+            throttled_flow_count: 0,
+            request_count: 0,
+            bytes_in_flight: 0,
         }
-        self.arrival_count += 1;
-        let entry = self.flows.entry(flow).or_default();
-        entry.start_time = entry.start_time.max(self.virtual_time);
-        let rank = (is_large, self.arrival_count);
-        entry.waiters.insert(rank, notify);
-        Ticket { flow, rank }
+    }
+
+    pub fn get_flow_count(&self) -> usize {
+        self.flows.len()
+    }
+
+    /// Applies `update` to a flow, which exists while it has waiters, requests or a pause.
+    pub fn update_flow<T>(&mut self, flow_id: u64, update: impl FnOnce(&mut Flow) -> T) -> T {
+        let flow = self.flows.entry(flow_id).or_insert_with(|| Flow {
+            turn: self.sequence_number,
+            ..Flow::default()
+        });
+        (self.ready_flows).remove(&(flow.bytes_in_flight, flow.turn, flow_id));
+        self.throttled_flow_count -= usize::from(flow.is_throttled);
+        let output = update(flow);
+        self.throttled_flow_count += usize::from(flow.is_throttled);
+        let is_window_full = |window: &Window| flow.bytes_in_flight as f64 >= window.get_bytes();
+        // A tenant whose requests hang leaves half of the lane to the others.
+        let may_send = flow.request_count < self.request_limit / 2
+            && !flow.is_paused
+            && !flow.window.as_ref().is_some_and(is_window_full);
+        if !flow.waiters.is_empty() && may_send {
+            (self.ready_flows).insert((flow.bytes_in_flight, flow.turn, flow_id));
+        } else if flow.waiters.is_empty() && flow.request_count == 0 && !flow.is_paused {
+            self.flows.remove(&flow_id);
+        }
+        output
+    }
+
+    pub fn insert_waiter(&mut self, flow_id: u64, is_large: bool, notify: Arc<Notify>) -> Ticket {
+        self.sequence_number += 1;
+        let rank = (is_large, self.sequence_number);
+        self.update_flow(flow_id, |flow| flow.waiters.insert(rank, notify));
+        Ticket { flow_id, rank }
     }
 
     pub fn remove_waiter(&mut self, ticket: Ticket) {
-        if let Some(flow) = self.flows.get_mut(&ticket.flow) {
-            flow.waiters.remove(&ticket.rank);
-        }
+        self.update_flow(ticket.flow_id, |flow| flow.waiters.remove(&ticket.rank));
     }
 
+    /// Returns the waiter that is next, unless the lane has no free connection.
     pub fn find_first_waiter(&self) -> Option<(Ticket, &Notify)> {
-        let heads = self
-            .flows
-            .iter()
-            .filter(|(_, flow)| !flow.window.is_full())
-            .filter_map(|(id, flow)| {
-                let (rank, notify) = flow.waiters.first_key_value()?;
-                // The bits of non-negative floats are in the same order as their values.
-                Some(((flow.start_time.to_bits(), *rank), *id, notify))
-            });
-        let ((_, rank), flow, notify) = heads.min_by_key(|head| head.0)?;
-        Some((Ticket { flow, rank }, notify))
+        let &(_, _, flow_id) = self.ready_flows.first()?;
+        let (&rank, notify) = self.flows[&flow_id].waiters.first_key_value()?;
+        let divisor = 1.0 + self.throttled_flow_count as f64 / THROTTLED_FLOW_COUNT;
+        let is_free = (self.request_count as f64) < self.request_limit as f64 / divisor;
+        is_free.then_some((Ticket { flow_id, rank }, notify))
     }
 
-    pub fn count_active_flows(&self) -> usize {
-        self.flows.values().filter(|flow| flow.is_active()).count()
+    /// Returns the flow's bytes in flight, this request included.
+    pub fn record_send(&mut self, flow_id: u64, size: u64) -> u64 {
+        self.sequence_number += 1;
+        self.request_count += 1;
+        self.bytes_in_flight += size;
+        let turn = self.sequence_number;
+        self.update_flow(flow_id, |flow| {
+            flow.turn = turn;
+            flow.request_count += 1;
+            flow.bytes_in_flight += size;
+            flow.bytes_in_flight
+        })
     }
 
-    pub fn get_part_limit(&self, flow: u64) -> f64 {
-        (self.flows.get(&flow)).map_or(f64::INFINITY, |flow| flow.window.get_part_limit())
-    }
-
-    /// Charges `flow` for a request of `size` bytes. Each part of a divided read takes its own turn.
-    /// An infinite `equal_share_bytes` leaves the flow without a window. Returns the end of the
-    /// flow's pause, if this request begins one.
-    pub fn record_send(&mut self, flow: u64, size: u64, equal_share_bytes: f64) -> Option<Instant> {
-        let flow = self.flows.get_mut(&flow)?;
-        flow.in_flight_count += 1;
-        self.virtual_time = self.virtual_time.max(flow.start_time);
-        flow.start_time += size.max(MINIMUM_COST) as f64 * flow.compute_penalty().exp();
-        flow.window.record_send(size, equal_share_bytes)
-    }
-
-    pub fn record_completion(&mut self, flow: u64, size: u64) {
-        if let Some(flow) = self.flows.get_mut(&flow) {
-            flow.in_flight_count -= 1;
-            flow.window.record_completion(size);
-        }
-    }
-
-    /// Applies the sample of a background read.
-    pub fn record_inflation(&mut self, flow: u64, size: u64, inflation: f64) {
-        self.mean_inflation += (inflation - self.mean_inflation) * MEAN_SAMPLE_WEIGHT;
-        let has_other_flows = self.count_active_flows() > 1;
-        if let Some(flow) = self.flows.get_mut(&flow) {
-            let now = Instant::now();
-            let previous = flow.sampled_at.replace(now).unwrap_or(now);
-            let interval_s = (now - previous)
-                .as_secs_f64()
-                .min(MAXIMUM_SAMPLE_INTERVAL_S);
-            // A lone flow is the mean, which only lags behind it.
-            if has_other_flows {
-                let weight = 1.0 - (-interval_s / AVERAGING_TIME_S).exp();
-                flow.excess += (inflation - self.mean_inflation - flow.excess) * weight;
-            }
-            let is_typical = flow.excess < IGNORED_EXCESS;
-            flow.window
-                .record_inflation(size, inflation, self.mean_inflation, is_typical);
-        }
+    pub fn record_completion(&mut self, flow_id: u64, size: u64) {
+        self.request_count -= 1;
+        self.bytes_in_flight -= size;
+        self.update_flow(flow_id, |flow| {
+            flow.is_throttled = false;
+            flow.request_count -= 1;
+            flow.bytes_in_flight -= size;
+        });
     }
 }

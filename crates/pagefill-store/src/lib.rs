@@ -1,14 +1,14 @@
 //! Prioritized object-store client.
 //!
 //! Every call of a [`Store`] names a [`Priority`]. The client admits requests fairly among
-//! tenants, duplicates latency-critical ones, retries transient failures and holds background
+//! tenants, hedges latency-critical ones, retries transient failures and holds background
 //! reads under a window that follows the observed queueing delay. It uses only `tokio::time` and
 //! `fastrand`, so over an in-process store it is deterministic under a paused runtime.
 
 mod attempt;
 mod backend;
 mod baseline;
-mod budget;
+mod client;
 mod clock;
 mod congestion;
 mod connections;
@@ -16,7 +16,7 @@ mod credentials;
 mod deletion;
 mod error;
 mod fair_queue;
-mod flow_window;
+mod hedging;
 mod http;
 mod listing;
 mod options;
@@ -24,6 +24,7 @@ mod request;
 mod scheduler;
 mod startup;
 mod store;
+mod token_bucket;
 mod window;
 
 pub use clock::StoreClock;
@@ -35,14 +36,9 @@ pub use store::{CreateOutcome, Object, ReadOutcome, Store, Version};
 /// The scheduling class of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
-    /// The same rank as `Urgent`, and sent three times at once, within the same budget.
-    /// For the few serial requests of an open.
-    Critical,
-    /// A client waits for it. Small requests are sent twice at once, within a budget.
+    /// A client waits for it. It is sent twice at once while the server has capacity to spare.
     Urgent,
-    /// The same rank as `Urgent`, and always sent twice. The caller limits its rate.
-    PipelinedCommit,
-    /// The same rank as `Urgent`, but duplicated only when the reply is late.
+    /// The same rank as `Urgent`, but hedged only when the reply is late.
     Commit,
     /// A query will need it within milliseconds.
     Prefetch,
@@ -57,7 +53,7 @@ pub enum Priority {
 impl Priority {
     /// Returns the priority for each of `request_count` requests that must all finish.
     ///
-    /// The slowest of many is near the worst latency with or without duplicates, so only a late one is duplicated.
+    /// The slowest of many is near the worst latency with or without hedges, so only a late one is hedged.
     pub fn in_round_of(self, request_count: usize) -> Self {
         if self == Self::Urgent && request_count > 6 {
             Self::Commit
@@ -69,20 +65,12 @@ impl Priority {
     /// Returns the value of the `priority` label in metrics.
     pub fn as_str(self) -> &'static str {
         match self {
-            Self::Critical | Self::Urgent => "urgent",
-            Self::PipelinedCommit | Self::Commit => "commit",
+            Self::Urgent => "urgent",
+            Self::Commit => "commit",
             Self::Prefetch => "prefetch",
             Self::Upkeep => "upkeep",
             Self::Fill => "fill",
             Self::Bulk => "bulk",
-        }
-    }
-
-    fn count_immediate_duplicates(self) -> usize {
-        match self {
-            Self::Critical => 2,
-            Self::Urgent => 1,
-            _ => 0,
         }
     }
 

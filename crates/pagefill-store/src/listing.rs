@@ -109,7 +109,7 @@ async fn read_page(
     };
     let mut listing = pin!(listing.take(PAGE_ENTRY_COUNT));
     let mut entries = Vec::new();
-    while let Some(metadata) = attempt.await_progress(listing.try_next()).await?? {
+    while let Some(metadata) = attempt.await_progress(listing.try_next()).await? {
         let location = metadata.location;
         // The next page would skip or repeat keys.
         if let Some(previous) = offset.filter(|previous| *previous >= location) {

@@ -51,8 +51,8 @@ impl std::fmt::Debug for Credentials {
 pub struct Tuning {
     /// Upper bound on `Priority::Fill` reads, in 10^6 bytes a second.
     pub fill_mb_per_s: Option<f64>,
-    /// Sends every request once. Saves requests and costs latency, so it is off by default; turn
-    /// it on where requests are expensive. See `journal/duplicate-requests.md`.
+    /// Sends no hedged request before a stall. Saves requests and costs latency, so it is off by default; turn
+    /// it on where requests are expensive. See `journal/hedged-requests.md`.
     pub duplicates_disabled: bool,
     /// Admits every request at once. Miss latency then rises to seconds during a fill, so turn it
     /// on only as a benchmark's baseline. See `journal/fill-scheduler.md`.

@@ -1,203 +1,191 @@
-//! Admission of requests: one queue for each lane, fair among tenants.
+//! Admission of requests: one fair queue for each lane, and windows for large reads.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
 use crate::{
-    Priority, Tuning,
+    Priority, StoreClock, Tuning,
     baseline::Sampling,
-    congestion::{Admission, CongestionControl, Traffic},
+    congestion::CongestionControl,
     fair_queue::{FairQueue, Ticket},
-    window::advance_deadline,
+    request::Operation,
+    token_bucket::TokenBucket,
 };
 
 /// Requests up to this size are too small to build a queue on a link.
 pub(crate) const SMALL_REQUEST_BYTES: u64 = 64 << 10;
 const UPLOAD_BYTES: u64 = 16 << 20;
-/// While both lanes wait, `Upkeep` is admitted this many bytes for each byte of `Fill`.
-const UPKEEP_WEIGHT: i64 = 4;
+/// While both lanes wait, `Maintenance` has this many bytes in flight for each byte of `Fill`.
+const MAINTENANCE_WEIGHT: u64 = 4;
+/// Covers the serial round trips of a cold request.
+const YIELD_DURATION: Duration = Duration::from_millis(400);
+/// Repeated yields may take this many seconds at once, and then this share of the time.
+const YIELD_BUDGET: (f64, f64) = (2.0, 0.5);
+/// A timer's lateness up to this does not lower the fill's rate below its cap.
+const TIMER_LATENESS: Duration = Duration::from_millis(4);
 
 /// A queue with its own connection limit, so that no lane can exhaust another's connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lane {
-    Urgent,
+    Read,
+    Write,
+    /// Membership and leases depend on listings, so these do not wait behind a burst of opens.
+    List,
     Prefetch,
-    /// Small prefetch requests, which bypass the window.
-    SmallPrefetch,
-    /// Small background writes and reads of unknown size, which bypass the window.
-    Small,
-    Upkeep,
+    Maintenance,
     Fill,
     /// Large background writes. They use the other direction of the link.
     Upload,
-    Bulk,
+    /// Background requests that are small, of unknown size, or `Bulk`.
+    Unmetered,
 }
 
 impl Lane {
-    const COUNT: usize = Self::Bulk as usize + 1;
+    /// In the order of the variants. One tenant may use half of a lane.
+    const REQUEST_LIMITS: [usize; 8] = [512, 512, 64, 384, 128, 384, 32, 128];
 
-    pub fn select(priority: Priority, size: u64, is_write: bool) -> Self {
-        match priority {
-            Priority::Critical
-            | Priority::Urgent
-            | Priority::PipelinedCommit
-            | Priority::Commit => Self::Urgent,
-            Priority::Prefetch if is_write || size <= SMALL_REQUEST_BYTES => Self::SmallPrefetch,
-            Priority::Prefetch => Self::Prefetch,
-            Priority::Bulk => Self::Bulk,
-            Priority::Fill if !is_write && size > 0 => Self::Fill,
-            Priority::Upkeep if !is_write && size > 0 => Self::Upkeep,
-            _ if size <= SMALL_REQUEST_BYTES => Self::Small,
-            _ => Self::Upload,
+    pub fn select(priority: Priority, operation: Operation, size: u64) -> Self {
+        let is_large = size > SMALL_REQUEST_BYTES;
+        match (priority, operation) {
+            (Priority::Prefetch, Operation::Get) if is_large => Self::Prefetch,
+            (_, Operation::Get) if priority.is_foreground() => Self::Read,
+            (_, Operation::List) if priority.is_foreground() => Self::List,
+            _ if priority.is_foreground() => Self::Write,
+            (Priority::Bulk, _) => Self::Unmetered,
+            (Priority::Fill, Operation::Get) if size > 0 => Self::Fill,
+            (_, Operation::Get) if size > 0 => Self::Maintenance,
+            _ if is_large => Self::Upload,
+            _ => Self::Unmetered,
         }
     }
 
-    fn get_connection_limit(self) -> usize {
-        match self {
-            Self::Urgent => 512,
-            Self::Prefetch | Self::SmallPrefetch | Self::Fill => 192,
-            Self::Small | Self::Upkeep | Self::Bulk => 64,
-            Self::Upload => 16,
-        }
-    }
-
-    /// Returns the window that governs this lane, if any.
-    pub fn get_traffic(self) -> Option<Traffic> {
-        match self {
-            Self::Prefetch => Some(Traffic::Prefetch),
-            Self::Upkeep | Self::Fill => Some(Traffic::Background),
-            Self::Urgent | Self::SmallPrefetch | Self::Small | Self::Upload | Self::Bulk => None,
-        }
+    /// Returns whether a window governs this lane, so that its reads are divided.
+    pub fn has_window(self) -> bool {
+        (Self::Prefetch..=Self::Fill).contains(&self)
     }
 }
 
-#[derive(Default)]
-struct Queue {
-    waiters: FairQueue,
-    requests_in_flight: usize,
-    bytes_in_flight: u64,
+/// What a lane had in flight when it admitted a request, that request included.
+pub(crate) struct Load {
+    pub request_count: usize,
+    pub bytes: u64,
+    pub tenant_bytes: u64,
+    pub is_failover: bool,
 }
 
 struct State {
-    queues: [Queue; Lane::COUNT],
+    queues: [FairQueue; Lane::REQUEST_LIMITS.len()],
     congestion: CongestionControl,
-    /// Positive when `Fill` is next in the weighted alternation with `Upkeep`.
-    fill_credit: i64,
-    next_fill_at: Instant,
     tuning: Tuning,
+    /// The end of the pause after a request that exceeded the background window.
+    next_background_at: Instant,
+    /// When the cap on the fill's rate allows the next read.
+    next_fill_at: Instant,
+    yield_until: Instant,
+    yield_seconds: TokenBucket,
+    failover_until: Instant,
 }
 
 impl State {
-    fn get_queue(&mut self, lane: Lane) -> &mut Queue {
-        &mut self.queues[lane as usize]
+    fn get_queue(&self, lane: Lane) -> &FairQueue {
+        &self.queues[lane as usize]
     }
 
-    /// Returns whether `lane` has a waiter that only the window holds back.
-    fn is_contending(&self, lane: Lane, now: Instant) -> bool {
-        let queue = &self.queues[lane as usize];
-        queue.waiters.find_first_waiter().is_some()
-            && queue.requests_in_flight < lane.get_connection_limit()
-            && (lane != Lane::Fill || self.next_fill_at <= now)
+    fn count_background_bytes(&self) -> u64 {
+        self.get_queue(Lane::Maintenance).bytes_in_flight
+            + self.get_queue(Lane::Fill).bytes_in_flight
     }
 
-    /// Returns the background window divided by its active flows, or infinity for another lane.
-    fn compute_equal_share(&self, lane: Lane) -> f64 {
-        if lane.get_traffic() != Some(Traffic::Background) || self.tuning.scheduler_disabled {
-            return f64::INFINITY;
-        }
-        let count_flows = |lane| self.queues[lane as usize].waiters.count_active_flows();
-        let flow_count = count_flows(Lane::Upkeep) + count_flows(Lane::Fill);
-        self.congestion.get_background_bytes() / flow_count as f64
-    }
-
-    /// Decides on the first waiter of `lane`, which asks for `size` bytes of tenant `flow`.
-    fn admit_request(&mut self, lane: Lane, flow: u64, size: u64, is_divisible: bool) -> Admission {
-        let now = Instant::now();
-        if lane == Lane::Fill && self.next_fill_at > now {
-            return Admission::NotBefore(self.next_fill_at);
-        }
-        let queue = &self.queues[lane as usize];
-        let is_blocked = queue.requests_in_flight >= lane.get_connection_limit()
-            || match lane {
-                Lane::Upload => queue.bytes_in_flight >= UPLOAD_BYTES,
-                Lane::Upkeep => self.fill_credit > 0 && self.is_contending(Lane::Fill, now),
-                Lane::Fill => self.fill_credit <= 0 && self.is_contending(Lane::Upkeep, now),
-                _ => false,
-            };
-        let admission = match lane.get_traffic() {
-            _ if self.tuning.scheduler_disabled => Admission::Granted { size },
-            _ if is_blocked => Admission::Blocked,
-            Some(traffic) => {
-                let part_limit = is_divisible.then(|| queue.waiters.get_part_limit(flow));
-                self.congestion.admit_read(traffic, size, part_limit)
-            }
-            None => Admission::Granted { size },
+    /// Returns the time before which `lane` admits nothing.
+    fn get_resume_time(&self, lane: Lane) -> Option<Instant> {
+        let background_at = self.yield_until.max(self.next_background_at);
+        let resume_at = match lane {
+            _ if self.tuning.scheduler_disabled => return None,
+            Lane::Read | Lane::Write | Lane::List | Lane::Prefetch => return None,
+            Lane::Maintenance => background_at,
+            Lane::Fill => background_at.max(self.next_fill_at),
+            Lane::Upload | Lane::Unmetered => self.yield_until,
         };
-        let Admission::Granted { size } = admission else {
-            return admission;
-        };
-        if lane == Lane::Upkeep {
-            self.fill_credit = self.fill_credit.min(0) + size as i64;
-        } else if lane == Lane::Fill {
-            self.fill_credit = self.fill_credit.max(0) - UPKEEP_WEIGHT * size as i64;
-            if let Some(mb_per_s) = self.tuning.fill_mb_per_s {
-                let interval = (size as f64 / (mb_per_s * 1e6)).clamp(0.0, 86_400.0);
-                self.next_fill_at = advance_deadline(self.next_fill_at, now, interval);
+        (resume_at > Instant::now()).then_some(resume_at)
+    }
+
+    /// Returns whether the bytes in flight leave room for a request of `lane`.
+    fn has_room(&mut self, lane: Lane) -> bool {
+        let [prefetch, maintenance, fill, upload] =
+            [Lane::Prefetch, Lane::Maintenance, Lane::Fill, Lane::Upload]
+                .map(|lane| self.get_queue(lane).bytes_in_flight);
+        match lane {
+            _ if self.tuning.scheduler_disabled => true,
+            Lane::Prefetch => (prefetch as f64) < self.congestion.get_prefetch_limit(),
+            Lane::Upload => upload < UPLOAD_BYTES,
+            Lane::Maintenance | Lane::Fill => {
+                let preferred = match maintenance <= MAINTENANCE_WEIGHT * fill {
+                    true => Lane::Maintenance,
+                    false => Lane::Fill,
+                };
+                let has_turn = lane == preferred
+                    || self.get_queue(preferred).find_first_waiter().is_none()
+                    || self.get_resume_time(preferred).is_some();
+                let limit = self.congestion.get_background_limit(maintenance + fill);
+                // One request may always be in flight, so that a scan does not starve the background.
+                has_turn
+                    && (maintenance + fill == 0 || ((prefetch + maintenance + fill) as f64) < limit)
             }
+            _ => true,
         }
-        admission
     }
 
     /// Wakes the waiters whose admission can depend on a change in `lane`.
     fn notify_waiters(&self, lane: Lane) {
-        let shares_window = lane.get_traffic().is_some();
-        let others = [Lane::Upkeep, Lane::Fill].into_iter();
-        for lane in others.filter(|_| shares_window).chain([lane]) {
-            if let Some((_, notify)) = self.queues[lane as usize].waiters.find_first_waiter() {
+        let others = [Lane::Maintenance, Lane::Fill].into_iter();
+        for lane in others.filter(|_| lane.has_window()).chain([lane]) {
+            if let Some((_, notify)) = self.get_queue(lane).find_first_waiter() {
                 notify.notify_one();
             }
         }
     }
 }
 
+/// Returns the size of the first of the equal parts, of about `part_bytes`, that make up `size`.
+fn divide_read(size: u64, part_bytes: f64) -> u64 {
+    size.div_ceil(((size as f64 / part_bytes).round() as u64).max(1))
+}
+
 #[derive(Clone)]
 pub(crate) struct Scheduler(Arc<Mutex<State>>);
 
 impl Scheduler {
-    /// `clock` is the current time on a clock that the servers share.
-    pub fn new(tuning: Tuning, clock: Duration) -> Self {
+    pub fn new(tuning: Tuning, clock: Arc<StoreClock>) -> Self {
+        let now = Instant::now();
+        let create_queue = |limit| {
+            FairQueue::new(if tuning.scheduler_disabled {
+                usize::MAX
+            } else {
+                limit
+            })
+        };
         Self(Arc::new(Mutex::new(State {
-            queues: Default::default(),
+            queues: Lane::REQUEST_LIMITS.map(create_queue),
             congestion: CongestionControl::new(clock),
-            fill_credit: 0,
-            next_fill_at: Instant::now(),
             tuning,
+            next_background_at: now,
+            next_fill_at: now,
+            yield_until: now,
+            yield_seconds: TokenBucket::new(YIELD_BUDGET.0, YIELD_BUDGET.1),
+            failover_until: now,
         })))
     }
 
-    /// Queues a request for `size` bytes of tenant `flow`.
-    pub fn enqueue_request(&self, lane: Lane, flow: u64, size: u64) -> Waiter {
-        let notify = Arc::new(Notify::new());
-        let mut state = self.0.lock();
-        let is_large = size > SMALL_REQUEST_BYTES;
-        let ticket = (state.get_queue(lane).waiters).insert_waiter(flow, is_large, notify.clone());
-        // The insertion advances the start time of a flow that was skipped for its full window,
-        // which can make another flow's waiter the first.
-        if lane.get_traffic() == Some(Traffic::Background) {
-            state.notify_waiters(lane);
-        }
+    /// Queues a request for `size` bytes of tenant `flow_id`.
+    pub fn enqueue_request(&self, lane: Lane, flow_id: u64, size: u64) -> Waiter {
+        let (notify, is_large) = (Arc::new(Notify::new()), size > SMALL_REQUEST_BYTES);
+        let queue = &mut self.0.lock().queues[lane as usize];
         Waiter {
             scheduler: self.clone(),
             lane,
-            ticket,
+            ticket: queue.insert_waiter(flow_id, is_large, notify.clone()),
             notify,
         }
     }
@@ -206,49 +194,28 @@ impl Scheduler {
         self.0.lock().congestion.set_server_count(server_count);
     }
 
-    pub fn reserve_link(&self) {
-        self.0.lock().congestion.reserve_link();
+    pub fn yield_background(&self, is_failover: bool) {
+        let (mut state, now) = (self.0.lock(), Instant::now());
+        let end = now + YIELD_DURATION;
+        let extension = end - state.yield_until.max(now);
+        if state.yield_seconds.take_tokens(extension.as_secs_f64()) {
+            state.yield_until = end;
+        }
+        if is_failover {
+            state.failover_until = end;
+        }
     }
 
-    /// Returns a permit for a duplicate, unless it would take a connection that others need.
-    pub fn try_acquire_spare_permit(&self, lane: Lane) -> Option<Permit> {
+    /// Classifies a read that is sent now.
+    pub fn plan_sampling(&self) -> Sampling {
         let mut state = self.0.lock();
-        let is_spare =
-            state.get_queue(lane).requests_in_flight < lane.get_connection_limit() * 3 / 4;
-        is_spare.then(|| self.create_permit(&mut state, lane, None, 0))
+        let bytes_in_flight = state.queues.iter().map(|queue| queue.bytes_in_flight).sum();
+        state.congestion.plan_sampling(bytes_in_flight)
     }
 
-    fn charge_flow(&self, state: &mut State, lane: Lane, flow: u64, size: u64) {
-        let equal_share_bytes = state.compute_equal_share(lane);
-        let waiters = &mut state.get_queue(lane).waiters;
-        if let Some(paused_until) = waiters.record_send(flow, size, equal_share_bytes) {
-            let scheduler = self.clone();
-            tokio::spawn(async move {
-                tokio::time::sleep_until(paused_until).await;
-                scheduler.0.lock().notify_waiters(lane);
-            });
-        }
-    }
-
-    fn create_permit(&self, state: &mut State, lane: Lane, flow: Option<u64>, size: u64) -> Permit {
-        let queue = state.get_queue(lane);
-        queue.requests_in_flight += 1;
-        queue.bytes_in_flight += size;
-        let unwindowed_bytes = state.get_queue(Lane::Urgent).bytes_in_flight
-            + state.get_queue(Lane::Bulk).bytes_in_flight;
-        Permit {
-            scheduler: self.clone(),
-            lane,
-            flow,
-            size,
-            traffic: lane
-                .get_traffic()
-                .filter(|_| size > 0 && !state.tuning.scheduler_disabled),
-            sent_at: Instant::now(),
-            bytes_ahead: state.congestion.get_bytes_in_flight(),
-            sampling: state.congestion.plan_sampling(unwindowed_bytes),
-            has_reply: AtomicBool::new(false),
-        }
+    /// Reports the first-byte latency of any attempt to read.
+    pub fn record_latency(&self, latency: Duration, sampling: Sampling) {
+        self.0.lock().congestion.record_latency(latency, sampling);
     }
 }
 
@@ -264,146 +231,150 @@ impl Waiter {
     /// Waits until `size` bytes may be requested or, if `is_divisible`, a part of them.
     pub async fn acquire_permit(&self, size: u64, is_divisible: bool) -> Permit {
         loop {
-            let admission = {
+            let resume_at = {
                 let mut state = self.scheduler.0.lock();
-                let first = state.get_queue(self.lane).waiters.find_first_waiter();
+                let first = state.get_queue(self.lane).find_first_waiter();
                 let is_first = first.is_some_and(|(ticket, _)| ticket == self.ticket);
-                let flow = self.ticket.flow;
-                match is_first.then(|| state.admit_request(self.lane, flow, size, is_divisible)) {
-                    Some(Admission::Granted { size }) => {
-                        self.scheduler
-                            .charge_flow(&mut state, self.lane, flow, size);
-                        state.notify_waiters(self.lane);
-                        return self.scheduler.create_permit(
-                            &mut state,
-                            self.lane,
-                            Some(flow),
-                            size,
-                        );
-                    }
-                    admission => admission,
+                let resume_at = state.get_resume_time(self.lane).filter(|_| is_first);
+                if is_first && resume_at.is_none() && state.has_room(self.lane) {
+                    return self.create_permit(&mut state, size, is_divisible);
                 }
+                resume_at
             };
-            if let Some(Admission::NotBefore(deadline)) = admission {
-                _ = tokio::time::timeout_at(deadline, self.notify.notified()).await;
-            } else {
-                self.notify.notified().await;
+            match resume_at {
+                Some(time) => _ = tokio::time::timeout_at(time, self.notify.notified()).await,
+                None => self.notify.notified().await,
             }
         }
+    }
+
+    fn create_permit(&self, state: &mut State, size: u64, is_divisible: bool) -> Permit {
+        let (size, cost) = match self.lane {
+            _ if state.tuning.scheduler_disabled => (size, size),
+            Lane::Maintenance | Lane::Fill => {
+                self.charge_background_read(state, size, is_divisible)
+            }
+            Lane::Prefetch if is_divisible => {
+                let size = divide_read(size, state.congestion.get_prefetch_part_bytes());
+                (size, size)
+            }
+            _ => (size, size),
+        };
+        let queue = &mut state.queues[self.lane as usize];
+        let load = Load {
+            tenant_bytes: queue.record_send(self.ticket.flow_id, cost),
+            request_count: queue.request_count,
+            bytes: queue.bytes_in_flight,
+            is_failover: Instant::now() < state.failover_until,
+        };
+        state.notify_waiters(self.lane);
+        Permit {
+            scheduler: self.scheduler.clone(),
+            lane: self.lane,
+            flow_id: self.ticket.flow_id,
+            size,
+            cost,
+            load,
+        }
+    }
+
+    /// Returns the size of the request, and the bytes that it occupies in the windows.
+    fn charge_background_read(
+        &self,
+        state: &mut State,
+        size: u64,
+        is_divisible: bool,
+    ) -> (u64, u64) {
+        let (lane, flow_id, now) = (self.lane, self.ticket.flow_id, Instant::now());
+        let tenant_count = state.get_queue(Lane::Maintenance).get_flow_count()
+            + state.get_queue(Lane::Fill).get_flow_count();
+        let (size, charge) = state.queues[lane as usize].update_flow(flow_id, |flow| {
+            let congestion = &mut state.congestion;
+            let window =
+                (flow.window).get_or_insert_with(|| congestion.create_tenant_window(tenant_count));
+            let size = match is_divisible {
+                true => divide_read(size, congestion.get_background_part_bytes(window)),
+                false => size,
+            };
+            let charge = congestion.charge_background_read(size, window);
+            flow.is_paused = charge.tenant_pause.is_some();
+            (size, charge)
+        });
+        state.next_background_at = now + charge.server_pause.unwrap_or_default();
+        if let Some(pause) = charge.tenant_pause {
+            let scheduler = self.scheduler.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(pause).await;
+                let mut state = scheduler.0.lock();
+                state.queues[lane as usize].update_flow(flow_id, |flow| flow.is_paused = false);
+                state.notify_waiters(lane);
+            });
+        }
+        if let Some(mb_per_s) = state.tuning.fill_mb_per_s.filter(|_| lane == Lane::Fill) {
+            let interval = Duration::from_secs_f64((size as f64 / (mb_per_s * 1e6)).min(86_400.0));
+            state.next_fill_at = now - (now - state.next_fill_at).min(TIMER_LATENESS) + interval;
+        }
+        (size, charge.cost)
     }
 }
 
 impl Drop for Waiter {
     fn drop(&mut self) {
         let mut state = self.scheduler.0.lock();
-        state
-            .get_queue(self.lane)
-            .waiters
-            .remove_waiter(self.ticket);
+        state.queues[self.lane as usize].remove_waiter(self.ticket);
         state.notify_waiters(self.lane);
     }
 }
 
-/// The right to have one request in flight. Dropping it admits the next.
+/// The right to have one request in flight, with its hedges and retries. Dropping it admits the next.
 pub(crate) struct Permit {
     scheduler: Scheduler,
     lane: Lane,
-    /// `None` for a duplicate, which takes no turn in the queue.
-    flow: Option<u64>,
+    flow_id: u64,
     pub size: u64,
-    /// The window that `size` is charged to.
-    traffic: Option<Traffic>,
-    sent_at: Instant,
-    /// The bytes in flight under the windows when this request was sent, its own included.
-    bytes_ahead: u64,
-    sampling: Sampling,
-    has_reply: AtomicBool,
+    cost: u64,
+    pub load: Load,
 }
 
 impl Permit {
-    /// Reports that the headers of a successful read have arrived.
-    pub fn record_first_byte(&self) {
-        self.has_reply.store(true, Ordering::Relaxed);
-        let latency = self.sent_at.elapsed();
+    pub fn record_throttle(&self, is_read: bool) {
         let mut state = self.scheduler.0.lock();
-        state.congestion.record_latency(latency, self.sampling);
-        if let Some(traffic) = self.traffic {
-            state
-                .congestion
-                .record_first_byte(traffic, self.size, latency, self.bytes_ahead);
-            if let Some((flow, inflation)) = self
-                .flow
-                .filter(|_| traffic == Traffic::Background)
-                .zip(state.congestion.measure_path_inflation(latency))
-            {
-                let queue = state.get_queue(self.lane);
-                queue.waiters.record_inflation(flow, self.size, inflation);
-            }
-            state.notify_waiters(self.lane);
+        state.queues[self.lane as usize].update_flow(self.flow_id, |flow| flow.is_throttled = true);
+        if is_read {
+            state.congestion.record_throttle();
         }
     }
 
-    pub fn record_throttle(&self) {
-        self.scheduler.0.lock().congestion.record_throttle();
+    /// Reports the first-byte latency of the read to the windows that govern it. During a scan,
+    /// the background's windows keep their size.
+    pub fn record_first_byte(&self, latency: Duration) {
+        if !self.lane.has_window() {
+            return;
+        }
+        let state = &mut *self.scheduler.0.lock();
+        let (background_bytes, prefetch_bytes) = (
+            state.count_background_bytes(),
+            state.get_queue(Lane::Prefetch).bytes_in_flight,
+        );
+        if self.lane == Lane::Prefetch {
+            (state.congestion).record_prefetch_reply(self.size, latency, prefetch_bytes);
+        } else if prefetch_bytes <= background_bytes {
+            let inflation =
+                (state.congestion).record_background_reply(self.size, latency, background_bytes);
+            state.queues[self.lane as usize].update_flow(self.flow_id, |flow| {
+                if let Some((window, inflation)) = flow.window.as_mut().zip(inflation) {
+                    window.record_inflation(self.size, inflation, flow.bytes_in_flight);
+                }
+            });
+        }
+        state.notify_waiters(self.lane);
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.scheduler.0.lock();
-        let queue = state.get_queue(self.lane);
-        queue.requests_in_flight -= 1;
-        queue.bytes_in_flight -= self.size;
-        if let Some(flow) = self.flow {
-            queue.waiters.record_completion(flow, self.size);
-        }
-        if let Some(traffic) = self.traffic {
-            let duration = self.has_reply.get_mut().then(|| self.sent_at.elapsed());
-            state.congestion.release_read(traffic, self.size, duration);
-        }
+        state.queues[self.lane as usize].record_completion(self.flow_id, self.cost);
         state.notify_waiters(self.lane);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::time::sleep;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn waiter_is_woken_when_an_insertion_moves_another_flow_behind_it() {
-        let scheduler = Scheduler::new(Tuning::default(), Duration::ZERO);
-        let enqueue = |flow, size| scheduler.enqueue_request(Lane::Fill, flow, size);
-        let acquire = async |flow, size| enqueue(flow, size).acquire_permit(size, false).await;
-        // With 16 other flows active, one request fills the window of flow 0.
-        let mut permits = Vec::new();
-        for flow in 1..=16 {
-            permits.push(acquire(flow, 1).await);
-        }
-        permits.push(acquire(0, 8000).await);
-        // Flow 0 is skipped, so the virtual time passes its start time.
-        let _skipped_waiter = enqueue(0, 1 << 20);
-        for _ in 0..3 {
-            acquire(1, 1).await;
-        }
-        drop(permits);
-        sleep(Duration::from_secs(5)).await;
-
-        let insert_waiter = async {
-            sleep(Duration::from_millis(1)).await;
-            enqueue(0, 1 << 20)
-        };
-        let (permit, _inserted_waiter) = tokio::join!(
-            async {
-                tokio::select! {
-                    biased;
-                    () = sleep(Duration::from_secs(1)) => None,
-                    permit = acquire(17, 1) => Some(permit),
-                }
-            },
-            insert_waiter
-        );
-        assert!(permit.is_some(), "flow 17 is first and was not admitted");
     }
 }

@@ -1,28 +1,20 @@
 //! The public operations.
 
-use std::{
-    ops::Range,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{ops::Range, sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesOrdered};
 use object_store::{ObjectStore, PutMode, UpdateVersion, memory::InMemory};
-use parking_lot::Mutex;
 
 use crate::{
     Priority, StoreClock, StoreError, StoreOptions, Tuning,
     attempt::Attempt,
     backend::Backends,
-    budget::Budgets,
+    client::Client,
     error::Failure,
-    request::{Client, Operation, Request},
-    scheduler::{SMALL_REQUEST_BYTES, Scheduler},
+    request::{Operation, Request},
+    scheduler::{Permit, SMALL_REQUEST_BYTES},
 };
-
-/// A background read goes to the back of its tenant's queue after this many bytes.
-const QUANTUM_BYTES: u64 = 4 << 20;
 
 /// An object's entity tag. On S3, equal contents can have equal versions.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,11 +43,11 @@ pub enum CreateOutcome {
     Exists(Bytes),
 }
 
-/// A handle to the bucket. Clones share connections, budgets and the scheduler.
+/// A handle to the bucket. Clones share connections and the scheduler.
 ///
 /// The first two segments of a key name the tenant that is charged for the request.
 ///
-/// A retried or duplicated write can reach the store after its call has returned. A caller must
+/// A retried or hedged write can reach the store after its call has returned. A caller must
 /// therefore tolerate a created object reappearing after its deletion, and must never `replace`
 /// an object with contents that it had before.
 #[derive(Clone)]
@@ -85,8 +77,7 @@ impl Store {
             prefix => format!("{prefix}/"),
         };
         let backends = Backends::from_builder(options.create_builder()?)?;
-        let phase = Duration::from_millis(backends.clock.get_unix_time_ms());
-        Ok(Self::new(backends, key_prefix, tuning, phase))
+        Ok(Self::new(backends, key_prefix, tuning))
     }
 
     pub fn from_object_store(backend: Arc<dyn ObjectStore>, tuning: Tuning) -> Self {
@@ -100,23 +91,15 @@ impl Store {
         tuning: Tuning,
     ) -> Self {
         let backends = Backends::from_object_store(backend, clock);
-        Self::new(backends, String::new(), tuning, Duration::ZERO)
+        Self::new(backends, String::new(), tuning)
     }
 
     pub fn new_in_memory() -> Self {
         Self::from_object_store(Arc::new(InMemory::new()), Tuning::default())
     }
 
-    fn new(backends: Backends, key_prefix: String, tuning: Tuning, phase: Duration) -> Self {
-        let client = Arc::new(Client {
-            backends,
-            key_prefix,
-            budgets: Mutex::new(Budgets::new()),
-            tuning: tuning.clone(),
-            scheduler: Scheduler::new(tuning, phase),
-            is_warm: false.into(),
-            has_bulk_delete: true.into(),
-        });
+    fn new(backends: Backends, key_prefix: String, tuning: Tuning) -> Self {
+        let client = Arc::new(Client::new(backends, key_prefix, tuning));
         Self { client }
     }
 
@@ -137,8 +120,10 @@ impl Store {
 
     /// Holds background requests back for a moment, so that the first reads of the tenants of a
     /// failed server find the store's links free. Call it on learning that a peer has failed.
+    ///
+    /// Meanwhile only a tenant's first few kilobytes in flight are hedged at once.
     pub fn yield_background(&self) {
-        self.reserve_link();
+        self.client.scheduler.yield_background(true);
     }
 
     /// Sets how many servers share the store. Each of more servers starts its background reads more slowly.
@@ -146,10 +131,10 @@ impl Store {
         self.client.scheduler.set_server_count(server_count);
     }
 
-    /// Slows `Upkeep` and `Fill` reads for a few round trips, so that the link has no queue when
-    /// the large reads of a waiting client arrive. See `journal/cold-open.md`.
+    /// Holds background requests back for a moment, so that the link has no queue when the large
+    /// reads of a cold open arrive. See `journal/cold-open.md`.
     pub fn reserve_link(&self) {
-        self.client.scheduler.reserve_link();
+        self.client.scheduler.yield_background(false);
     }
 
     /// Reads a whole object. Its size is unknown in advance, so it is scheduled as a small one.
@@ -199,17 +184,17 @@ impl Store {
             return Ok(Bytes::new());
         }
         let request = Request::new(&self.client, Operation::Get, key, size, priority)?;
-        let is_divisible = size > SMALL_REQUEST_BYTES && request.lane.get_traffic().is_some();
+        let is_divisible = size > SMALL_REQUEST_BYTES && request.lane.has_window();
         if is_divisible && !self.client.tuning.scheduler_disabled {
             request
                 .run_task(read_in_parts(request.clone(), range))
                 .await
         } else {
-            read_range(request, range).await
+            read_range(request, None, range).await
         }
     }
 
-    /// Writes an object unconditionally. It is never duplicated.
+    /// Writes an object unconditionally. It is never hedged.
     pub async fn put(&self, key: &str, bytes: Bytes, priority: Priority) -> Result<(), StoreError> {
         let size = bytes.len() as u64;
         Request::new(&self.client, Operation::Put, key, size, priority)?
@@ -268,34 +253,37 @@ impl Store {
     }
 }
 
-async fn read_range(request: Arc<Request>, range: Range<u64>) -> Result<Bytes, StoreError> {
+async fn read_range(
+    request: Arc<Request>,
+    permit: Option<Permit>,
+    range: Range<u64>,
+) -> Result<Bytes, StoreError> {
     let send = move |attempt: Attempt| {
         let range = range.clone();
         async move { Ok(attempt.read_object(Some(range), None).await?.bytes) }
     };
-    request.execute(send).await
+    request.execute_with_permit(permit, send).await
 }
 
 /// Reads `range` in concurrent parts, each as large as the scheduler grants.
 async fn read_in_parts(request: Arc<Request>, range: Range<u64>) -> Result<Bytes, StoreError> {
     let mut reads = FuturesOrdered::new();
     let mut parts = Vec::new();
-    for mut start in range.clone().step_by(QUANTUM_BYTES as usize) {
-        let end = range.end.min(start.saturating_add(QUANTUM_BYTES));
-        let waiter = request.enqueue(end - start);
-        while start < end {
-            tokio::select! {
-                biased;
-                Some(part) = reads.next() => parts.push(part?),
-                permit = request.acquire_permit(&waiter, end - start, true) => {
-                    let permit = permit?;
-                    let part = start..start + permit.size;
-                    start = part.end;
-                    reads.push_back(read_range(request.create_part(permit), part));
-                }
+    let (mut start, end) = (range.start, range.end);
+    let waiter = request.enqueue(end - start);
+    while start < end {
+        tokio::select! {
+            biased;
+            Some(part) = reads.next() => parts.push(part?),
+            permit = request.acquire_permit(&waiter, end - start, true) => {
+                let permit = permit?;
+                let part = start..start + permit.size;
+                start = part.end;
+                reads.push_back(read_range(request.create_part(permit.size)?, Some(permit), part));
             }
         }
     }
+    drop(waiter);
     while let Some(part) = reads.next().await {
         parts.push(part?);
     }
@@ -329,7 +317,7 @@ async fn write_conditionally(
     if attempt.is_superseded() {
         return Err(failure);
     }
-    // The object may be this call's own, from a duplicate or from an attempt whose reply was lost.
+    // The object may be this call's own, from a hedge or from an attempt whose reply was lost.
     let current = read_current_object(&attempt).await?;
     if current.as_ref().map(|object| &object.version) == expected.as_ref() {
         // The condition still holds, so the write failed or met a concurrent one (HTTP 409).

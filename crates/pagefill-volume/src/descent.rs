@@ -17,10 +17,6 @@ use crate::{Volume, fetch::PendingRead};
 const MAX_DESCENT_BYTES: u64 = 2 << 20;
 /// A descent saves round trips with bytes. Past this much on a server the bytes cost more, and misses use the index.
 pub(crate) const MAX_DESCENT_BYTES_IN_FLIGHT: usize = 12 << 20;
-/// Descents are sent twice while those in flight hold less than this.
-const MAX_DUPLICATED_DESCENT_BYTES: usize = 6 << 20;
-/// Those of a volume without its index are sent three times while they hold less than this.
-const MAX_CRITICAL_DESCENT_BYTES: usize = 3 << 20;
 const MAX_RECENT_PART_COUNT: usize = 256;
 
 /// A step of a search, from an interior page or its outline to a child that is not local.
@@ -87,15 +83,7 @@ impl Volume {
         let budget = &self.limits.descent_bytes;
         let length = (range.end - range.start) as u32;
         let permit = budget.clone().try_acquire_many_owned(length).ok()?;
-        let bytes_in_flight = MAX_DESCENT_BYTES_IN_FLIGHT - budget.available_permits();
-        let priority = match bytes_in_flight {
-            0..=MAX_CRITICAL_DESCENT_BYTES if !self.get_base_stack().layers[0].is_index_local() => {
-                Priority::Critical
-            }
-            0..=MAX_DUPLICATED_DESCENT_BYTES => Priority::Urgent,
-            _ => Priority::Commit,
-        };
-        let read = self.start_read(layer, range, 0, priority);
+        let read = self.start_read(layer, range, 0, Priority::Urgent);
         tokio::spawn(read.clone().map(move |_| drop(permit)));
         Some(read)
     }

@@ -1,6 +1,6 @@
 //! The client over HTTP against a stand-in store that injects faults.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -37,7 +37,7 @@ async fn conditional_writes_recognize_their_own_object() {
         InternalError,
         Unavailable,
     ] {
-        for priority in [Urgent, PipelinedCommit, Commit] {
+        for priority in [Urgent, Commit] {
             let key = format!("{KEY}{}", fastrand::u64(..));
             let inject_faults =
                 || stand_in.set_faults(vec![Fault::new(kind).with_method("PUT").with_count(2)]);
@@ -130,9 +130,9 @@ async fn persistent_throttling_fails_with_its_cause_and_without_a_retry_storm() 
             "{message}"
         );
     }
-    // 400 requests, one tenant's 256 duplicates, and a retry budget of 256 + 50 a second.
+    // One tenant has 256 requests in flight, and each is retried about 37 times in 10 s.
     let request_count = stand_in.get_stats().fault_count;
-    assert!(request_count < 1500, "{request_count} requests");
+    assert!(request_count < 12_000, "{request_count} requests");
     stand_in.clear_faults();
     assert_eq!(store.get(KEY, Urgent).await, Ok(None));
 }
@@ -150,19 +150,15 @@ async fn unconditional_writes_are_never_duplicated() {
 }
 
 #[tokio::test]
-async fn pipelined_commits_are_always_sent_twice() {
+async fn hedge_of_a_conditional_write_succeeds_while_the_first_attempt_stalls() {
     let (stand_in, store) = start_store().await;
-    // More than one tenant's budget for immediate duplicates.
-    for index in 0..300 {
-        let key = format!("{KEY}{index}");
-        let outcome = store.create(&key, "record".into(), PipelinedCommit).await;
+    for priority in [Urgent, Commit] {
+        stand_in.set_faults(vec![Fault::new(FaultKind::Stall).with_count(1)]);
+        let key = format!("{KEY}{priority:?}");
+        let outcome = store.create(&key, "record".into(), priority).await;
         assert_eq!(outcome, Ok(CreateOutcome::Created));
     }
-    let deadline = Instant::now() + Duration::from_secs(30);
-    while stand_in.get_stats().put_count < 600 {
-        assert!(Instant::now() < deadline, "some records were sent once");
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
+    assert_eq!(stand_in.get_stats().fault_count, 2);
 }
 
 #[test]

@@ -62,6 +62,8 @@ pub struct Network {
     /// One limit for all keys, with a burst of 100 ms.
     pub request_limit: Link,
     pub is_long_tailed: bool,
+    /// Refuses every request.
+    pub is_down: bool,
     pub extra_latency: Duration,
     pub request_count: u64,
     pub throttled_count: u64,
@@ -74,6 +76,7 @@ impl Network {
             links: vec![Link::new(mb_per_s * 1e6)],
             request_limit: Link::new(reads_per_s),
             is_long_tailed: false,
+            is_down: false,
             extra_latency: Duration::ZERO,
             request_count: 0,
             throttled_count: 0,
@@ -165,6 +168,13 @@ impl std::fmt::Display for SimulatedBackend {
 impl ObjectStore for SimulatedBackend {
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         let (latency, is_throttled) = self.network.lock().admit_request();
+        if self.network.lock().is_down {
+            let source = "connection refused".into();
+            return Err(Error::Generic {
+                store: "S3",
+                source,
+            });
+        }
         sleep(latency).await;
         let segment = location.as_ref().split('/').next().unwrap_or_default();
         let prefix = usize::from_str_radix(segment, 16).unwrap_or(0);

@@ -1,0 +1,103 @@
+//! When a request is sent again while an earlier attempt is in flight. See `journal/hedged-requests.md`.
+//!
+//! A hedge helps where delays are independent, as in a long tail or on a dead connection. It only
+//! adds load where they are shared, as in a queue or under a rate limit.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::{
+    scheduler::{Load, SMALL_REQUEST_BYTES},
+    token_bucket::TokenBucket,
+};
+
+/// A server with more requests or bytes than this in flight sends no immediate hedge.
+const MAXIMUM_SERVER_REQUEST_COUNT: usize = 128;
+const MAXIMUM_SERVER_BYTES: u64 = 6 << 20;
+/// The limit for one tenant during a failover, when all lost tenants share the store's egress.
+const MAXIMUM_FAILOVER_TENANT_BYTES: u64 = 16 << 10;
+/// A long tail hardly ever delays two attempts by this much.
+pub(crate) const OVERLOAD_LATENCY: Duration = Duration::from_millis(250);
+const SUSPENSION: Duration = Duration::from_secs(2);
+const LATE_TOKEN_CAPACITY: f64 = 32.0;
+const LATE_TOKENS_PER_S: f64 = 4.0;
+/// The budget grows while more than one late hedge in this many wins.
+const WIN_REFUND_FACTOR: f64 = 3.0;
+const LATENCY_SAMPLE_WEIGHT: f64 = 1.0 / 32.0;
+
+/// The moving mean and mean deviation of the latency of small requests, in seconds.
+#[derive(Clone, Copy)]
+struct LatencyEstimate {
+    mean: f64,
+    deviation: f64,
+}
+
+impl LatencyEstimate {
+    fn get_late_threshold_s(self) -> f64 {
+        self.mean + (2.5 * self.deviation).max(0.01)
+    }
+}
+
+pub(crate) struct HedgePolicy {
+    /// For reads and for writes.
+    latencies: [LatencyEstimate; 2],
+    late_tokens: TokenBucket,
+    suspended_until: Instant,
+}
+
+fn compute_token_count(size: u64) -> f64 {
+    (size as f64 / SMALL_REQUEST_BYTES as f64).clamp(1.0, LATE_TOKEN_CAPACITY / 4.0)
+}
+
+impl HedgePolicy {
+    pub fn new() -> Self {
+        let latency = LatencyEstimate {
+            mean: 0.06,
+            deviation: 0.02,
+        };
+        Self {
+            latencies: [latency; 2],
+            late_tokens: TokenBucket::new(LATE_TOKEN_CAPACITY, LATE_TOKENS_PER_S),
+            suspended_until: Instant::now(),
+        }
+    }
+
+    /// Returns whether to send an urgent request twice at once. `load` includes the request.
+    pub fn allows_immediate_hedge(&self, load: &Load) -> bool {
+        Instant::now() >= self.suspended_until
+            && load.request_count <= MAXIMUM_SERVER_REQUEST_COUNT
+            && load.bytes <= MAXIMUM_SERVER_BYTES
+            && !(load.is_failover && load.tenant_bytes > MAXIMUM_FAILOVER_TENANT_BYTES)
+    }
+
+    /// Suspends immediate hedges, after a throttled reply or when several attempts are all late.
+    pub fn record_overload(&mut self) {
+        self.suspended_until = Instant::now() + SUSPENSION;
+    }
+
+    /// Returns the time without progress after which a foreground request is late.
+    pub fn get_late_threshold(&self, is_write: bool) -> Duration {
+        Duration::from_secs_f64(self.latencies[usize::from(is_write)].get_late_threshold_s())
+            .min(OVERLOAD_LATENCY)
+    }
+
+    pub fn record_latency(&mut self, is_write: bool, latency: Duration) {
+        let estimate = &mut self.latencies[usize::from(is_write)];
+        // Clipped, so that the tail does not raise the threshold that is meant to detect it.
+        let limit = 2.0 * estimate.get_late_threshold_s();
+        let error = latency.as_secs_f64().min(limit) - estimate.mean;
+        estimate.mean += error * LATENCY_SAMPLE_WEIGHT;
+        estimate.deviation += (error.abs() - estimate.deviation) * LATENCY_SAMPLE_WEIGHT;
+    }
+
+    /// Charges the budget for a late hedge of `size` bytes, and returns whether it may be sent.
+    pub fn take_late_hedge(&mut self, size: u64) -> bool {
+        self.late_tokens.take_tokens(compute_token_count(size))
+    }
+
+    /// Reports that a late hedge was answered first, which does not happen in a queue.
+    pub fn record_late_hedge_win(&mut self, size: u64) {
+        (self.late_tokens).add_tokens(WIN_REFUND_FACTOR * compute_token_count(size));
+    }
+}
