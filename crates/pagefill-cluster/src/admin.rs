@@ -32,9 +32,19 @@ impl Node {
     }
 
     pub async fn delete_tenant(&self, tenant: &TenantName) -> Result<(), RequestError> {
-        self.route_to_owner(tenant, None, TenantRequest::Delete)
+        match self
+            .route_to_owner(tenant, None, TenantRequest::Delete)
             .await
-            .map(drop)
+        {
+            // An attempt whose reply was lost has succeeded if the tenant is gone.
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
+                match self.get_tenant_status(tenant).await {
+                    Err(status_error) if status_error.kind == ErrorKind::TenantNotFound => Ok(()),
+                    _ => Err(error),
+                }
+            }
+            result => result.map(drop),
+        }
     }
 
     /// Opens a replicated tenant even if that loses the commits which are not in the bucket.

@@ -454,6 +454,8 @@ impl GroupDriver {
                 replica.spawn(replica.clone().claim_slots(epoch, state.find_seal(nonce)))
             }
             Action::Probe { round } => {
+                metrics::counter!("pagefill_reads_without_lease_total")
+                    .increment(u64::from(round > 0));
                 let probe = replica.probe_log();
                 replica.spawn(async move {
                     match probe.await {

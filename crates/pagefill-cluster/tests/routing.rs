@@ -184,6 +184,26 @@ async fn server_that_is_cut_off_does_not_empty_the_membership() {
     }
 }
 
+/// Returns the next baton. Panics unless the statement succeeds.
+async fn execute_on_stream(
+    node: &Node,
+    tenant: &TenantName,
+    baton: Option<String>,
+    sql: &str,
+) -> String {
+    let request = json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+    let body = node
+        .execute(
+            tenant,
+            serde_json::from_value(request).unwrap(),
+            Access::ReadWrite,
+        )
+        .await;
+    let response: serde_json::Value = serde_json::from_slice(&body.unwrap()).unwrap();
+    assert_eq!(response["results"][0]["type"], "ok", "{response}");
+    response["baton"].as_str().unwrap().to_owned()
+}
+
 /// The copies of the reads reach the standby all at once, and are more than it admits.
 #[tokio::test(start_paused = true)]
 async fn standby_that_refuses_a_read_does_not_fail_it_while_the_owner_is_only_slow() {
@@ -200,14 +220,10 @@ async fn standby_that_returns_from_a_partition_leaves_the_tenant_with_its_owner(
     const DELAY: Duration = Duration::from_millis(2500);
     let fixture = Fixture::start().await;
     let [owner, standby] = fixture.get_owner_and_standby().await;
-    let get_epoch = async || {
-        let node = fixture.get_node(&owner);
-        execute_sql(node, &fixture.tenant, "INSERT INTO item VALUES (1)")
-            .await
-            .unwrap();
-        node.get_tenant_status(&fixture.tenant).await.unwrap().epoch
-    };
-    let epoch = get_epoch().await;
+    // The owner may replace its standby by a new epoch. A stream ends only if it steps down.
+    let node = fixture.get_node(&owner);
+    let baton =
+        execute_on_stream(node, &fixture.tenant, None, "CREATE TEMP TABLE marker (id)").await;
     // What the standby sends to the store in the partition arrives after it.
     let store = fixture.network.stores.lock()[&standby].clone();
     store
@@ -217,7 +233,15 @@ async fn standby_that_returns_from_a_partition_leaves_the_tenant_with_its_owner(
     fixture.network.silent_ids.lock().clear();
     store.config_mut(|config| *config = Default::default());
     sleep(SETTLING_TIME).await;
-    assert_eq!(get_epoch().await, epoch);
+    execute_on_stream(
+        node,
+        &fixture.tenant,
+        Some(baton),
+        "INSERT INTO item SELECT count(*) FROM marker",
+    )
+    .await;
+    let status = node.get_tenant_status(&fixture.tenant).await.unwrap();
+    assert_eq!(status.owner, Some(owner));
 }
 
 #[tokio::test(start_paused = true)]
