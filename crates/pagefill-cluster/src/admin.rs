@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use pagefill_format::{NodeIdentity, Successor, TenantName};
+use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
 use pagefill_storage::{
     CompactionGoal, Log, StorageError, TenantBucket, create_empty_tenant, finish_deletion,
     list_registered_tenants,
@@ -255,7 +255,9 @@ impl Node {
         }
         let _quiescence = owner.quiesce(replica).await?;
         if !matches!(
-            owner.write_final_seal(replica, Successor::Released).await,
+            owner
+                .write_final_seal(replica, Seal::new(Successor::Released), None)
+                .await,
             Reply::Done
         ) {
             return Ok(());
@@ -357,18 +359,27 @@ impl Node {
             .unwrap_or(Ok(Reply::Refused))
     }
 
+    /// Fails with the reply for a request that only the owner of `epoch` may execute.
+    pub(crate) fn find_owner_of_epoch(
+        &self,
+        tenant: &TenantName,
+        epoch: Epoch,
+    ) -> Result<(Arc<Replica>, Arc<Owner>), Box<Reply>> {
+        let found = (self.find_owner(tenant)).filter(|(_, owner)| owner.get_epoch() == epoch);
+        found.ok_or_else(|| {
+            let later_route = (self.get_route(tenant)).filter(|route| route.position.epoch > epoch);
+            later_route.map_or(Reply::Refused, Reply::Route).into()
+        })
+    }
+
     pub(crate) async fn perform_deletion(
         self: &Arc<Self>,
         tenant: &TenantName,
         attempt: Attempt,
     ) -> Result<Reply, RequestError> {
-        let Some((replica, owner)) =
-            (self.find_owner(tenant)).filter(|(_, owner)| owner.get_epoch() == attempt.epoch)
-        else {
-            return Ok(self
-                .get_route(tenant)
-                .filter(|route| route.position.epoch > attempt.epoch)
-                .map_or(Reply::Refused, Reply::Route));
+        let (replica, owner) = match self.find_owner_of_epoch(tenant, attempt.epoch) {
+            Ok(found) => found,
+            Err(reply) => return Ok(*reply),
         };
         if let Some(retry) = &attempt.retry {
             replica.find_receipt(attempt.request_id, retry)?;
@@ -384,7 +395,9 @@ impl Node {
             Err(_) if attempt.retry.is_some() => return Ok(Reply::Interrupted),
             result => result?,
         };
-        let reply = owner.write_final_seal(&replica, Successor::Deleted).await;
+        let reply = owner
+            .write_final_seal(&replica, Seal::new(Successor::Deleted), None)
+            .await;
         if let Reply::Done = reply {
             // The tenant is gone. A sweep, or the next creation of its name, finishes what fails here.
             if let Err(error) = finish_deletion(&bucket).await {

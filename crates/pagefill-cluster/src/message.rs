@@ -149,6 +149,7 @@ pub(crate) enum TenantRequest {
     Operate(Operation),
     /// It is valid in one epoch, so a late message cannot delete a later tenant of that name.
     Delete(Attempt),
+    Restore(Attempt, pagefill_storage::RestoreTarget),
     GetRoute,
 }
 
@@ -193,6 +194,7 @@ pub(crate) enum Reply {
     Donation(Tail<Payload>),
     Standby(StandbyReport),
     PageCount(u64),
+    Restored(crate::Restoration),
     Tenants(Vec<TenantStatus>),
     Node {
         load: Load,

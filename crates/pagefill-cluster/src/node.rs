@@ -435,6 +435,9 @@ impl Node {
                 None => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
             },
             TenantRequest::Operate(operation) => self.perform_operation(tenant, operation).await?,
+            TenantRequest::Restore(attempt, target) => {
+                self.perform_restore(tenant, attempt, target).await?
+            }
             TenantRequest::Delete(attempt) => self.perform_deletion(tenant, attempt).await?,
         })
     }

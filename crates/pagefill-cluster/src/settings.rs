@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefill_format::ClusterSettings;
-use pagefill_storage::{StorageError, raise_retention, read_cluster_settings, set_retention};
+use pagefill_storage::{
+    StorageError, end_copy, raise_retention, read_cluster_settings, set_retention,
+};
 use pagefill_store::Priority;
 use tokio::time::sleep_until;
 
@@ -24,6 +26,7 @@ impl Node {
     }
 
     pub(crate) async fn join_settings(&self) -> Result<(), StorageError> {
+        end_copy(&self.store).await?;
         let settings = raise_retention(&self.store, self.options.retention).await?;
         let retention = Duration::from_millis(settings.retention_ms.unwrap_or_default());
         if self.options.retention.is_some_and(|own| own < retention) {

@@ -315,16 +315,29 @@ impl Owner {
 
     /// Steps down, and ends the epoch with a seal that names no owner. The caller has quiesced.
     ///
+    /// With `expected_epoch`, the seal is sent in no other epoch.
     /// Returns `Reply::Done` if the seal has won, `Reply::Refused` if it was never sent, and
     /// otherwise `Reply::Interrupted`. No error can follow a seal that may be in the log.
-    pub async fn write_final_seal(&self, replica: &Replica, successor: Successor) -> Reply {
+    pub async fn write_final_seal(
+        &self,
+        replica: &Replica,
+        seal: Seal,
+        expected_epoch: Option<Epoch>,
+    ) -> Reply {
         let seal = async {
             // The machine writes one seal at a time, and the owner may be changing its group.
             while !self.stepped_down.is_cancelled() {
-                let seal = Seal::new(successor.clone());
+                let (epoch, nonce) = (self.get_epoch(), fastrand::u64(..));
+                if expected_epoch.is_some_and(|expected| expected != epoch) {
+                    break;
+                }
+                let seal = Seal {
+                    nonce,
+                    ..seal.clone()
+                };
                 match replica
                     .driver
-                    .begin_seal(self.get_epoch(), seal, SealMode::Final, None)
+                    .begin_seal(epoch, seal, SealMode::Final, None)
                     .await
                 {
                     Ok(true) => return Reply::Done,

@@ -44,6 +44,6 @@ pub use manifest::{
 pub use outline::Outline;
 pub use pointer_map::PointerMaps;
 pub use resident::encode_resident_layer;
-pub use settings::ClusterSettings;
+pub use settings::{ClusterSettings, CopyState};
 pub use standby::get_standby_budget;
 pub use types::{PageNumber, PageSize, TenantName, compute_checksum};

@@ -13,6 +13,18 @@ pub struct ClusterSettings {
     pub is_retention_explicit: bool,
     /// Nothing expires before this Unix time.
     pub expiry_start_ms: u64,
+    /// Present while the bucket is a copy of another, until a server starts on it.
+    pub copy: Option<CopyState>,
+    /// Until this Unix time, a previous writer of the copy may still change a manifest.
+    pub copy_fence_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyState {
+    /// The `s3://` location of the original.
+    pub source: String,
+    /// Identifies the one process that may write to the copy. `None` if the last one has finished.
+    pub writer_nonce: Option<u64>,
 }
 
 impl Envelope for ClusterSettings {

@@ -60,6 +60,7 @@ pub fn build_admin_router(
         .route("/admin/v1/settings", build_settings_route())
         .route("/admin/v1/nodes", get(list_nodes))
         .route("/admin/v1/nodes/{node_id}/drain", post(drain_node))
+        .merge(crate::admin_undo::build_router())
         .merge(crate::credentials::build_router())
         .route("/metrics", get(async move || metrics.render()))
         .route_layer(from_fn_with_state(authenticator, require_admin_token))

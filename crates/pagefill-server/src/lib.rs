@@ -2,6 +2,7 @@
 
 mod admin;
 mod admin_settings;
+mod admin_undo;
 mod auth;
 mod backend;
 mod credentials;

@@ -147,7 +147,7 @@ impl TenantBucket {
     }
 
     /// Reads a manifest that other objects show to exist. A manifest is never deleted.
-    pub(crate) async fn read_existing_manifest(
+    pub async fn read_existing_manifest(
         &self,
         priority: Priority,
     ) -> Result<Manifest, StorageError> {

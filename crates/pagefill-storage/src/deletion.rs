@@ -9,7 +9,7 @@ use pagefill_format::{DeletedTenant, LayerId, LogState, Manifest, TenantLifecycl
 use pagefill_store::Priority;
 
 use crate::{
-    Log, StorageError, TenantBucket,
+    Garbage, Log, StorageError, TenantBucket,
     collection::{Inventory, find_released_pins},
     retention::Expiry,
 };
@@ -116,24 +116,36 @@ pub async fn finish_deletion(bucket: &TenantBucket) -> Result<bool, StorageError
     Ok(state.is_deleted)
 }
 
-/// Applies `change` to the manifest, and deletes what the name's earlier tenants no longer need.
-async fn collect_earlier_tenants(
+/// Applies `change` to the manifest of a tenant that this process does not own, and returns the
+/// result with what it does not reach. `is_final` is that of `Inventory::find_garbage`.
+pub(crate) async fn release_objects(
     bucket: &TenantBucket,
     inventory: Inventory,
     change: impl Fn(&mut Manifest),
-) -> Result<(), StorageError> {
+    is_final: impl Fn(&Manifest, LayerId) -> bool,
+) -> Result<(Garbage, Manifest), StorageError> {
     let release_references = |manifest: &mut Manifest| {
         inventory.release_pins(manifest);
         change(manifest);
         Ok(())
     };
     let manifest = bucket.update_manifest(release_references).await?;
-    let is_final = |id: LayerId| match manifest.lifecycle {
+    let garbage = inventory.find_garbage(bucket, manifest.clone(), |id| is_final(&manifest, id));
+    Ok((garbage, manifest))
+}
+
+/// Applies `change` to the manifest, and deletes what the name's earlier tenants no longer need.
+async fn collect_earlier_tenants(
+    bucket: &TenantBucket,
+    inventory: Inventory,
+    change: impl Fn(&mut Manifest),
+) -> Result<(), StorageError> {
+    let is_final = |manifest: &Manifest, id: LayerId| match manifest.lifecycle {
         TenantLifecycle::Deleted => id.epoch <= manifest.state.position.epoch,
         // The name is in use again, and its owner collects the new tenant's objects.
         _ => id.epoch < manifest.state.first_epoch,
     };
-    let garbage = inventory.find_garbage(bucket, manifest.clone(), is_final);
+    let (garbage, manifest) = release_objects(bucket, inventory, change, is_final).await?;
     garbage.delete().await?;
     withdraw_sweep_request(bucket, &manifest).await
 }

@@ -11,6 +11,8 @@ pub enum StorageError {
     Corrupt { key: String, cause: FormatError },
     #[error(transparent)]
     Format(#[from] FormatError),
+    #[error(transparent)]
+    Copy(#[from] crate::CopyError),
     #[error("{path}: {cause}")]
     File { path: String, cause: String },
     #[error("tenant {0} does not exist")]
@@ -36,7 +38,7 @@ pub enum StorageError {
         epoch: Option<Epoch>,
     },
     #[error(
-        "tenant {tenant} has durability `replicated`, and its servers may hold acknowledged commits after txid {txid}, the last in the bucket"
+        "tenant {tenant} has durability `replicated`, and no server has shipped the acknowledged commits that may follow txid {txid}, the last in the bucket; --shipped accepts that state"
     )]
     UnshippedTail { tenant: TenantName, txid: Txid },
     #[error("no restore point at {target}; {nearest}")]

@@ -49,8 +49,17 @@ pub(crate) async fn read_to_listed_end(log: &Log) -> Result<(), StorageError> {
 }
 
 impl History {
-    /// Reads the history of the active tenant, at least as far as `target`.
+    /// Reads the history of the active tenant, at least as far as `target`. If that may need
+    /// commits which are not in the bucket, the owner is asked to ship them.
     pub async fn read(bucket: &TenantBucket, target: RestoreTarget) -> Result<Self, StorageError> {
+        Ok(Self::read_log(bucket, target).await?.1)
+    }
+
+    /// Like `read`, and returns also the log, whose head is at the end of the history.
+    pub async fn read_log(
+        bucket: &TenantBucket,
+        target: RestoreTarget,
+    ) -> Result<(Log, Self), StorageError> {
         let log = Log::open(bucket.clone(), Priority::Commit).await?;
         match (read_to_listed_end(&log).await, target) {
             // A state before a lost record is still exact.
@@ -58,7 +67,18 @@ impl History {
                 if target <= txid => {}
             (result, _) => result?,
         }
-        Self::from_log(&log)
+        let mut history = Self::from_log(&log)?;
+        if history.needs_unshipped_tail(target) {
+            match log.request_shipping().await {
+                Ok(false) => {}
+                Ok(true) => {
+                    history = Self::from_log(&log)?;
+                    history.may_have_unshipped_tail = false;
+                }
+                Err(error) => tracing::warn!(%error, "cannot ask the owner to ship its commits"),
+            }
+        }
+        Ok((log, history))
     }
 
     /// Returns the history up to the head of `log`.
@@ -98,6 +118,16 @@ impl History {
         (self.epoch_ends.iter())
             .any(|end| end.seal_position.epoch == position.epoch && end.seal_position != position)
             || position.epoch == self.timeline.end.epoch
+    }
+
+    /// Returns whether `target` may select a commit that only the servers hold.
+    pub fn needs_unshipped_tail(&self, target: RestoreTarget) -> bool {
+        let Timeline {
+            txid, timestamp_ms, ..
+        } = self.timeline;
+        self.may_have_unshipped_tail
+            && target != RestoreTarget::Shipped
+            && target.includes(txid.next(), timestamp_ms)
     }
 
     pub fn report_unshipped_tail(&self) -> StorageError {

@@ -4,6 +4,7 @@
 mod bucket;
 mod collection;
 mod compaction;
+mod copy;
 mod creation;
 mod deletion;
 mod error;
@@ -32,6 +33,7 @@ mod writeback;
 pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants};
 pub use collection::Garbage;
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
+pub use copy::{BucketCopy, CopyError, CopyReport, end_copy};
 pub use creation::{create_empty_tenant, import_database};
 pub use deletion::{finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;

@@ -85,13 +85,21 @@ impl Reachability {
         })
     }
 
+    /// Returns the ranges of the log before the floor that restore points need.
+    pub fn list_retained_ranges(&self) -> Vec<Range<Position>> {
+        (self.spans.iter())
+            .map(|span| span.positions.start..span.positions.end.min(self.floor))
+            .filter(|range| !range.is_empty())
+            .collect()
+    }
+
     /// Returns the ranges of the log before the floor that nothing needs.
     pub fn list_released_ranges(&self) -> Vec<Range<Position>> {
         let mut start = Position::default();
         let mut ranges = Vec::new();
-        let retained = self.spans.iter().map(|span| span.positions.clone());
+        let retained = self.list_retained_ranges().into_iter();
         for range in retained.chain([self.floor..END_OF_LOG]) {
-            ranges.push(start..range.start.min(self.floor));
+            ranges.push(start..range.start);
             start = start.max(range.end);
         }
         ranges.retain(|range| !range.is_empty());

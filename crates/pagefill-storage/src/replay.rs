@@ -36,20 +36,26 @@ pub(crate) struct ReplayedCommit {
     pub timestamp_ms: u64,
 }
 
-/// A record, and the time at which the store received it unless the store does not say.
-type DatedRecord = (LogRecord, Option<u64>);
-
-async fn read_dated_record(
+/// Reads a record that must exist. Its commits are dated no later than the store received it.
+pub(crate) async fn read_corrected_record(
     bucket: TenantBucket,
     position: Position,
-) -> Result<DatedRecord, StorageError> {
+) -> Result<LogRecord, StorageError> {
     let key = bucket.format_record_key(position);
     retry_corrupt_read(|| async {
         let object = bucket.store.get(&key, Priority::Bulk).await?;
         let object = object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?;
-        let record = LogRecord::decode(&object.bytes).map_err(report_corruption(&key))?;
+        let mut record = LogRecord::decode(&object.bytes).map_err(report_corruption(&key))?;
+        let commits = match &mut record {
+            LogRecord::Commit(commit) => std::slice::from_mut(commit),
+            LogRecord::Seal(seal) => &mut seal.commits,
+        };
+        // The time is 0 if the store sent no `Last-Modified`.
         let modified_ms = to_unix_time_ms(object.modified);
-        Ok((record, (modified_ms > 0).then_some(modified_ms)))
+        for commit in commits.iter_mut().filter(|_| modified_ms > 0) {
+            commit.timestamp_ms = correct_timestamp(commit.timestamp_ms, modified_ms);
+        }
+        Ok(record)
     })
     .await
 }
@@ -61,7 +67,7 @@ pub(crate) struct Replay {
     /// The most records that the caller can need, which limits the read-ahead.
     window: usize,
     /// The rest of the current epoch. The mutex only makes the stream `Sync`.
-    records: Option<parking_lot::Mutex<BoxStream<'static, Result<DatedRecord, StorageError>>>>,
+    records: Option<parking_lot::Mutex<BoxStream<'static, Result<LogRecord, StorageError>>>>,
     commits: VecDeque<ReplayedCommit>,
 }
 
@@ -83,7 +89,7 @@ impl Replay {
         }
     }
 
-    async fn read_record(&mut self) -> Result<DatedRecord, StorageError> {
+    async fn read_record(&mut self) -> Result<LogRecord, StorageError> {
         let (start, end, history) = (self.state.position, self.end, &self.history);
         let records = self.records.get_or_insert_with(|| {
             let seal_position = (history.epoch_ends.iter().map(|end| end.seal_position))
@@ -92,13 +98,13 @@ impl Replay {
             let positions = (0..).map(move |index| start.add_slots(index));
             let bucket = history.bucket.clone();
             stream::iter(positions.take_while(move |position| *position < end))
-                .map(move |position| read_dated_record(bucket.clone(), position))
+                .map(move |position| read_corrected_record(bucket.clone(), position))
                 .buffered(self.window)
                 .boxed()
                 .into()
         });
         match records.get_mut().try_next().await? {
-            Some((LogRecord::Seal(_), _)) if history.is_stale_seal(start) => None,
+            Some(LogRecord::Seal(_)) if history.is_stale_seal(start) => None,
             record => record,
         }
         .ok_or_else(|| {
@@ -110,14 +116,11 @@ impl Replay {
     /// Returns `None` at the end of the log, or at the next discontinuity.
     pub async fn read_commit(&mut self) -> Result<Option<ReplayedCommit>, StorageError> {
         while self.commits.is_empty() && self.state.position < self.end {
-            let (record, modified_ms) = self.read_record().await?;
+            let record = self.read_record().await?;
             for commit in record.get_commits() {
-                let mut commit = commit.clone();
-                commit.timestamp_ms =
-                    correct_timestamp(commit.timestamp_ms, modified_ms.unwrap_or(u64::MAX));
-                self.state.apply_transactions(&commit)?;
+                self.state.apply_transactions(commit)?;
                 let timestamp_ms = self.state.timestamp_ms;
-                (self.commits).extend(commit.layer.map(|layer| ReplayedCommit {
+                (self.commits).extend(commit.layer.clone().map(|layer| ReplayedCommit {
                     layer,
                     timestamp_ms,
                 }));

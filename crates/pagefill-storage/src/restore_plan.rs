@@ -57,16 +57,12 @@ impl RestorePlan {
         let history = Arc::new(history);
         let (timeline, stack) = (&history.timeline, &history.stack);
         let now_ms = history.bucket.store.get_unix_time_ms();
-        let (is_in_future, is_past_end) = match target {
-            RestoreTarget::Latest => (false, true),
-            RestoreTarget::Shipped => (false, false),
-            RestoreTarget::Txid(txid) => (txid > timeline.txid, txid > timeline.txid),
-            RestoreTarget::Timestamp(time) => (
-                to_unix_time_ms(time) > now_ms + MAX_FUTURE_MS,
-                to_unix_time_ms(time) >= timeline.timestamp_ms,
-            ),
+        let is_in_future = match target {
+            RestoreTarget::Latest | RestoreTarget::Shipped => false,
+            RestoreTarget::Txid(txid) => txid > timeline.txid,
+            RestoreTarget::Timestamp(time) => to_unix_time_ms(time) > now_ms + MAX_FUTURE_MS,
         };
-        if is_past_end && history.may_have_unshipped_tail {
+        if history.needs_unshipped_tail(target) {
             return Err(history.report_unshipped_tail());
         }
         if is_in_future {

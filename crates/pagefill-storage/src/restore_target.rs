@@ -4,6 +4,7 @@ use std::{
 };
 
 use pagefill_format::Txid;
+use serde::{Deserialize, Serialize};
 
 use crate::{StorageError, task::to_unix_time_ms};
 
@@ -11,7 +12,7 @@ use crate::{StorageError, task::to_unix_time_ms};
 const MAX_RFC3339_TIME: Duration = Duration::from_secs(253_402_300_799);
 
 /// Selects one state of a tenant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreTarget {
     /// The last acknowledged transaction. It is refused if that may not be in the bucket.
     Latest,

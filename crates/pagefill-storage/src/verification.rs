@@ -13,7 +13,10 @@ use crate::{
 const READ_CONCURRENCY: usize = 128;
 
 /// Reads every byte of `layer`, and reports the number of pages read so far.
-async fn verify_layer(layer: &Layer, report_pages: impl Fn(u64)) -> Result<(), StorageError> {
+pub(crate) async fn verify_layer(
+    layer: &Layer,
+    report_pages: impl Fn(u64),
+) -> Result<(), StorageError> {
     layer.verify_stored_trailer(Priority::Bulk).await?;
     layer.verify_index(Priority::Bulk).await?;
     let mut ranges = layer.plan_bulk_reads(&layer.pages, Priority::Bulk).await?;
@@ -76,7 +79,7 @@ async fn verify_state(
 ) -> Result<BackupReport, StorageError> {
     retry_collected(|| async {
         let history = History::read(&TenantBucket::new(store, tenant), target).await?;
-        if history.may_have_unshipped_tail && target == RestoreTarget::Latest {
+        if history.needs_unshipped_tail(target) {
             return Err(history.report_unshipped_tail());
         }
         let stack = history.stack;

@@ -28,6 +28,10 @@ pub struct StoreOptions {
     )]
     pub store_instance_credentials: bool,
 
+    /// Overrides the region of the environment.
+    #[arg(skip)]
+    pub region: Option<String>,
+
     /// Access key id and secret access key, for programs that do not use the environment.
     #[arg(skip)]
     pub credentials: Option<Credentials>,
@@ -66,6 +70,7 @@ impl StoreOptions {
             store: store.to_owned(),
             store_endpoint: Some(endpoint.to_owned()),
             store_instance_credentials: false,
+            region: None,
             credentials: Some(Credentials {
                 access_key_id: "pagefill".to_owned(),
                 secret_access_key: "pagefill".to_owned(),
@@ -104,6 +109,9 @@ impl StoreOptions {
             .with_config(Client(ClientConfigKey::Timeout), "1h")
             .with_config(Client(ClientConfigKey::PoolIdleTimeout), "1h")
             .with_config(Client(ClientConfigKey::PoolMaxIdlePerHost), "512");
+        if let Some(region) = &self.region {
+            builder = builder.with_region(region);
+        }
         if let Some(credentials) = &self.credentials {
             builder = builder
                 .with_access_key_id(&credentials.access_key_id)

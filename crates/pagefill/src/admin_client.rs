@@ -63,6 +63,20 @@ impl AdminOptions {
         Ok(self.execute(request).await?.json().await?)
     }
 
+    pub async fn query_json<T: DeserializeOwned>(
+        &self,
+        segments: &[&str],
+        query: &[(&str, String)],
+    ) -> Result<T> {
+        let mut url = self.build_url(segments)?;
+        url.query_pairs_mut().extend_pairs(query);
+        Ok(self
+            .execute(self.build_http_client()?.get(url))
+            .await?
+            .json()
+            .await?)
+    }
+
     fn build_request(&self, method: Method, segments: &[&str]) -> Result<RequestBuilder> {
         Ok(self
             .build_http_client()?

@@ -1,21 +1,27 @@
 //! The commands that work on the bucket alone: `import`, `restore`, `fork` and `verify`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use futures::{StreamExt, stream};
+use indicatif::{ProgressBar, ProgressFinish};
 use pagefill_format::{TenantName, Txid};
 use pagefill_server::TimeArgument;
 use pagefill_storage::{
-    BackupReport, Progress, RestoreTarget, fork_tenant, import_database, restore_database,
+    BackupReport, Progress, RestoreTarget, StorageError, TenantBucket, fork_tenant,
+    import_database, list_registered_tenants, restore_database, verify_shipped_state,
     verify_tenant,
 };
-use pagefill_store::{Store, StoreOptions, Tuning};
+use pagefill_store::{Priority, Store, StoreOptions, Tuning};
 use serde_json::json;
 
 use crate::import_source::{FILE_SUFFIXES, StableImage, append_suffix};
 use crate::output::{create_progress_bar, format_bytes, print_result};
+
+const VERIFY_CONCURRENCY: usize = 16;
 
 #[derive(Args)]
 struct BackupOptions {
@@ -76,6 +82,10 @@ struct TargetOptions {
     /// State at this time, such as `2027-01-07T13:05:00Z`, `1799327100` or `10m ago`
     #[arg(long, value_name = "TIME")]
     timestamp: Option<TimeArgument>,
+
+    /// Last state in the bucket, also if a replicated tenant's servers hold later commits
+    #[arg(long)]
+    shipped: bool,
 }
 
 impl TargetOptions {
@@ -86,6 +96,7 @@ impl TargetOptions {
                 store.synchronize_clock().await?;
                 RestoreTarget::Timestamp(time.resolve(store.get_unix_time_ms()))
             }
+            (None, None) if self.shipped => RestoreTarget::Shipped,
             (None, None) => RestoreTarget::Latest,
         })
     }
@@ -212,18 +223,103 @@ impl ForkArgs {
 #[derive(Args)]
 pub struct VerifyArgs {
     /// Tenant to check
-    tenant: TenantName,
+    #[arg(required_unless_present = "all", conflicts_with = "all")]
+    tenant: Option<TenantName>,
+
+    /// Check every tenant
+    #[arg(long)]
+    all: bool,
+
+    /// Accept that a replicated tenant's servers may hold later commits than the bucket
+    #[arg(long)]
+    shipped: bool,
 
     #[command(flatten)]
     options: BackupOptions,
 }
 
 impl VerifyArgs {
-    pub async fn run(self) -> Result<()> {
-        let Self { tenant, options } = self;
-        let verify = async |store: &Store, progress: Progress<'_>| {
-            Ok(verify_tenant(store, &tenant, progress).await?)
+    async fn verify(
+        &self,
+        store: &Store,
+        tenant: &TenantName,
+        progress: Progress<'_>,
+    ) -> Result<BackupReport, StorageError> {
+        match self.shipped {
+            true => verify_shipped_state(store, tenant, progress).await,
+            false => verify_tenant(store, tenant, progress).await,
+        }
+    }
+
+    async fn verify_all(&self) -> Result<()> {
+        let start_time = Instant::now();
+        let store = &Store::connect(&self.options.store, Tuning::default())?;
+        let tenants = list_registered_tenants(store).await?;
+        ensure!(
+            !tenants.is_empty(),
+            "{} has no tenants",
+            self.options.store.store
+        );
+        let verify = async |tenant| {
+            match self.verify(store, tenant, &|_, _| {}).await {
+                // It was deleted after the listing, or its creation has not finished.
+                Err(StorageError::TenantNotFound(_)) => {
+                    let bucket = TenantBucket::new(store, tenant);
+                    bucket
+                        .read_existing_manifest(Priority::Bulk)
+                        .await
+                        .map(|_| None)
+                }
+                result => result.map(Some),
+            }
         };
-        options.run_operation("Verified", &tenant, verify).await
+        let mut results = stream::iter(&tenants)
+            .map(async |tenant| (tenant, verify(tenant).await))
+            .buffer_unordered(VERIFY_CONCURRENCY);
+        let bar = ProgressBar::new(tenants.len() as u64).with_finish(ProgressFinish::AndClear);
+        let (mut verified_count, mut stored_bytes, mut failures) = (0, 0, BTreeMap::new());
+        while let Some((tenant, result)) = results.next().await {
+            match result {
+                Ok(None) => {}
+                Ok(Some(report)) => {
+                    verified_count += 1;
+                    stored_bytes += report.stored_bytes;
+                }
+                Err(error) => {
+                    bar.suspend(|| eprintln!("error: tenant {tenant}: {error}"));
+                    failures.insert(tenant, error.to_string());
+                }
+            }
+            bar.inc(1);
+        }
+        drop(bar);
+        let (seconds, size) = (
+            start_time.elapsed().as_secs_f64(),
+            format_bytes(stored_bytes),
+        );
+        let json = json!({
+            "verified_count": verified_count, "stored_bytes": stored_bytes, "failures": failures,
+            "seconds": seconds,
+        });
+        let text =
+            format!("Verified {verified_count} tenants in {seconds:.1} s, stored as {size}.");
+        print_result(self.options.json, json, text)?;
+        ensure!(
+            failures.is_empty(),
+            "{} of {} tenants failed",
+            failures.len(),
+            tenants.len()
+        );
+        Ok(())
+    }
+
+    pub async fn run(self) -> Result<()> {
+        let Some(tenant) = &self.tenant else {
+            return self.verify_all().await;
+        };
+        let verify = async |store: &Store, progress: Progress<'_>| {
+            Ok(self.verify(store, tenant, progress).await?)
+        };
+        self.options.run_operation("Verified", tenant, verify).await
     }
 }

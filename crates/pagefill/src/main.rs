@@ -2,6 +2,7 @@
 
 mod admin_client;
 mod backup;
+mod copy;
 mod demo;
 mod dev;
 mod durability;
@@ -14,6 +15,7 @@ mod process;
 mod serve;
 mod settings;
 mod token;
+mod undo;
 
 use std::process::ExitCode;
 
@@ -51,16 +53,26 @@ enum Command {
     Restore(backup::RestoreArgs),
     /// Make a writable tenant from a restore point, in time independent of its size
     Fork(backup::ForkArgs),
-    /// Check the chain, checksums and page coverage of a tenant's backup
+    /// Check the chain, checksums and page coverage of one tenant's backup, or of all
     Verify(backup::VerifyArgs),
+    /// Keep a consistent copy of all backups in a second bucket
+    Copy(copy::CopyArgs),
     /// Show the servers, the fills in progress and recent failovers
     Status(operate::StatusArgs),
     /// List the tenants with their fill progress
     Tenants(operate::TenantsArgs),
     /// Create an empty tenant
     Create(operate::CreateArgs),
-    /// Delete a tenant and its backup
+    /// Delete a tenant, which can be undeleted until retention ends
     Delete(operate::DeleteArgs),
+    /// Bring back a deleted tenant with its restore points
+    Undelete(undo::UndeleteArgs),
+    /// Remove a deleted tenant's backup before retention ends
+    Purge(undo::PurgeArgs),
+    /// List the states to which a tenant can be restored
+    RestorePoints(undo::RestorePointsArgs),
+    /// Restore a running tenant to an earlier state; this can be undone
+    RestoreInPlace(undo::RestoreInPlaceArgs),
     /// Show or set where a tenant's commits must be before they are acknowledged
     Durability(durability::DurabilityArgs),
     /// Open a replicated tenant whose three disks are lost, from the bucket
@@ -91,6 +103,11 @@ impl Command {
             Self::Restore(args) => process::run_until_signal(args.run()).await,
             Self::Fork(args) => args.run().await,
             Self::Verify(args) => args.run().await,
+            Self::Copy(args) => args.run().await,
+            Self::Undelete(args) => args.run().await,
+            Self::Purge(args) => args.run().await,
+            Self::RestorePoints(args) => args.run().await,
+            Self::RestoreInPlace(args) => args.run().await,
             Self::Status(args) => args.run().await,
             Self::Tenants(args) => args.run().await,
             Self::Create(args) => args.run().await,

@@ -109,7 +109,7 @@ pub struct DeleteArgs {
     /// Tenant to delete
     tenant: TenantName,
 
-    /// Confirm that the database and all its restore points are to be deleted
+    /// Confirm the deletion
     #[arg(long)]
     yes: bool,
 
@@ -120,17 +120,16 @@ pub struct DeleteArgs {
 impl DeleteArgs {
     pub async fn run(self) -> Result<()> {
         let Self { tenant, yes, admin } = self;
-        ensure!(
-            yes,
-            "this deletes {tenant} and all its restore points; pass --yes to confirm"
-        );
+        ensure!(yes, "this deletes {tenant}; pass --yes to confirm");
         admin
             .send_request(Method::DELETE, &["tenants", tenant.as_str()])
             .await?;
         print_result(
             admin.json,
             json!({"tenant": tenant}),
-            format!("Deleted {tenant}."),
+            format!(
+                "Deleted {tenant}. `pagefill undelete {tenant}` brings it back until retention ends."
+            ),
         )
     }
 }

@@ -1,5 +1,6 @@
 //! Tests of a tenant's backup over an in-memory store. Time is paused, so grace periods cost nothing.
 
+mod copy;
 mod deletion;
 mod golden;
 mod import;

@@ -55,6 +55,8 @@ async fn run_schedule(seed: u64, initial: Pages) {
     let mut owners = vec![Owner::import(&store, "tenant-0", initial, retention).await];
     let (mut jobs, mut garbage, mut deposed) =
         (Vec::new(), Vec::<Garbage>::new(), Vec::<Owner>::new());
+    let copy_store = Store::new_in_memory();
+    let copy = claim_copy(&store, &copy_store).await.unwrap();
     let mut deleted = Vec::<Owner>::new();
     for _ in 0..STEP_COUNT {
         let index = fastrand::usize(..owners.len());
@@ -84,7 +86,18 @@ async fn run_schedule(seed: u64, initial: Pages) {
                     Err(error) => panic!("{error}"),
                 }
             }
-            7..40 => {
+            7..11 => {
+                let report = copy.run_round().await.unwrap();
+                assert!(report.failures.is_empty(), "{:?}", report.failures);
+                for owner in &owners {
+                    let copied = owner.read_from(&copy_store);
+                    copied.check_backup().await;
+                    let target = choose_target(owner);
+                    let outcome = copied.restore(target).await.map(|(_, pages)| pages);
+                    check_outcome(owner, target, outcome);
+                }
+            }
+            11..40 => {
                 owner
                     .commit(&owner.get_pages().generate_any_write(), fastrand::u64(1..3))
                     .await
@@ -169,6 +182,10 @@ async fn run_schedule(seed: u64, initial: Pages) {
     // The first sweep may reach a source while its deleted fork is still retained.
     sweep_all(&store).await;
     sweep_all(&store).await;
+    copy.run_round().await.unwrap();
+    for pattern in ["tenants/", "deleted/", "/layers/", "/boot"] {
+        assert_eq!(list_keys(&copy_store, pattern).await, [""; 0]);
+    }
     for pattern in ["tenants/", "deleted/"] {
         assert_eq!(list_keys(&store, pattern).await, [""; 0]);
     }

@@ -13,9 +13,9 @@ use pagefill_format::{
     envelope::Envelope,
 };
 use pagefill_storage::{
-    CompactionGoal, Compactor, Log, PreparedRestore, RestoreTarget, StorageError, TenantBucket,
-    finish_deletion, fork_tenant, import_database, list_deleted_tenants, restore_database,
-    set_retention, sweep_deleted_tenant, undelete_tenant, upload_layer,
+    BucketCopy, CompactionGoal, Compactor, Log, PreparedRestore, RestoreTarget, StorageError,
+    TenantBucket, finish_deletion, fork_tenant, import_database, list_deleted_tenants,
+    restore_database, set_retention, sweep_deleted_tenant, undelete_tenant, upload_layer,
 };
 use pagefill_store::{Priority, Store, Tuning};
 
@@ -63,6 +63,11 @@ pub async fn list_keys(store: &Store, pattern: &str) -> Vec<String> {
         .into_iter()
         .map(|entry| entry.key);
     keys.filter(|key| key.contains(pattern)).collect()
+}
+
+pub async fn claim_copy(source: &Store, destination: &Store) -> Result<BucketCopy, StorageError> {
+    let target = RestoreTarget::Latest;
+    BucketCopy::claim(source.clone(), "s3://source", destination.clone(), target).await
 }
 
 pub async fn sweep_all(store: &Store) {
@@ -314,6 +319,14 @@ impl Owner {
         .await)
     }
 
+    /// Returns this owner with restores, verifications and successors directed at a copy of the bucket.
+    pub fn read_from(&self, store: &Store) -> Self {
+        Self {
+            store: store.clone(),
+            ..self.clone()
+        }
+    }
+
     pub fn get_txid(&self) -> Txid {
         *self.states.keys().next_back().unwrap()
     }
@@ -477,6 +490,13 @@ impl Owner {
             self.restore(RestoreTarget::Latest).await.unwrap(),
             (self.get_txid(), self.get_pages().clone())
         );
+    }
+
+    pub async fn check_every_state(&self) {
+        for (txid, pages) in &self.states {
+            let restored = self.restore(RestoreTarget::Txid(*txid)).await;
+            assert_eq!(restored.unwrap(), (*txid, pages.clone()));
+        }
     }
 
     pub async fn verify(&self) -> Result<Txid, StorageError> {

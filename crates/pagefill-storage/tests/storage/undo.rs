@@ -16,13 +16,6 @@ fn at_txid(txid: u64) -> RestoreTarget {
     RestoreTarget::Txid(Txid::new(txid))
 }
 
-async fn check_every_state(owner: &Owner) {
-    for (txid, pages) in &owner.states {
-        let restored = owner.restore(RestoreTarget::Txid(*txid)).await;
-        assert_eq!(restored.unwrap(), (*txid, pages.clone()));
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn restore_in_place_can_be_undone_and_keeps_every_state() {
     let mut owner = Owner::create(DAY).await;
@@ -38,7 +31,7 @@ async fn restore_in_place_can_be_undone_and_keeps_every_state() {
         owner.commit_small_writes(2).await;
         owner.rewrite_backup().await;
     }
-    check_every_state(&owner).await;
+    owner.check_every_state().await;
 
     sleep(2 * DAY).await;
     owner.collect_garbage().await;
@@ -116,7 +109,7 @@ async fn deleted_tenant_returns_with_its_history_until_retention_ends() {
     first.rewrite_backup().await;
     assert_eq!(first.get_txid(), Txid::new(9));
     first.check_backup().await;
-    check_every_state(&first).await;
+    first.check_every_state().await;
     let tokens_valid_from_ms = first.log.lock_head().manifest.tokens_valid_from_ms;
     assert!(
         tokens_valid_from_ms > second.timestamp_ms,
@@ -174,7 +167,7 @@ async fn purge_leaves_no_page_of_the_deleted_tenant_and_spares_the_active_one() 
             );
         }
     }
-    check_every_state(&active).await;
+    active.check_every_state().await;
     assert_eq!(list_keys(&store, "deleted/").await, [""; 0]);
 }
 

@@ -3,6 +3,7 @@
 mod backup;
 mod credentials;
 mod dev;
+mod disaster_recovery;
 mod fixture;
 mod import;
 mod limits;
@@ -10,4 +11,5 @@ mod membership;
 mod operate;
 mod retention;
 mod security;
+mod undo;
 mod writers;

@@ -1,0 +1,176 @@
+//! Restores in place, undeletion and purges, on the calling side and on the owner.
+
+use std::sync::Arc;
+
+use pagefill_format::{Commit, Epoch, Receipt, Seal, TenantName, Txid};
+use pagefill_storage::{
+    PreparedRestore, ReceiptLookup, RestorePointListing, RestoreTarget, StorageError, TenantBucket,
+    list_restore_points, purge_deleted_tenants, undelete_tenant,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{
+    ErrorKind, Node, RequestError,
+    message::{Attempt, Reply, TenantRequest},
+    owner::{DURABILITY_TIMEOUT, Owner, Quiescence},
+    replica::Replica,
+    takeover::TakeoverCause,
+};
+
+/// The result of a restore in place. Restoring `previous_txid` undoes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restoration {
+    /// The new transaction, which has the restored state.
+    pub txid: Txid,
+    pub previous_txid: Txid,
+    /// The transaction whose state was restored. `None` if that has expired already.
+    pub restored_txid: Option<Txid>,
+}
+
+impl Replica {
+    fn describe_last_restoration(&self) -> Restoration {
+        let head = self.log.lock_head();
+        let txid = head.state.restored_txid;
+        let point = (head.manifest.restore_points.iter()).find(|point| point.txid == txid);
+        Restoration {
+            txid,
+            previous_txid: txid.checked_sub(1).unwrap_or_default(),
+            restored_txid: point.and_then(|point| Some(point.discontinuity?.source_txid)),
+        }
+    }
+}
+
+impl Owner {
+    /// Stops writes, and returns the seal that ends `epoch` in the state at `target`.
+    /// Returns `None` if the epoch has ended or is ending.
+    async fn stage_restore(
+        &self,
+        replica: &Replica,
+        epoch: Epoch,
+        target: RestoreTarget,
+    ) -> Result<Option<(Seal, Quiescence<'_>)>, RequestError> {
+        let shipping = timeout(DURABILITY_TIMEOUT, self.ship_commits(replica)).await;
+        if !matches!(shipping, Ok(Ok(()))) {
+            return Ok(None);
+        }
+        let restore = PreparedRestore::new(&replica.log, epoch, target).await?;
+        let quiescence = self.quiesce(replica).await?;
+        // The seal of an earlier restore may be in flight, and needs the layers that it staged.
+        if self.stepped_down.is_cancelled() {
+            return Ok(None);
+        }
+        match restore.stage(&replica.log).await {
+            Ok(successor) => Ok(Some((Seal::new(successor), quiescence))),
+            Err(StorageError::Superseded(_)) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+impl Node {
+    /// Returns the time of the store's clock, which labels commits.
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.store.get_unix_time_ms()
+    }
+
+    pub async fn list_restore_points(
+        &self,
+        tenant: &TenantName,
+        target: RestoreTarget,
+        limit: usize,
+    ) -> Result<RestorePointListing, RequestError> {
+        Ok(list_restore_points(&TenantBucket::new(&self.store, tenant), target, limit).await?)
+    }
+
+    pub async fn undelete_tenant(
+        &self,
+        tenant: &TenantName,
+        epoch: Option<Epoch>,
+    ) -> Result<Txid, RequestError> {
+        let report = undelete_tenant(&TenantBucket::new(&self.store, tenant), epoch).await?;
+        Ok(report.txid)
+    }
+
+    pub async fn purge_tenant(&self, tenant: &TenantName) -> Result<(), RequestError> {
+        let result = purge_deleted_tenants(&TenantBucket::new(&self.store, tenant)).await;
+        result.map_err(|error| match error {
+            StorageError::DeletedTenantNotFound { .. } => error.into(),
+            _ => ErrorKind::OutcomeUnknown.with_message(format!(
+                "the purge of tenant {tenant} may be incomplete, and can be repeated: {error}"
+            )),
+        })
+    }
+
+    pub async fn restore_tenant(
+        &self,
+        tenant: &TenantName,
+        target: RestoreTarget,
+    ) -> Result<Restoration, RequestError> {
+        let create_request = |attempt| TenantRequest::Restore(attempt, target);
+        match self.route_to_owner(tenant, None, create_request).await? {
+            Reply::Restored(restoration) => Ok(restoration),
+            reply => Err(ErrorKind::OutcomeUnknown
+                .with_message(format!("the owner answered a restore with {reply:?}"))),
+        }
+    }
+
+    pub(crate) async fn perform_restore(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        attempt: Attempt,
+        target: RestoreTarget,
+    ) -> Result<Reply, RequestError> {
+        let Attempt {
+            epoch, request_id, ..
+        } = attempt;
+        let (replica, owner) = match self.find_owner_of_epoch(tenant, epoch) {
+            Ok(found) => found,
+            Err(reply) => return Ok(*reply),
+        };
+        if let Some(retry) = &attempt.retry {
+            match replica.find_receipt(request_id, retry)?.0 {
+                ReceiptLookup::Applied(_) => {
+                    return Ok(Reply::Restored(replica.describe_last_restoration()));
+                }
+                ReceiptLookup::Unknown => {
+                    return Err(ErrorKind::OutcomeUnknown.with_message(format!(
+                        "the owner failed; the restore points of tenant {tenant} show whether it was restored"
+                    )));
+                }
+                ReceiptLookup::NotApplied => {}
+            }
+        }
+        let (mut seal, quiescence) = match owner.stage_restore(&replica, epoch, target).await {
+            Ok(Some(staged)) => staged,
+            Ok(None) => return Ok(Reply::Refused),
+            // An earlier attempt may still be running here.
+            Err(_)
+                if attempt
+                    .retry
+                    .is_some_and(|retry| retry.first_epoch == epoch) =>
+            {
+                return Ok(Reply::Interrupted);
+            }
+            Err(error) => return Err(error),
+        };
+        seal.commits.push(Commit {
+            receipts: vec![Receipt {
+                request_id,
+                response: None,
+            }],
+            ..Commit::default()
+        });
+        let reply = owner.write_final_seal(&replica, seal, Some(epoch)).await;
+        drop(quiescence);
+        let Reply::Done = reply else { return Ok(reply) };
+        let restoration = replica.describe_last_restoration();
+        tracing::info!(%tenant, ?restoration, "restored in place");
+        // This server has most of the restored pages, so it should stay the owner.
+        let (node, epoch) = (self.clone(), epoch.next());
+        self.spawn(async move {
+            _ = (node.acquire_ownership(&replica, TakeoverCause::Succession { epoch })).await;
+        });
+        Ok(Reply::Restored(restoration))
+    }
+}

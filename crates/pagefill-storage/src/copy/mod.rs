@@ -1,0 +1,262 @@
+//! Keeps a consistent copy of a cluster's backups in a second bucket.
+//!
+//! A round first copies every tenant, and then collects in the copy. Nothing else writes to the
+//! copy: its settings name the one process that may, and the first server to start there ends it.
+
+mod objects;
+mod tenant;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::{StreamExt, stream};
+use pagefill_format::{ClusterSettings, CopyState, LayerId, Manifest, TenantName};
+use pagefill_store::{Priority, Store};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::{
+    COLLECTION_GRACE, RestoreTarget, StorageError, TenantBucket,
+    collection::{Inventory, find_released_pins},
+    deletion::{release_objects, withdraw_sweep_request},
+    list_deleted_tenants, list_registered_tenants, read_cluster_settings,
+    restore::retry_collected,
+    update_cluster_settings,
+};
+
+const TENANT_CONCURRENCY: usize = 64;
+/// The write version, which `pagefill-cluster` defines.
+const VERSION_KEY: &str = "cluster/version";
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CopyError {
+    #[error("the source has no tenants and no server has run on it")]
+    EmptySource,
+    #[error(
+        "the destination holds tenants and is not a copy, or a server has started on it; copy to an empty bucket or prefix"
+    )]
+    NotACopy,
+    #[error("the destination is a copy of {actual}, not of {expected}")]
+    OtherSource { expected: String, actual: String },
+    #[error("another process has taken over this copy")]
+    OtherWriter,
+    #[error(
+        "tenant {0} in the source does not continue the history of its copy, which is left unchanged"
+    )]
+    Diverged(TenantName),
+}
+
+/// The outcome of one round. A tenant that failed keeps its previous copy.
+#[derive(Debug, Default)]
+pub struct CopyReport {
+    /// Counts names, those of deleted tenants included.
+    pub tenant_count: usize,
+    pub changed_count: usize,
+    pub copied_bytes: u64,
+    pub failures: Vec<(TenantName, StorageError)>,
+}
+
+pub struct BucketCopy {
+    source: Store,
+    destination: Store,
+    /// `Latest` or `Shipped`.
+    target: RestoreTarget,
+    writer_nonce: u64,
+    permits: objects::Permits,
+    copied_bytes: Mutex<u64>,
+    /// The layers that this round has read back, which several forks may share.
+    verified_layers: Mutex<BTreeSet<LayerId>>,
+}
+
+async fn list_names(store: &Store) -> Result<BTreeSet<TenantName>, StorageError> {
+    // A tenant that is being deleted enters the second listing before it leaves the first.
+    let registered = list_registered_tenants(store).await?;
+    Ok((registered
+        .into_iter()
+        .chain(list_deleted_tenants(store).await?))
+    .collect())
+}
+
+/// Waits until a writer that has checked the settings just before they changed has finished its write.
+async fn wait_for_fence(store: &Store, settings: &ClusterSettings) {
+    let remaining_ms = (settings.copy_fence_ms).saturating_sub(store.get_unix_time_ms());
+    sleep(Duration::from_millis(remaining_ms).min(2 * COLLECTION_GRACE)).await;
+}
+
+/// Replaces `settings.copy`, and starts a fence if that takes the copy from a writer.
+fn replace_copy_state(store: &Store, settings: &mut ClusterSettings, state: Option<CopyState>) {
+    let previous = std::mem::replace(&mut settings.copy, state);
+    if previous != settings.copy && previous.is_some_and(|copy| copy.writer_nonce.is_some()) {
+        settings.copy_fence_ms = store.get_unix_time_ms() + COLLECTION_GRACE.as_millis() as u64;
+    }
+}
+
+/// Turns a copy into a cluster's own bucket, which stops the process that maintains it for good.
+/// A server calls this before it opens a tenant.
+pub async fn end_copy(store: &Store) -> Result<(), StorageError> {
+    let clear_copy = |settings: &mut ClusterSettings| {
+        replace_copy_state(store, settings, None);
+        Ok::<_, StorageError>(())
+    };
+    wait_for_fence(store, &update_cluster_settings(store, clear_copy).await?).await;
+    Ok(())
+}
+
+impl BucketCopy {
+    /// Becomes the only writer of `destination`, which must be empty or a copy of `source_name`.
+    pub async fn claim(
+        source: Store,
+        source_name: &str,
+        destination: Store,
+        target: RestoreTarget,
+    ) -> Result<Self, StorageError> {
+        let source_settings = read_cluster_settings(&source, Priority::Commit).await?;
+        if source_settings.revision == 0 && list_names(&source).await?.is_empty() {
+            return Err(CopyError::EmptySource.into());
+        }
+        destination.check_conditional_writes().await?;
+        let (has_tenants, writer_nonce) = (
+            !list_names(&destination).await?.is_empty(),
+            fastrand::u64(..),
+        );
+        let claim_copy = |settings: &mut ClusterSettings| {
+            match &settings.copy {
+                None if has_tenants || settings.revision > 0 => {
+                    return Err(CopyError::NotACopy.into());
+                }
+                Some(copy) if copy.source != source_name => {
+                    let (expected, actual) = (source_name.to_owned(), copy.source.clone());
+                    return Err(CopyError::OtherSource { expected, actual }.into());
+                }
+                _ => {}
+            }
+            let state = CopyState {
+                source: source_name.to_owned(),
+                writer_nonce: Some(writer_nonce),
+            };
+            replace_copy_state(&destination, settings, Some(state));
+            Ok::<_, StorageError>(())
+        };
+        let settings = update_cluster_settings(&destination, claim_copy).await?;
+        wait_for_fence(&destination, &settings).await;
+        Ok(Self {
+            source,
+            destination,
+            target,
+            writer_nonce,
+            permits: Default::default(),
+            copied_bytes: Mutex::default(),
+            verified_layers: Mutex::default(),
+        })
+    }
+
+    fn check_writer(&self, settings: &ClusterSettings) -> Result<(), StorageError> {
+        match &settings.copy {
+            Some(copy) if copy.writer_nonce == Some(self.writer_nonce) => Ok(()),
+            Some(_) => Err(CopyError::OtherWriter.into()),
+            None => Err(CopyError::NotACopy.into()),
+        }
+    }
+
+    /// Fails unless this is still the copy's writer. It precedes every change of a manifest.
+    async fn check_claim(&self) -> Result<(), StorageError> {
+        self.check_writer(&read_cluster_settings(&self.destination, Priority::Commit).await?)
+    }
+
+    /// Lets the next writer or server start without waiting for this one.
+    pub async fn release(self) -> Result<(), StorageError> {
+        let clear_writer = |settings: &mut ClusterSettings| {
+            if let (Ok(()), Some(copy)) = (self.check_writer(settings), &mut settings.copy) {
+                copy.writer_nonce = None;
+            }
+            Ok(())
+        };
+        (update_cluster_settings(&self.destination, clear_writer).await).map(drop)
+    }
+
+    async fn copy_settings(&self) -> Result<(), StorageError> {
+        let source = read_cluster_settings(&self.source, Priority::Commit).await?;
+        let copy_retention = |settings: &mut ClusterSettings| {
+            self.check_writer(settings)?;
+            settings.retention_ms = source.retention_ms.or(settings.retention_ms);
+            settings.is_retention_explicit = source.is_retention_explicit;
+            Ok::<_, StorageError>(())
+        };
+        update_cluster_settings(&self.destination, copy_retention).await?;
+        if let Some(version) = self.source.get(VERSION_KEY, Priority::Commit).await? {
+            (self
+                .destination
+                .put(VERSION_KEY, version.bytes, Priority::Commit))
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes what the manifests of `tenants` in the copy no longer reach, after one grace period.
+    async fn collect_garbage(
+        &self,
+        tenants: BTreeSet<TenantName>,
+    ) -> Vec<(TenantName, StorageError)> {
+        let find_garbage = async |bucket: &TenantBucket| {
+            let pins = bucket.read_existing_manifest(Priority::Upkeep).await?.pins;
+            let inventory =
+                Inventory::take(bucket, find_released_pins(bucket, &pins).await).await?;
+            self.check_claim().await?;
+            let is_final =
+                |manifest: &Manifest, id: LayerId| id.epoch <= manifest.state.position.epoch;
+            release_objects(bucket, inventory, |_| {}, is_final).await
+        };
+        let found: Vec<_> = stream::iter(tenants)
+            .map(async |tenant| {
+                let bucket = TenantBucket::new(&self.destination, &tenant);
+                (find_garbage(&bucket).await, bucket)
+            })
+            .buffer_unordered(TENANT_CONCURRENCY)
+            .collect()
+            .await;
+        stream::iter(found)
+            .map(async |(found, bucket)| {
+                let delete = async {
+                    let (garbage, manifest) = found?;
+                    garbage.delete().await?;
+                    withdraw_sweep_request(&bucket, &manifest).await
+                };
+                (delete.await.err()).map(|error| (bucket.tenant.clone(), error))
+            })
+            .buffer_unordered(TENANT_CONCURRENCY)
+            .filter_map(std::future::ready)
+            .collect()
+            .await
+    }
+
+    /// Brings every tenant's copy up to a state from after the start of the call.
+    pub async fn run_round(&self) -> Result<CopyReport, StorageError> {
+        self.copy_settings().await?;
+        self.verified_layers.lock().clear();
+        let (mut tenants, copied_tenants) =
+            tokio::try_join!(biased; list_names(&self.source), list_names(&self.destination))?;
+        tenants.extend(copied_tenants);
+        let mut report = CopyReport::default();
+        let mut collected = BTreeSet::new();
+        let mut outcomes = stream::iter(tenants)
+            .map(async |tenant| (retry_collected(|| self.copy_tenant(&tenant)).await, tenant))
+            .buffer_unordered(TENANT_CONCURRENCY);
+        while let Some((outcome, tenant)) = outcomes.next().await {
+            report.tenant_count += 1;
+            match outcome {
+                Ok(outcome) => {
+                    report.changed_count += usize::from(outcome.is_changed);
+                    collected.extend((outcome.is_changed || outcome.has_pins).then_some(tenant));
+                }
+                Err(error @ StorageError::Copy(CopyError::NotACopy | CopyError::OtherWriter)) => {
+                    return Err(error);
+                }
+                Err(error) => report.failures.push((tenant, error)),
+            }
+        }
+        report
+            .failures
+            .extend(self.collect_garbage(collected).await);
+        report.copied_bytes = std::mem::take(&mut self.copied_bytes.lock());
+        Ok(report)
+    }
+}

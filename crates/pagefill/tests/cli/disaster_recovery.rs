@@ -1,0 +1,81 @@
+//! `copy`, `verify --all`, and a cluster that starts on the copy.
+
+use pagefill_testkit::{HranaClient, Server, StoreLocation, wait_until};
+
+use crate::fixture::{
+    Fixture, TIMEOUT, build_admin_command, create_database, expect_failure, expect_json,
+    expect_success,
+};
+use crate::writers::{Writer, count_rows};
+
+#[tokio::test]
+async fn cluster_starts_on_a_copy_that_was_taken_under_load() {
+    let fixture = Fixture::new().await;
+    drop(create_database(&fixture.get_path("source.db"), "", 3000));
+    expect_success(fixture.build_store_command("import", &["acme", "source.db"])).await;
+    expect_success(fixture.build_store_command("fork", &["acme", "fork"])).await;
+    let cluster = fixture.start_cluster(3, &["--wal-size", "8MiB"]).await;
+    let (server, admin) = (&cluster.servers[0], cluster.servers[0].admin());
+    expect_success(build_admin_command(
+        server,
+        &["durability", "acme", "replicated"],
+    ))
+    .await;
+    let is_replicating = || async {
+        let status = admin.get_tenant("acme").await?;
+        Ok((status.other_fields["is_replicating"] == true).then_some(()))
+    };
+    wait_until("the group is complete", TIMEOUT, is_replicating)
+        .await
+        .unwrap();
+    let client = HranaClient::new(&server.url(), TIMEOUT);
+    let writer = Writer::start(client.clone(), "fork");
+    writer.wait_for_progress().await;
+    client
+        .execute("acme", "DELETE FROM items WHERE id > 10")
+        .await
+        .unwrap();
+
+    let copy = || fixture.build_store_command("copy", &["--to", "s3://copy", "--json"]);
+    assert_eq!(expect_json(copy()).await["changed_count"], 2);
+    writer.stop().await;
+    let location = StoreLocation {
+        bucket: "copy".to_owned(),
+        ..fixture.location.clone()
+    };
+    let mut verify = location.build_command("verify", "test");
+    verify.args(["--all", "--json"]);
+    assert_eq!(expect_json(verify).await["verified_count"], 2);
+
+    let mut recovered = Server::new(&location, fixture.directory.path(), "recovered", "rack");
+    recovered.start().await.unwrap();
+    let recovered_client = HranaClient::new(&recovered.url(), TIMEOUT);
+    assert_eq!(count_rows(&recovered_client, "acme", "items").await, 10);
+    expect_success(build_admin_command(
+        &recovered,
+        &["restore-in-place", "acme", "--txid", "1"],
+    ))
+    .await;
+    recovered_client
+        .execute("fork", "DELETE FROM items")
+        .await
+        .unwrap();
+    expect_failure(copy(), "a server has started on it").await;
+    for (client, expected_counts) in [(&client, [10, 3000]), (&recovered_client, [3000, 0])] {
+        for (tenant, expected_count) in std::iter::zip(["acme", "fork"], expected_counts) {
+            assert_eq!(count_rows(client, tenant, "items").await, expected_count);
+        }
+    }
+
+    // No server of the original is left to ship what it may have acknowledged.
+    for server in &cluster.servers {
+        server.kill().unwrap();
+    }
+    let verify_all = |arguments: &[&str]| fixture.build_store_command("verify", arguments);
+    expect_failure(
+        verify_all(&["--all"]),
+        "tenant acme has durability `replicated`",
+    )
+    .await;
+    expect_success(verify_all(&["--all", "--shipped"])).await;
+}
