@@ -16,6 +16,10 @@ pub(crate) const RECORD_PREFIX: &str = "nodes/";
 /// A server that has deleted its record still routes requests while it shuts down.
 const STANDING_TIMEOUT: Duration = Duration::from_secs(3600);
 
+pub(crate) fn format_record_prefix(incarnation: u64) -> String {
+    format!("{RECORD_PREFIX}{incarnation:016x}/")
+}
+
 /// A server's registration. It is encoded in its key, so one listing reads them all.
 /// Fields may only be appended, as older servers ignore trailing bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +31,8 @@ pub(crate) struct MemberRecord {
 impl MemberRecord {
     pub fn format_key(&self) -> String {
         let encoded = BASE64_URL_SAFE_NO_PAD.encode(encode_message(self));
-        format!("{RECORD_PREFIX}{},2,{encoded}", self.identity.id)
+        let prefix = format_record_prefix(self.identity.incarnation);
+        format!("{prefix}{},2,{encoded}", self.identity.id)
     }
 
     pub fn parse_key(key: &str) -> Option<Self> {
@@ -97,10 +102,16 @@ impl Membership {
         (self.standings.get(&sender)).map_or(Standing::Unknown, |(standing, _)| *standing)
     }
 
-    /// Decides the standing of a sender whose message arrived before the last listing began.
-    pub fn decide_standing(&mut self, sender: u64, now: Instant) -> Standing {
-        let entry = self.standings.entry(sender);
-        entry.or_insert((Standing::Foreign, now)).0
+    /// Records whether a listing that began after a message of `sender` arrived had its record.
+    pub fn decide_standing(&mut self, sender: u64, is_listed: bool, now: Instant) -> Standing {
+        let (standing, _) = self
+            .standings
+            .entry(sender)
+            .or_insert((Standing::Foreign, now));
+        if is_listed {
+            *standing = Standing::Verified;
+        }
+        *standing
     }
 
     pub fn is_excluded(&self, member: u64) -> bool {
@@ -156,8 +167,8 @@ mod tests {
         let identity = create_identity("a", 1);
         for (key, min, max) in [
             ("nodes/a,1,AWEBAXIDaDox", 1, 1),
-            ("nodes/a,2,AWEBAXIDaDoxAgM", 2, 3),
-            ("nodes/a,2,AWEBAXIDaDoxAgME", 2, 3),
+            ("nodes/0000000000000001/a,2,AWEBAXIDaDoxAgM", 2, 3),
+            ("nodes/0000000000000001/a,2,AWEBAXIDaDoxAgME", 2, 3),
         ] {
             let (identity, versions) = (identity.clone(), VersionRange { min, max });
             let expected = MemberRecord { identity, versions };
@@ -170,10 +181,13 @@ mod tests {
         let (own, peer) = (create_identity("a", 1), create_identity("b", 2));
         let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
         assert_eq!(membership.get_standing(2), Standing::Unknown);
-        assert_eq!(membership.decide_standing(2, now), Standing::Foreign);
+        assert_eq!(membership.decide_standing(2, false, now), Standing::Foreign);
 
         membership.apply_listing(create_listing(&[&own, &peer]), now);
-        assert_eq!(membership.decide_standing(2, now), Standing::Verified);
+        assert_eq!(
+            membership.decide_standing(2, false, now),
+            Standing::Verified
+        );
         assert_eq!(membership.list_members(), [own.clone(), peer.clone()]);
 
         // A listing that was in flight when the peer left must not bring it back.

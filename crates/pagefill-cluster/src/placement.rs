@@ -3,7 +3,7 @@
 //! No server plans for the fleet. Each picks the groups of its own tenants among its partners, and
 //! asks for tenants when it has spare disk space or less than its share.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use pagefill_format::{NodeIdentity, TenantName};
 use serde::{Deserialize, Serialize};
@@ -248,9 +248,17 @@ pub fn choose_move(
             target.get_spare_bytes() - tenant.owned_bytes
                 >= target.owned_bytes.saturating_add(tenant.owned_bytes) / 4
         };
+        // A nearly empty target gets typical tenants, or it would reach its share with a few of the
+        // largest. Otherwise the largest closes the gap in the fewest moves.
+        let is_underloaded = mean_cost.is_some_and(|mean| (target.get_owned_cost() as f64) < UNDERLOAD_RATIO * mean as f64);
+        let ideal_cost = match is_underloaded {
+            true => source.get_owned_cost() / source.owned_count.max(1),
+            false => gap / 2,
+        };
+        let get_deviation = |tenant: &Load| tenant.get_owned_cost().abs_diff(ideal_cost);
         fitting
             .filter(|(_, tenant)| tenant.get_owned_cost() <= gap / 2 && leaves_space(tenant))
-            .max_by_key(|(_, tenant)| (tenant.missing_bytes, tenant.get_owned_cost()))
+            .max_by_key(|(_, tenant)| (tenant.missing_bytes, Reverse(get_deviation(tenant))))
     };
     chosen.map(|(index, _)| index)
 }

@@ -1,6 +1,6 @@
 //! Keeps a `Membership` current with the bucket.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use pagefill_format::NodeIdentity;
 use pagefill_store::{Priority, Store, StoreError};
@@ -11,7 +11,9 @@ use tokio::{
 };
 
 use crate::{
-    membership::{Listing, MemberRecord, Membership, RECORD_PREFIX, Standing},
+    membership::{
+        Listing, MemberRecord, Membership, RECORD_PREFIX, Standing, format_record_prefix,
+    },
     wire::Rejection,
 };
 
@@ -24,6 +26,8 @@ pub(crate) struct Registry {
     membership: Mutex<Membership>,
     /// When the last successful listing began. It is locked during a listing.
     listed_at: tokio::sync::Mutex<Option<Instant>>,
+    /// A lock for each sender that is being verified, so that its messages share one request.
+    verifications: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 impl Registry {
@@ -33,6 +37,7 @@ impl Registry {
             members: watch::Sender::new([identity.clone()].into()),
             membership: Membership::new(identity).into(),
             listed_at: Default::default(),
+            verifications: Mutex::default(),
         }
     }
 
@@ -70,23 +75,40 @@ impl Registry {
         self.membership.lock().get_standing(sender)
     }
 
-    /// Fails unless the bucket has the record of `sender`.
-    pub async fn verify_sender(&self, sender: u64) -> Result<(), Rejection> {
-        let Ok(Ok(_)) = timeout(VERIFICATION_TIMEOUT, self.read_records()).await else {
-            return Err(Rejection::Unverified);
-        };
-        let mut membership = self.membership.lock();
-        let was_unknown = membership.get_standing(sender) == Standing::Unknown;
-        let standing = membership.decide_standing(sender, Instant::now());
-        if was_unknown {
+    /// Lists only the record of `sender`, since every member does this when a rack returns.
+    async fn read_standing(&self, sender: u64) -> Result<Standing, StoreError> {
+        let lock = self.verifications.lock().entry(sender).or_default().clone();
+        let _verifying = lock.lock().await;
+        let standing = self.get_standing(sender);
+        if standing != Standing::Unknown {
+            return Ok(standing);
+        }
+        let prefix = format_record_prefix(sender);
+        let is_listed = !self.store.list(&prefix, Priority::Commit).await?.is_empty();
+        if !is_listed {
             tracing::warn!(
                 incarnation = sender,
                 "refusing a peer that has the cluster key but no record in this bucket; it serves another bucket, such as a copy"
             );
         }
-        (standing == Standing::Verified)
-            .then_some(())
-            .ok_or(Rejection::OtherBucket)
+        Ok((self.membership.lock()).decide_standing(sender, is_listed, Instant::now()))
+    }
+
+    /// Fails unless the bucket has the record of `sender`. If `is_joining`, this also makes it a member.
+    pub async fn verify_sender(&self, sender: u64, is_joining: bool) -> Result<(), Rejection> {
+        let verify = async {
+            if is_joining {
+                self.read_records().await?;
+            }
+            self.read_standing(sender).await
+        };
+        let result = timeout(VERIFICATION_TIMEOUT, verify).await;
+        (self.verifications.lock()).retain(|_, lock| Arc::strong_count(lock) > 1);
+        match result {
+            Ok(Ok(Standing::Verified)) => Ok(()),
+            Ok(Ok(_)) => Err(Rejection::OtherBucket),
+            Ok(Err(_)) | Err(_) => Err(Rejection::Unverified),
+        }
     }
 
     pub fn is_excluded(&self, member: u64) -> bool {

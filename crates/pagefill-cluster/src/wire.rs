@@ -135,16 +135,15 @@ impl Node {
     async fn verify_sender(&self, sender: u64, message: &Message) -> Result<(), Rejection> {
         let registry = &self.peers.registry;
         match (registry.get_standing(sender), message) {
+            (_, Message::Join) => registry.verify_sender(sender, true).await,
             (Standing::Verified, _) => Ok(()),
             // A ping changes nothing, and delaying it would make a new member suspect this server.
             (Standing::Unknown, Message::Ping) => {
                 let registry = registry.clone();
-                self.spawn(async move { registry.verify_sender(sender).await });
+                self.spawn(async move { registry.verify_sender(sender, false).await });
                 Ok(())
             }
-            (Standing::Unknown, _) | (Standing::Foreign, Message::Join) => {
-                registry.verify_sender(sender).await
-            }
+            (Standing::Unknown, _) => registry.verify_sender(sender, false).await,
             (Standing::Foreign, _) => Err(Rejection::OtherBucket),
         }
     }

@@ -1,5 +1,6 @@
 //! The balance of a simulated fleet of 600 servers through the loss and return of a rack.
 
+mod decisions;
 mod fleet;
 
 use fleet::*;
@@ -64,7 +65,9 @@ fn fleet_stays_balanced_through_the_loss_and_return_of_a_rack() {
         "{moved_bytes} bytes moved in {round_count} rounds"
     );
     let spread = fleet.measure_spread(Load::get_owned_cost);
-    assert!(spread.min > 0.5 && spread.max < 1.2, "{spread:?}");
+    assert!(spread.min > 0.79 && spread.max < 1.2, "{spread:?}");
+    let spread = fleet.measure_spread(|load| load.owned_count);
+    assert!(spread.min > 0.5, "{spread:?}");
     assert!(
         fleet.rebalance(100).move_count < 50,
         "moves do not die down"
