@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::TenantName;
+use pagefill_format::{TenantName, get_standby_budget};
 use pagefill_storage::run_blocking;
 use pagefill_volume::BackgroundLimits;
 use tokio::time::{Instant, sleep_until};
@@ -16,15 +16,19 @@ const LOAD_INTERVAL: Duration = Duration::from_millis(500);
 const RATE_INTERVAL: Duration = Duration::from_secs(30);
 /// A server whose workers have not measured its load for this long is stalled, and fails its pings.
 const MAX_LOAD_AGE: Duration = Duration::from_secs(10);
-/// A standby keeps at most this fraction of its tenant.
-const STANDBY_SIZE_DIVISOR: u64 = 50;
 /// Also how long the files of an earlier run wait to be used again, unless a fill needs their space.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Replica {
-    fn count_present_bytes(&self) -> u64 {
-        (self.volume.page_size).to_byte_count(self.volume.count_present_pages())
+    /// Returns the bytes of local pages beyond what a standby keeps.
+    fn count_excess_bytes(&self) -> u64 {
+        let (page_size, page_count) = (
+            self.volume.page_size,
+            self.log.lock_head().stack.get_page_count(),
+        );
+        (page_size.to_byte_count(self.volume.count_present_pages()))
+            .saturating_sub(get_standby_budget(page_size, page_count))
     }
 
     pub fn measure_owned_load(&self) -> Load {
@@ -81,8 +85,7 @@ impl Node {
                 load.add_tenant(replica.measure_owned_load());
                 continue;
             }
-            load.available_bytes +=
-                (replica.count_present_bytes()).saturating_sub(size / STANDBY_SIZE_DIVISOR);
+            load.available_bytes += replica.count_excess_bytes();
             if replica.is_current_standby(&self.identity) {
                 load.standby_count += 1;
                 load.standby_bytes += size;
@@ -163,11 +166,27 @@ impl Node {
         Ok(())
     }
 
+    /// Frees the files that are kept in case their tenants return.
+    async fn trim_former_tenants(&self) {
+        for replica in self.list_replicas() {
+            if replica.get_owner().is_none()
+                && replica.count_excess_bytes() > 0
+                && !self.incoming_tenants.lock().contains_key(&replica.tenant)
+                && let Err(error) = replica.volume.trim_to_standby_budget().await
+            {
+                tracing::warn!(tenant = %replica.tenant, %error, "cannot trim a former tenant");
+            }
+        }
+    }
+
     pub(crate) async fn run_cleanup(self: Arc<Self>) {
         let mut due_at = Instant::now() + CLEANUP_INTERVAL;
         loop {
             sleep_until(self.get_next_tick(DISK_CHECK_INTERVAL)).await;
-            if Instant::now() < due_at && !self.load.lock().0.lacks_disk_space() {
+            let missing_bytes = self.load.lock().0.missing_bytes;
+            if missing_bytes > BackgroundLimits::measure_fill_space(&self.options.data_dir) {
+                self.trim_former_tenants().await;
+            } else if Instant::now() < due_at {
                 continue;
             }
             due_at = Instant::now() + CLEANUP_INTERVAL;

@@ -250,7 +250,8 @@ pub fn choose_move(
         };
         // A nearly empty target gets typical tenants, or it would reach its share with a few of the
         // largest. Otherwise the largest closes the gap in the fewest moves.
-        let is_underloaded = mean_cost.is_some_and(|mean| (target.get_owned_cost() as f64) < UNDERLOAD_RATIO * mean as f64);
+        let is_underloaded = mean_cost
+            .is_some_and(|mean| (target.get_owned_cost() as f64) < UNDERLOAD_RATIO * mean as f64);
         let ideal_cost = match is_underloaded {
             true => source.get_owned_cost() / source.owned_count.max(1),
             false => gap / 2,
