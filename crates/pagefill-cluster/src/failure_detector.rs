@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::placement::Load;
 
 /// The silence after which a peer is `Dead`.
-pub(crate) const FAILURE_SILENCE: Duration = Duration::from_millis(400);
+pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_millis(400);
 /// On a quiet network, the silence after which an owner is replaced for the sake of a write.
 const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(45);
 const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(4);
@@ -44,7 +44,7 @@ impl PeerHealth {
     pub fn get_liveness(&self) -> Liveness {
         match self.silence {
             Duration::ZERO => Liveness::Alive,
-            silence if silence < FAILURE_SILENCE => Liveness::Suspect,
+            silence if silence < FAILURE_TIMEOUT => Liveness::Suspect,
             _ => Liveness::Dead,
         }
     }

@@ -23,7 +23,7 @@ use crate::{
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
 /// With no write waiting, a standby tolerates this much silence, as reads are answered meanwhile.
-const IDLE_FAILURE_SILENCE: Duration = Duration::from_millis(1500);
+const IDLE_FAILURE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// With no write waiting, a takeover leaves the store to the first reads for up to twice this.
 const IDLE_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
@@ -243,7 +243,7 @@ impl Node {
             .call(owner, TenantRequest::GetRoute.address(&replica.tenant));
         replica.probe_log().await.is_ok()
             && !matches!(
-                timeout(self.peers.get_takeover_silence(), call).await,
+                timeout(self.peers.get_takeover_timeout(), call).await,
                 Ok(Ok(_))
             )
     }
@@ -268,7 +268,7 @@ impl Node {
         if !is_known_alive
             && self
                 .peers
-                .probe(owner, IDLE_FAILURE_SILENCE)
+                .probe(owner, IDLE_FAILURE_TIMEOUT)
                 .await
                 .is_none()
         {

@@ -21,7 +21,7 @@ use tokio::{
 use crate::{
     Node,
     message::{Reply, TenantRequest},
-    peers::FAILURE_SILENCE,
+    peers::FAILURE_TIMEOUT,
     replica::Replica,
     takeover::Takeover,
 };
@@ -145,7 +145,7 @@ impl Node {
             request.get_epoch(),
             matches!(request, GroupRequest::Fence { .. }),
         );
-        if self.peers.get_silence(&member) < FAILURE_SILENCE {
+        if self.peers.get_silence(&member) < FAILURE_TIMEOUT {
             let request = TenantRequest::Group(MemberId(self.identity.incarnation), request);
             if let Ok(Reply::Group(reply)) = self
                 .peers
@@ -155,7 +155,7 @@ impl Node {
                 return Some(reply);
             }
         }
-        self.peers.start_ping(&member, FAILURE_SILENCE / 4);
+        self.peers.start_ping(&member, FAILURE_TIMEOUT / 4);
         let is_restarted =
             |other: &&NodeIdentity| is_fence && other.id == member.id && **other != member;
         let restarted = self.get_members().iter().find(is_restarted)?.clone();

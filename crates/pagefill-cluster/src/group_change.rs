@@ -15,7 +15,7 @@ use crate::{
     failure_detector::Liveness,
     message::{Reply, Request},
     owner::{DURABILITY_TIMEOUT, Owner},
-    peers::FAILURE_SILENCE,
+    peers::FAILURE_TIMEOUT,
     placement::GroupPeers,
     replica::Replica,
     replication::{HEARTBEAT_INTERVAL, PlannedMove},
@@ -89,7 +89,7 @@ impl Node {
         let replace = async {
             while list_affected().next().is_some() {
                 // The reply shows that it is draining.
-                self.peers.probe(peer, FAILURE_SILENCE).await;
+                self.peers.probe(peer, FAILURE_TIMEOUT).await;
                 list_affected().for_each(|(_, owner)| owner.group_check_due.notify_one());
                 sleep(Duration::from_millis(50)).await;
             }

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::{Node, failure_detector::Liveness, peers::FAILURE_SILENCE};
+use crate::{Node, failure_detector::Liveness, peers::FAILURE_TIMEOUT};
 
 const NOTICE_POLL_INTERVAL: Duration = Duration::from_millis(800);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -162,7 +162,7 @@ impl Node {
         let mut peers = self.sample_peers(usize::MAX);
         peers.sort_by_cached_key(|peer| self.peers.get_liveness(peer) == Liveness::Dead);
         let probes = (peers.iter().take(SAMPLED_PEER_COUNT))
-            .map(|peer| self.peers.probe(peer, FAILURE_SILENCE));
+            .map(|peer| self.peers.probe(peer, FAILURE_TIMEOUT));
         join_all(probes)
             .await
             .iter()

@@ -11,7 +11,7 @@ use crate::{
     Node, RequestError,
     message::{Reply, TenantRequest},
     owner::Owner,
-    peers::FAILURE_SILENCE,
+    peers::FAILURE_TIMEOUT,
     replica::Replica,
 };
 
@@ -41,7 +41,7 @@ pub(crate) struct FillState {
 impl Owner {
     /// Plans to pass the tenant back if the previous owner is here again with far more of the file.
     /// Returns false while that server is silent.
-    async fn offer_return(&self, node: &Arc<Node>, replica: &Replica) -> bool {
+    async fn plan_failback(&self, node: &Arc<Node>, replica: &Replica) -> bool {
         let members = node.get_members();
         let Some(predecessor) = members.iter().find(|member| {
             self.predecessor
@@ -50,7 +50,7 @@ impl Owner {
         }) else {
             return true;
         };
-        match node.peers.probe(predecessor, FAILURE_SILENCE).await {
+        match node.peers.probe(predecessor, FAILURE_TIMEOUT).await {
             // A tenant that moved for lack of disk space stays.
             Some(load)
                 if load.accepts_tenants()
@@ -92,7 +92,7 @@ impl Owner {
                 return;
             }
             if self.started_at.elapsed() < RETURN_PERIOD {
-                self.offer_return(node, replica).await;
+                self.plan_failback(node, replica).await;
             }
             let rate = missing_page_count.saturating_sub(replica.volume.count_missing_pages())
                 as f64
@@ -128,7 +128,7 @@ impl Owner {
         self.has_working_set.send_replace(true);
         sleep_until(self.started_at + FILL_DELAY).await;
         while !replica.volume.is_complete()
-            && !self.offer_return(node, replica).await
+            && !self.plan_failback(node, replica).await
             && self.started_at.elapsed() < PREDECESSOR_TIMEOUT
         {
             sleep(FILL_DELAY).await;

@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub(crate) use crate::failure_detector::FAILURE_SILENCE;
+pub(crate) use crate::failure_detector::FAILURE_TIMEOUT;
 use crate::{
     ErrorKind, Node, RequestError, VersionRange,
     failure_detector::{FailureDetector, Liveness, PeerHealth},
@@ -157,7 +157,7 @@ impl Peers {
         let response = tokio::select! {
             biased;
             response = self.send(peer, message) => response.ok(),
-            () = self.wait_for_failure(peer, 2 * FAILURE_SILENCE) => None,
+            () = self.wait_for_failure(peer, 2 * FAILURE_TIMEOUT) => None,
         };
         match response {
             Some(Response::Reply(Reply::Failed(error))) => Err(error),
@@ -203,7 +203,7 @@ impl Peers {
                     Err(CallError::NotSent) => Reply::Refused,
                     Err(CallError::Lost) => Reply::Interrupted,
                 },
-                () = self.wait_for_failure(peer, FAILURE_SILENCE) => Reply::Interrupted,
+                () = self.wait_for_failure(peer, FAILURE_TIMEOUT) => Reply::Interrupted,
             }
         })
     }
@@ -258,12 +258,12 @@ impl Peers {
 
     /// Returns the silence after which a request also goes to the next server. For a read that
     /// costs only duplicate work, and a standby that is asked to take over waits for more itself.
-    pub fn get_suspicion_silence(&self) -> Duration {
+    pub fn get_suspicion_timeout(&self) -> Duration {
         self.detection.lock().detector.get_suspicion_timeout()
     }
 
     pub async fn wait_for_suspicion(self: &Arc<Self>, peer: &NodeIdentity) {
-        self.wait_for_silence(peer, self.get_suspicion_silence())
+        self.wait_for_silence(peer, self.get_suspicion_timeout())
             .await
     }
 
@@ -273,7 +273,7 @@ impl Peers {
     }
 
     /// Returns the silence that justifies a takeover.
-    pub fn get_takeover_silence(&self) -> Duration {
+    pub fn get_takeover_timeout(&self) -> Duration {
         (self.detection.lock().detector).get_takeover_timeout(Instant::now())
     }
 
@@ -311,7 +311,7 @@ impl Peers {
     async fn send_hedged_ping(&self, peer: &NodeIdentity) -> Option<Load> {
         let ping = |lane| self.exchange(peer, &Message::Ping, lane);
         let mut control = pin!(ping(Lane::Control));
-        let result = match timeout(self.get_suspicion_silence(), &mut control).await {
+        let result = match timeout(self.get_suspicion_timeout(), &mut control).await {
             Ok(Ok(result)) => Ok(result),
             // A connection can be lost while the peer lives; a new one tells.
             Ok(Err(_)) => ping(Lane::Control).await,
@@ -350,7 +350,7 @@ impl Peers {
         let mut silence = Duration::ZERO;
         let count_silence = async {
             // A busy runtime delays every tick, so suspicion takes only one.
-            let mut tick = self.get_suspicion_silence();
+            let mut tick = self.get_suspicion_timeout();
             while silence < PING_TIMEOUT {
                 // The timer rounds up by about a millisecond.
                 sleep(tick - Duration::from_millis(1)).await;
@@ -426,7 +426,7 @@ impl Peers {
         };
         // After a failed ping the silence no longer grows, so the threshold is timed here.
         match start.silence {
-            Duration::MAX => timeout(threshold.min(self.get_takeover_silence()), wait_for_ping)
+            Duration::MAX => timeout(threshold.min(self.get_takeover_timeout()), wait_for_ping)
                 .await
                 .ok()
                 .flatten(),

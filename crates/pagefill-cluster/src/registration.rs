@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     Lane, Node, StartError, VersionRange,
     membership::{Listing, MemberRecord},
-    peers::FAILURE_SILENCE,
+    peers::FAILURE_TIMEOUT,
     placement::are_partners,
     wire::{Message, Rejection},
 };
@@ -47,7 +47,7 @@ impl Node {
 
     pub(crate) async fn notify_members(&self, message: Message) {
         let peers = self.sample_peers(NOTIFIED_MEMBER_COUNT);
-        let notify = |peer| timeout(FAILURE_SILENCE, self.peers.send(peer, message.clone()));
+        let notify = |peer| timeout(FAILURE_TIMEOUT, self.peers.send(peer, message.clone()));
         join_all(peers.iter().map(notify)).await;
     }
 

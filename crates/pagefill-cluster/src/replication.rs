@@ -26,7 +26,7 @@ const HOT_PAGE_INTERVAL: Duration = Duration::from_millis(100);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The standby hears from its owner at least this often.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
-const STANDBY_FAILURE_SILENCE: Duration = Duration::from_secs(2);
+const STANDBY_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A standby that lags by more than this reads the records from the bucket.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -162,7 +162,7 @@ impl Owner {
         let reply = tokio::select! {
             biased;
             reply = node.peers.call(&standby, request) => reply.ok(),
-            () = node.peers.wait_for_failure(&standby, STANDBY_FAILURE_SILENCE) => None,
+            () = node.peers.wait_for_failure(&standby, STANDBY_FAILURE_TIMEOUT) => None,
         };
         let Some(Reply::Standby(report)) = reply else {
             link.last_update = None;

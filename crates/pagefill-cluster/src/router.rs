@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     CallError, ErrorKind, Grant, Node, RequestError,
     message::{Attempt, Pipeline, Reply, Request, Retry, Route, TenantRequest},
-    peers::FAILURE_SILENCE,
+    peers::FAILURE_TIMEOUT,
     placement::rank_members,
     request_log::log_rerouted_request,
     streams::Baton,
@@ -19,7 +19,7 @@ use crate::{
 
 /// Passing over a standby or a later candidate makes another server open the tenant. That adds load
 /// to a cluster that may only be slow, so it takes this much silence plus the ping jitter margin.
-const FALLBACK_SUSPICION_SILENCE: Duration = Duration::from_millis(100);
+const FALLBACK_SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_CANDIDATE_COUNT: usize = 8;
 const ROUTING_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -76,7 +76,7 @@ impl Node {
                 .filter(|member| !named.contains(member))
                 .collect();
             ranked.truncate(8 * MAX_CANDIDATE_COUNT);
-            ranked.sort_by_cached_key(|member| self.peers.get_silence(member) >= FAILURE_SILENCE);
+            ranked.sort_by_cached_key(|member| self.peers.get_silence(member) >= FAILURE_TIMEOUT);
             // This server comes last at the latest, in case it is the only one left.
             let others = ranked.into_iter().take(MAX_CANDIDATE_COUNT).cloned();
             others.chain([self.identity.clone()]).collect::<Vec<_>>()
@@ -85,7 +85,7 @@ impl Node {
     }
 
     /// Returns the reply to the call of `candidate` among `calls`, unless that call fails or is
-    /// refused, or `candidate` stays silent for `FAILURE_SILENCE`.
+    /// refused, or `candidate` stays silent for `FAILURE_TIMEOUT`.
     async fn wait_for_slow_candidate(
         &self,
         candidate: &NodeIdentity,
@@ -98,7 +98,7 @@ impl Node {
                 (Ok(Reply::Failed(_) | Reply::Refused) | Err(_), ..) => None,
                 (Ok(reply), ..) => Some(reply),
             },
-            () = self.peers.wait_for_silence(candidate, FAILURE_SILENCE) => None,
+            () = self.peers.wait_for_silence(candidate, FAILURE_TIMEOUT) => None,
         }
     }
 
@@ -122,7 +122,7 @@ impl Node {
                 match latest.clone() {
                     // Requests would only pile up behind a ping that has long gone unanswered.
                     Some(peer)
-                        if (FAILURE_SILENCE..Duration::MAX)
+                        if (FAILURE_TIMEOUT..Duration::MAX)
                             .contains(&self.peers.get_silence(&peer)) =>
                     {
                         latest = None;
@@ -145,11 +145,11 @@ impl Node {
                         if candidate_count > 1
                             || route.is_some_and(|route| route.get_standby() == Some(peer)) =>
                     {
-                        let threshold = FALLBACK_SUSPICION_SILENCE + self.peers.get_jitter_margin();
+                        let threshold = FALLBACK_SUSPICION_TIMEOUT + self.peers.get_jitter_margin();
                         self.peers.wait_for_silence(peer, threshold).await
                     }
                     Some(peer) => self.peers.wait_for_suspicion(peer).await,
-                    None => sleep(FAILURE_SILENCE).await,
+                    None => sleep(FAILURE_TIMEOUT).await,
                 }
             };
             let finished = tokio::select! {
@@ -287,7 +287,7 @@ impl Node {
         route: &'a Route,
         request: TenantRequest,
     ) -> Option<(&'a NodeIdentity, Request)> {
-        let is_reachable = |peer: &&NodeIdentity| self.peers.get_silence(peer) < FAILURE_SILENCE;
+        let is_reachable = |peer: &&NodeIdentity| self.peers.get_silence(peer) < FAILURE_TIMEOUT;
         let owner = route.get_owner()?;
         if is_reachable(&owner) {
             return Some((owner, request.address(tenant)));
@@ -321,7 +321,7 @@ impl Node {
             };
             let is_usable = |route: Route| {
                 route.get_owner().is_some_and(|owner| {
-                    self.peers.get_silence(owner) < self.peers.get_suspicion_silence()
+                    self.peers.get_silence(owner) < self.peers.get_suspicion_timeout()
                 })
             };
             if (needs_lookup || !find_route().is_some_and(is_usable))

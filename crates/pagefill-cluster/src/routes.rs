@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Node,
     message::{Reply, Request, Route, TenantRequest},
-    peers::FAILURE_SILENCE,
+    peers::FAILURE_TIMEOUT,
     placement::{CHOICE_COUNT, rank_members},
     replica::Replica,
 };
@@ -125,8 +125,8 @@ impl Node {
     }
 
     /// Uses the connections of both lanes to `member`, and learns its routes.
-    async fn visit_member(self: Arc<Self>, member: NodeIdentity) {
-        if self.peers.probe(&member, FAILURE_SILENCE).await.is_some()
+    async fn sync_peer_routes(self: Arc<Self>, member: NodeIdentity) {
+        if self.peers.probe(&member, FAILURE_TIMEOUT).await.is_some()
             && let Ok(Reply::Routes(routes)) =
                 self.peers.call_live(&member, Request::ListRoutes).await
         {
@@ -143,7 +143,7 @@ impl Node {
         members.retain(|member| !known.contains(member));
         stream::iter(members)
             .for_each_concurrent(FIRST_VISIT_CONCURRENCY, |member| {
-                self.clone().visit_member(member)
+                self.clone().sync_peer_routes(member)
             })
             .await;
     }
@@ -166,7 +166,7 @@ impl Node {
                 }
                 for member in unvisited.split_off(unvisited.len().saturating_sub(MEMBERS_PER_VISIT))
                 {
-                    self.spawn(self.clone().visit_member(member));
+                    self.spawn(self.clone().sync_peer_routes(member));
                 }
             }
         };

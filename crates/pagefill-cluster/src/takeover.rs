@@ -12,7 +12,7 @@ use crate::{
     ErrorKind, Failover, Mechanism, Node, RequestError,
     message::{Reply, Route, TenantRequest},
     owner::{DURABILITY_TIMEOUT, Owner},
-    peers::FAILURE_SILENCE,
+    peers::FAILURE_TIMEOUT,
     placement::{GroupPeers, Load},
     replica::Replica,
 };
@@ -65,7 +65,7 @@ impl Node {
         let probe = async |peer: Option<&NodeIdentity>| {
             let peer = peer.filter(|peer| **peer != self.identity)?;
             self.peers
-                .probe(peer, self.peers.get_takeover_silence())
+                .probe(peer, self.peers.get_takeover_timeout())
                 .await
         };
         let (owner, standby) =
@@ -366,7 +366,7 @@ impl Owner {
                 let outsider =
                     node.choose_group(&replica.tenant, replica.get_size(), &GroupPeers::default());
                 for peer in peers.chain(outsider.iter()) {
-                    let load = node.peers.probe(peer, FAILURE_SILENCE).await;
+                    let load = node.peers.probe(peer, FAILURE_TIMEOUT).await;
                     if load.is_some_and(|load| load.accepts_tenants()) {
                         successor = Some(peer.clone());
                         break;
