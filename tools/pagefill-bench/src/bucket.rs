@@ -105,18 +105,21 @@ impl Bucket {
     }
 }
 
-/// Returns the response body, or `None` for 404. Retries throttled requests.
+/// Returns the response body, or `None` for 404. Retries server errors and broken connections.
 async fn send_request(request: RequestBuilder) -> Result<Option<String>> {
     let mut attempt_count = 0;
     loop {
         attempt_count += 1;
         let attempt = request.try_clone().expect("the body is not a stream");
-        let response = attempt.send().await?;
+        let response = match attempt.send().await {
+            Err(error) if attempt_count < MAX_ATTEMPT_COUNT && !error.is_connect() => continue,
+            result => result?,
+        };
         let (status, url) = (response.status(), response.url().clone());
         let body = response.text().await?;
         match status {
             StatusCode::NOT_FOUND => return Ok(None),
-            StatusCode::SERVICE_UNAVAILABLE if attempt_count < MAX_ATTEMPT_COUNT => {
+            _ if status.is_server_error() && attempt_count < MAX_ATTEMPT_COUNT => {
                 tokio::time::sleep(RETRY_DELAY * attempt_count).await;
             }
             _ if status.is_success() => return Ok(Some(body)),
