@@ -61,6 +61,10 @@ pub async fn run_with_faults(options: RunOptions) -> Result<Report> {
     report.record_result("panic", deployment.check_logs());
     for interposer in &deployment.interposers {
         report.add_count(
+            "disk/deferred-log-writes",
+            interposer.count_deferred_writes()?,
+        );
+        report.add_count(
             "disk/injected-errors-and-stalls",
             interposer.count_injected_faults()?,
         );

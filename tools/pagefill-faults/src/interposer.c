@@ -1,29 +1,43 @@
 // Preloaded into a server. Shifts its wall clock, and fails or stalls the I/O on files below
-// PAGEFILL_FAULTS_DIRECTORY, as the file PAGEFILL_FAULTS_CONTROL currently says.
+// PAGEFILL_FAULTS_DIRECTORY, as the file PAGEFILL_FAULTS_CONTROL currently says. Writes to the
+// subdirectory `wal` stay in memory until a sync, so for these a kill is a power loss.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <pthread.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
 // The fields are in the order of `Field` in interposer.rs. A fault is 0 for none, an errno, or STALL.
 struct control {
-    _Atomic int64_t clock_offset_seconds, read_fault, write_fault, sync_fault, injected_count;
+    _Atomic int64_t clock_offset_seconds, read_fault, write_fault, sync_fault, injected_count, deferred_count;
 };
 #define STALL (-1)
 
 static struct control default_control, *control = &default_control;
 static const char *directory;
+static char wal_directory[PATH_MAX];
+
+struct deferred_write {
+    struct deferred_write *next;
+    ino_t inode;
+    off64_t offset;
+    size_t size;
+    char bytes[];
+};
+static struct deferred_write *deferred_writes;
+static pthread_mutex_t deferred_writes_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 #define CALL_NEXT(name, ...) ({                              \
     static __typeof__(&name) _Atomic next;                   \
@@ -38,9 +52,10 @@ __attribute__((constructor)) static void map_control_file(void) {
     if (!directory || mapping == MAP_FAILED) abort();
     control = mapping;
     close(descriptor);
+    snprintf(wal_directory, sizeof wal_directory, "%s/wal", directory);
 }
 
-static int is_below_directory(int descriptor) {
+static int is_below_directory(int descriptor, const char *directory) {
     char link[32], path[PATH_MAX] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     size_t length = strlen(directory);
@@ -50,7 +65,7 @@ static int is_below_directory(int descriptor) {
 
 // Waits out a stall. Returns whether the call must fail, with errno set.
 static int inject_fault(_Atomic int64_t *fault, int descriptor) {
-    if (!*fault || !is_below_directory(descriptor)) return 0;
+    if (!*fault || !is_below_directory(descriptor, directory)) return 0;
     control->injected_count++;
     int64_t error_number;
     while ((error_number = *fault) == STALL) usleep(1000);
@@ -69,10 +84,50 @@ INTERPOSE(ssize_t, write, write_fault, (int descriptor, const void *buffer, size
           descriptor, buffer, size)
 INTERPOSE(ssize_t, writev, write_fault, (int descriptor, const struct iovec *buffers, int count),
           descriptor, buffers, count)
-INTERPOSE(ssize_t, pwrite64, write_fault, (int descriptor, const void *buffer, size_t size, off64_t offset),
-          descriptor, buffer, size, offset)
-INTERPOSE(int, fsync, sync_fault, (int descriptor), descriptor)
-INTERPOSE(int, fdatasync, sync_fault, (int descriptor), descriptor)
+
+static ino_t get_inode(int descriptor) {
+    struct stat status;
+    return fstat(descriptor, &status) ? 0 : status.st_ino;
+}
+
+ssize_t pwrite64(int descriptor, const void *buffer, size_t size, off64_t offset) {
+    if (inject_fault(&control->write_fault, descriptor)) return -1;
+    if (!is_below_directory(descriptor, wal_directory)) return CALL_NEXT(pwrite64, descriptor, buffer, size, offset);
+    struct deferred_write *entry = malloc(sizeof *entry + size), **link = &deferred_writes;
+    if (!entry) abort();
+    *entry = (struct deferred_write){NULL, get_inode(descriptor), offset, size};
+    memcpy(entry->bytes, buffer, size);
+    pthread_mutex_lock(&deferred_writes_mutex);
+    while (*link) link = &(*link)->next;
+    *link = entry;
+    pthread_mutex_unlock(&deferred_writes_mutex);
+    control->deferred_count++;
+    return size;
+}
+
+// Performs the file's deferred writes. A sync that must fail drops them, as Linux does, and returns 1.
+static int prepare_sync(int descriptor) {
+    int has_failed = inject_fault(&control->sync_fault, descriptor), error_number = errno;
+    ino_t inode = get_inode(descriptor);
+    pthread_mutex_lock(&deferred_writes_mutex);
+    for (struct deferred_write **link = &deferred_writes, *entry; (entry = *link);) {
+        if (entry->inode != inode) {
+            link = &entry->next;
+            continue;
+        }
+        if (!has_failed && CALL_NEXT(pwrite64, descriptor, entry->bytes, entry->size, entry->offset) != (ssize_t)entry->size)
+            has_failed = 1, error_number = EIO;
+        *link = entry->next;
+        free(entry);
+    }
+    pthread_mutex_unlock(&deferred_writes_mutex);
+    errno = error_number;
+    return has_failed;
+}
+
+int fsync(int descriptor) { return prepare_sync(descriptor) ? -1 : CALL_NEXT(fsync, descriptor); }
+
+int fdatasync(int descriptor) { return prepare_sync(descriptor) ? -1 : CALL_NEXT(fdatasync, descriptor); }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = CALL_NEXT(clock_gettime, clock, time);

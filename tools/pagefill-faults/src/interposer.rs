@@ -20,6 +20,7 @@ enum Field {
     WriteFault,
     SyncFault,
     InjectedCount,
+    DeferredCount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +47,7 @@ impl Interposer {
     pub fn create(data_directory: &Path) -> Result<Self> {
         std::fs::write(data_directory.with_extension("so"), LIBRARY)?;
         let control_file = File::create_new(data_directory.with_extension("control"))?;
-        control_file.set_len((Field::InjectedCount as u64 + 1) * FIELD_SIZE)?;
+        control_file.set_len((Field::DeferredCount as u64 + 1) * FIELD_SIZE)?;
         std::fs::create_dir_all(data_directory)?;
         Ok(Self {
             data_directory: data_directory.canonicalize()?,
@@ -87,9 +88,18 @@ impl Interposer {
 
     /// Returns how many calls have been failed or stalled.
     pub fn count_injected_faults(&self) -> Result<usize> {
+        self.read_field(Field::InjectedCount)
+    }
+
+    /// Returns how many writes to the write-ahead log have been kept in memory until their sync.
+    pub fn count_deferred_writes(&self) -> Result<usize> {
+        self.read_field(Field::DeferredCount)
+    }
+
+    fn read_field(&self, field: Field) -> Result<usize> {
         let mut bytes = [0; FIELD_SIZE as usize];
         self.control_file
-            .read_exact_at(&mut bytes, Field::InjectedCount as u64 * FIELD_SIZE)?;
+            .read_exact_at(&mut bytes, field as u64 * FIELD_SIZE)?;
         Ok(u64::from_ne_bytes(bytes) as usize)
     }
 
