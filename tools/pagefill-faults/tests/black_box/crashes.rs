@@ -27,34 +27,19 @@ fn check_counts(report: &Report, names: &[&str]) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn history_is_linearizable_under_every_kind_of_fault() -> Result<()> {
-    // A server without the store is not yet replaced under every kind of traffic.
-    let is_supported = |fault: &Fault| {
-        !fault.must_be_alone()
-            && !matches!(fault, Fault::HeldStoreRequests | Fault::HeldStoreResponses)
-    };
-    let faults: Vec<_> = Fault::VARIANTS
-        .iter()
-        .copied()
-        .filter(is_supported)
-        .collect();
     let options = RunOptions {
         deployment: build_options(3, "1"),
         seed: 1,
-        fault_count: faults.len(),
-        faults,
+        faults: Fault::VARIANTS.to_vec(),
+        fault_count: Fault::VARIANTS.len(),
         row_count: 8000,
         durability: Durability::Bucket,
         idle_server_count: 0,
         long_fault_duration: Duration::from_secs(5),
         disk_images: DiskImages::default(),
     };
-    let mut report = run_with_faults(options).await?;
-    // A deletion can still report a definite error after its seal, and a retry can cross a deletion.
-    report
-        .failures
-        .retain(|failure| !failure.contains(" in recreated-"));
     check_counts(
-        &report,
+        &run_with_faults(options).await?,
         &[
             "write/acknowledged",
             "read/acknowledged",

@@ -1,5 +1,6 @@
 //! Tests of the `pagefill` binary through its public interfaces, with stock SQLite as the reference.
 
+mod availability;
 mod backup_chain;
 mod cold_descents;
 mod crashes;
@@ -7,6 +8,8 @@ mod differential;
 mod fencing;
 mod file_format;
 mod fill;
+mod loaded_cluster;
+mod lost_replies;
 mod random_sql;
 mod resources;
 mod scenario;
