@@ -146,7 +146,10 @@ async fn lost_reply_keeps_the_epoch_and_open_transactions() -> Result<()> {
     scenario.open_tenant().await?;
     // A busy machine can cause a change of epoch by itself, but not in every attempt.
     for value in 0..MAX_ATTEMPT_COUNT {
-        scenario.deployment.wait_for_owner_and_standby(TENANT).await?;
+        scenario
+            .deployment
+            .wait_for_owner_and_standby(TENANT)
+            .await?;
         let epoch = scenario.get_status().await?.epoch;
         let write =
             start_held_write(&scenario, value, |owner| vec![Endpoint::Server(owner)]).await?;

@@ -11,6 +11,7 @@ mod fill;
 mod loaded_cluster;
 mod lost_replies;
 mod random_sql;
+mod replica_groups;
 mod resources;
 mod scenario;
 mod unspecified_bytes;

@@ -1,0 +1,308 @@
+//! Groups of three, and the `replicated` level.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use pagefill_faults::{disk, interposer::DiskState};
+use pagefill_s3sim::{Fault, FaultKind};
+use pagefill_testkit::{HranaClient, wait_until};
+use tokio::time::{sleep, timeout};
+
+use crate::scenario::*;
+
+const SETUP: &str =
+    "CREATE TABLE entry(value); CREATE TABLE other(value); INSERT INTO other VALUES (1)";
+const INSERT: &str = "INSERT INTO entry SELECT count(*) FROM entry RETURNING value";
+const SELECT: &str = "SELECT * FROM entry";
+
+async fn start_scenario(server_count: usize, durability: &str) -> Result<Scenario> {
+    let scenario = Scenario::start(build_options(server_count, "100"), SETUP).await?;
+    scenario.deployment.servers[0]
+        .admin()
+        .set_durability(TENANT, durability)
+        .await?;
+    Ok(scenario)
+}
+
+/// Commits in an epoch with three running members, and returns its owner, standby and witness.
+async fn wait_for_group(scenario: &Scenario) -> Result<[usize; 3]> {
+    wait_until("the tenant has a group of three", TIMEOUT, || async {
+        let epoch = scenario.get_status().await?.epoch;
+        scenario.open_tenant().await?;
+        let status = scenario.get_status().await?;
+        Ok(match scenario.deployment.find_member_indexes(&status) {
+            [Some(owner), Some(standby), Some(witness)] if status.epoch == epoch => {
+                Some([owner, standby, witness])
+            }
+            _ => None,
+        })
+    })
+    .await
+}
+
+async fn fail_log_uploads(scenario: &Scenario) -> Result<()> {
+    scenario
+        .set_store_faults(&[build_fault_point(FaultKind::Down, "PUT", "/log/")])
+        .await
+}
+
+/// Commits a row that is only on the disks of the members, which it returns. Uploads to the log keep failing.
+async fn commit_without_bucket(scenario: &Scenario) -> Result<[usize; 3]> {
+    // The status can name a member whose process has been replaced. The write then needs the bucket.
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let members = wait_for_group(scenario).await?;
+        fail_log_uploads(scenario).await?;
+        let mut write = std::pin::pin!(scenario.execute(INSERT));
+        if let Ok(result) = timeout(WAIT_DURATION, &mut write).await {
+            return result.map(|()| members);
+        }
+        scenario.set_store_faults(&[]).await?;
+        write.await?;
+    }
+    bail!("no replicated commit was acknowledged without the bucket")
+}
+
+async fn kill_servers(scenario: &Scenario, indexes: &[usize]) -> Result<()> {
+    indexes
+        .iter()
+        .try_for_each(|&index| scenario.deployment.servers[index].kill())?;
+    for &index in indexes {
+        scenario.deployment.kill_server(index).await?;
+    }
+    Ok(())
+}
+
+/// Copies the write-ahead log of every server, while no write is in progress.
+fn save_logs(scenario: &Scenario) -> Result<()> {
+    scenario.deployment.servers.iter().try_for_each(|server| {
+        let directory = &server.data_directory;
+        disk::copy_files(
+            &directory.join("wal"),
+            &directory.with_extension("old"),
+            || true,
+        )
+    })
+}
+
+async fn restore_old_log(scenario: &Scenario, index: usize) -> Result<()> {
+    let server = &scenario.deployment.servers[index];
+    server.wipe().await?;
+    let directory = &server.data_directory;
+    disk::copy_files(
+        &directory.with_extension("old"),
+        &directory.join("wal"),
+        || true,
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_one_disk_keeps_the_replicated_commits() -> Result<()> {
+    let mut scenario = start_scenario(3, "replicated").await?;
+    for surviving_role in 0..3 {
+        commit_without_bucket(&scenario).await?;
+        save_logs(&scenario)?;
+        scenario.set_store_faults(&[]).await?;
+        let mut members = commit_without_bucket(&scenario).await?;
+        kill_servers(&scenario, &members).await?;
+        members.rotate_left(surviving_role);
+        let [survivor, emptied, outdated] = members;
+        let deferred_count = scenario.deployment.interposers[survivor].count_deferred_writes()?;
+        ensure!(
+            deferred_count > 0,
+            "the kill was no power loss for the write-ahead log"
+        );
+        scenario.deployment.servers[emptied].wipe().await?;
+        restore_old_log(&scenario, outdated).await?;
+        scenario.set_store_faults(&[]).await?;
+        scenario.deployment.start_stopped_servers().await?;
+        scenario.entry_index = outdated;
+        scenario
+            .wait_for_answer(SELECT)
+            .await
+            .with_context(|| format!("role {surviving_role} survived"))?;
+    }
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn last_running_member_keeps_the_replicated_commits() -> Result<()> {
+    let mut scenario = start_scenario(3, "replicated").await?;
+    for surviving_role in 0..3 {
+        scenario.deployment.start_stopped_servers().await?;
+        let mut members = commit_without_bucket(&scenario).await?;
+        members.rotate_left(surviving_role);
+        kill_servers(&scenario, &members[1..]).await?;
+        for &index in &members[1..] {
+            scenario.deployment.servers[index].wipe().await?;
+        }
+        scenario.set_store_faults(&[]).await?;
+        scenario.entry_index = members[0];
+        scenario.execute(SELECT).await?;
+        scenario.execute(INSERT).await?;
+    }
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loss_of_all_three_disks_is_reported_until_an_operator_accepts_it() -> Result<()> {
+    let mut scenario = start_scenario(4, "replicated").await?;
+    wait_for_group(&scenario).await?;
+    scenario.execute(INSERT).await?;
+    // A restore includes the commits that only the members have, and so leaves them in the bucket.
+    scenario.check_restore().await?;
+    let members = commit_without_bucket(&scenario).await?;
+    kill_servers(&scenario, &members).await?;
+    for index in members {
+        scenario.deployment.servers[index].wipe().await?;
+    }
+    scenario.set_store_faults(&[]).await?;
+    scenario.deployment.start_stopped_servers().await?;
+
+    let (deployment, path) = (
+        &scenario.deployment,
+        scenario.deployment.build_path("older.db"),
+    );
+    let outsider = (0..4).find(|index| !members.contains(index)).unwrap();
+    let execute = async |index, sql| {
+        Ok(format!(
+            "{:?}",
+            deployment.build_client(index).execute(TENANT, sql).await?
+        ))
+    };
+    let results = tokio::join!(
+        execute(outsider, SELECT),
+        execute(members[1], SELECT),
+        execute(members[0], INSERT),
+        deployment.location.restore_tenant(TENANT, &path),
+        deployment.location.fork_tenant(TENANT, "fork"),
+    );
+    for result in <[Result<String>; 5]>::from(results) {
+        let names_remedy =
+            |error: &anyhow::Error| format!("{error:#}").contains("accept-data-loss");
+        ensure!(
+            result.as_ref().is_err_and(names_remedy),
+            "expected an error that names the loss, got {result:?}"
+        );
+    }
+
+    scenario.run_actions(&["accept-data-loss"]).await?;
+    let client = scenario.build_client();
+    let rows = client
+        .execute(TENANT, "SELECT count(*), min(value) FROM entry")
+        .await?
+        .rows;
+    let row_count: i64 = scenario
+        .reference
+        .query_row("SELECT count(*) FROM entry", [], |row| row.get(0))?;
+    let is_prefix = rows[0][0]
+        .as_integer()
+        .is_some_and(|count| (1..row_count).contains(&count));
+    ensure!(
+        is_prefix && rows[0][1] == 0.into(),
+        "{rows:?} is no shipped prefix of {row_count} rows"
+    );
+    client.execute(TENANT, INSERT).await?;
+    pagefill_faults::audit::audit_tenant(&scenario.deployment, TENANT).await?;
+    scenario.deployment.directory.disable_cleanup(false);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicated_commit_waits_for_every_disk_or_the_bucket() -> Result<()> {
+    let scenario = start_scenario(3, "replicated").await?;
+    for (role, state) in [
+        DiskState::StalledSyncs,
+        DiskState::FailedSyncs,
+        DiskState::StalledSyncs,
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let interposer =
+            &scenario.deployment.interposers[commit_without_bucket(&scenario).await?[role]];
+        let fault_count = interposer.count_injected_faults()?;
+        interposer.set_disk_state(state)?;
+        let mut write = std::pin::pin!(scenario.execute(INSERT));
+        let result = timeout(WAIT_DURATION / 2, &mut write).await;
+        ensure!(
+            result.is_err(),
+            "a write ended with {result:?} without the bucket and the disk of role {role}"
+        );
+        scenario.set_store_faults(&[]).await?;
+        write.await?;
+        ensure!(
+            interposer.count_injected_faults()? > fault_count,
+            "role {role} attempted no sync"
+        );
+        interposer.set_disk_state(DiskState::Healthy)?;
+    }
+    scenario.finish().await
+}
+
+async fn check_hot_read(durability: &str, freezes_owner: bool) -> Result<()> {
+    let mut scenario = start_scenario(3, durability).await?;
+    // Nothing shows when the standby has every hot page, so each attempt gives it more time.
+    for attempt_count in 1..=MAX_ATTEMPT_COUNT as u32 {
+        scenario.deployment.start_stopped_servers().await?;
+        let [owner, _, witness] = wait_for_group(&scenario).await?;
+        scenario.entry_index = witness;
+        scenario.execute(INSERT).await?;
+        scenario.execute(SELECT).await?;
+        sleep(Duration::from_millis(500) * attempt_count).await;
+        let tenant_requests = Fault::new(FaultKind::Stall).with_key_contains(format!("/{TENANT}/"));
+        scenario.set_store_faults(&[tenant_requests]).await?;
+        match freezes_owner {
+            true => scenario.deployment.servers[owner].freeze()?,
+            false => scenario.deployment.kill_server(owner).await?,
+        }
+        let is_answered = scenario.attempt_read(SELECT).await?;
+        scenario.set_store_faults(&[]).await?;
+        scenario.deployment.kill_server(owner).await?;
+        if is_answered {
+            return scenario.finish().await;
+        }
+    }
+    bail!("every hot read of a {durability} tenant waited for the store")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hot_read_after_a_failure_needs_no_store_request() -> Result<()> {
+    tokio::try_join!(
+        check_hot_read("bucket", false),
+        check_hot_read("bucket", true),
+        check_hot_read("replicated", true),
+    )
+    .map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_in_doubt_holds_back_only_the_reads_that_depend_on_it() -> Result<()> {
+    let mut scenario = start_scenario(3, "bucket").await?;
+    scenario.execute(INSERT).await?;
+    let [owner, standby, witness] = wait_for_group(&scenario).await?;
+    scenario.entry_index = standby;
+    let upload = build_fault_point(FaultKind::Down, "PUT", "/log/");
+    scenario
+        .set_store_faults(std::slice::from_ref(&upload))
+        .await?;
+    let client = HranaClient::new(&scenario.deployment.servers[witness].url(), TIMEOUT);
+    let write = tokio::spawn(async move { client.execute(TENANT, INSERT).await });
+    scenario.deployment.wait_until_rule_is_hit(&upload).await?;
+    for kills_owner in [false, true] {
+        if kills_owner {
+            scenario.deployment.kill_server(owner).await?;
+        }
+        scenario.execute("SELECT * FROM other").await?;
+        // The reference lacks the write, so only the state before it may be revealed.
+        scenario.attempt_read(SELECT).await?;
+    }
+    ensure!(
+        !write.is_finished(),
+        "the write ended without the bucket: {:?}",
+        write.await
+    );
+    scenario.set_store_faults(&[]).await?;
+    scenario.compare_result(INSERT, write.await?)?;
+    scenario.execute(SELECT).await?;
+    scenario.finish().await
+}
