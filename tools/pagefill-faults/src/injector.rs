@@ -236,6 +236,15 @@ impl<'a> Injector<'a> {
             .with_probability([0.1, 0.3, 0.6, 1.0][self.rng.usize(..4)]);
         self.store_rules.push(match fault {
             Fault::StorePageReadErrors => rule.with_method("GET").with_key_contains("/layers/"),
+            // A request that needs several objects seldom gets far if any of them can fail.
+            Fault::StoreStrayNotFound => match self
+                .rng
+                .choice([None, Some("/manifest"), Some("/log/")])
+                .flatten()
+            {
+                Some(key_part) => rule.with_key_contains(key_part),
+                None => rule,
+            },
             _ => rule,
         });
     }

@@ -11,6 +11,7 @@ use pagefill_testkit::{StoreLocation, Value};
 
 use crate::{
     audit,
+    checker::{Violation, ViolationKind},
     history::{Operation, Outcome},
     report::{SharedReport, summarize_command_error},
     schema::AccessPath,
@@ -46,6 +47,16 @@ pub async fn record_restores(
             invoked_at = invoked_at.saturating_sub(TIMESTAMP_TOLERANCE);
         }
         if let Err(error) = location.run_command("restore", &arguments).await {
+            if format!("{error:#}").contains(&format!("tenant {} does not exist", recorder.tenant))
+            {
+                report.lock().record_violations(
+                    &recorder.tenant,
+                    vec![Violation {
+                        kind: ViolationKind::CorruptionError,
+                        evidence: format!("{error:#}"),
+                    }],
+                );
+            }
             report.lock().add_count(
                 format!(
                     "restore/{target}/failed/{}",
