@@ -60,6 +60,31 @@ pub async fn check_usage(deployment: &Deployment, report: &SharedReport) -> Resu
     .await
 }
 
+/// Waits until a tenant has a group of three that commits at the tenant's level. A smaller
+/// deployment, or a release without levels, has no such groups.
+pub async fn check_group(deployment: &Deployment, tenant: &str) -> Result<()> {
+    wait_until(
+        &format!("{tenant} has a whole group"),
+        RECOVERY_TIMEOUT,
+        || async {
+            let status = deployment.get_status(tenant).await?;
+            let Some(level) = status
+                .durability
+                .as_deref()
+                .filter(|_| deployment.servers.len() >= 3)
+            else {
+                return Ok(Some(()));
+            };
+            ensure!(
+                status.witness.is_some() && status.is_replicating == (level == "replicated"),
+                "{status:?}"
+            );
+            Ok(Some(()))
+        },
+    )
+    .await
+}
+
 /// Waits until the servers, with no admin action, have collected an idle tenant that retains nothing.
 pub async fn check_object_count(
     deployment: &Deployment,

@@ -126,6 +126,7 @@ pub fn spawn_maintenance(
                         .flatten()
                         .count();
                     let mut report = report.lock();
+                    report.add_count("sampled-group/replicating", status.is_replicating.into());
                     report.add_count(format!("sampled-state/{}", status.state), 1);
                     report.add_count(format!("sampled-group/{level}/{member_count}-members"), 1);
                 }

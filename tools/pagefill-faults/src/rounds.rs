@@ -151,6 +151,17 @@ impl Rounds<'_> {
             .add_sample("recovery_ms", duration.as_millis() as u64);
         self.injector.record_recovery();
         self.write_log("recovered")?;
+        // Otherwise most faults would hit groups that are still being rebuilt.
+        let (started_at, deployment) = (Instant::now(), &*self.injector.deployment);
+        try_join_all(
+            self.recorders
+                .iter()
+                .map(|recorder| liveness::check_group(deployment, &recorder.tenant)),
+        )
+        .await?;
+        self.report
+            .lock()
+            .add_sample("group_recovery_ms", started_at.elapsed().as_millis() as u64);
         liveness::check_usage(self.injector.deployment, self.report).await
     }
 

@@ -16,6 +16,9 @@ pub struct TenantStatus {
     pub witness: Option<String>,
     /// `bucket` or `replicated`.
     pub durability: Option<String>,
+    /// Whether commits are currently acknowledged from the disks of the group.
+    #[serde(default)]
+    pub is_replicating: bool,
     pub epoch: u64,
     pub txid: u64,
     /// `closed`, `incomplete` or `complete`.
