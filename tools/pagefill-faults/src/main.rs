@@ -154,6 +154,7 @@ async fn open_tenants(arguments: OpenArguments) -> Result<()> {
         tenant_count: arguments.tenant_count,
         server_count: arguments.server_count.into(),
         concurrency: arguments.concurrency,
+        includes_restarts: true,
         timeout: arguments.timeout,
         store_arguments: vec!["--first-byte-ms".into(), arguments.first_byte_ms],
         serve_arguments: arguments.serve_arguments,

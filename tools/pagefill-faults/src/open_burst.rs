@@ -33,6 +33,8 @@ pub struct BurstOptions {
     pub server_count: usize,
     /// The most requests in progress, each of which takes a connection.
     pub concurrency: usize,
+    /// Whether to repeat the burst after a crash of every server, and after the loss of every disk.
+    pub includes_restarts: bool,
     /// How long one phase may take.
     pub timeout: Duration,
     pub store_arguments: Vec<String>,
@@ -60,8 +62,7 @@ struct Burst<'a> {
     store: Store,
 }
 
-/// Creates the tenants, then reads and writes all of them at once: after a crash of every server,
-/// and after the loss of every disk. Passes each phase to `report_phase`.
+/// Creates the tenants and then opens all of them at once. Passes each phase to `report_phase`.
 pub async fn run_open_burst(
     options: &BurstOptions,
     mut report_phase: impl FnMut(PhaseReport),
@@ -135,23 +136,25 @@ impl Burst<'_> {
             self.run_phase("first write", concurrency, write_row)
                 .await?,
         );
-        self.cluster.servers.iter().try_for_each(Server::kill)?;
-        try_join_all(self.cluster.servers.iter_mut().map(Server::start)).await?;
-        report_phase(
-            self.run_phase("read after a crash of all servers", concurrency, read_row)
-                .await?,
-        );
-        self.cluster.servers.iter().try_for_each(Server::kill)?;
-        try_join_all(self.cluster.servers.iter().map(Server::wipe)).await?;
-        try_join_all(self.cluster.servers.iter_mut().map(Server::start)).await?;
-        report_phase(
-            self.run_phase("read after the loss of all disks", concurrency, read_row)
-                .await?,
-        );
-        report_phase(
-            self.run_phase("write after that", concurrency, write_row)
-                .await?,
-        );
+        if self.options.includes_restarts {
+            self.cluster.servers.iter().try_for_each(Server::kill)?;
+            try_join_all(self.cluster.servers.iter_mut().map(Server::start)).await?;
+            report_phase(
+                self.run_phase("read after a crash of all servers", concurrency, read_row)
+                    .await?,
+            );
+            self.cluster.servers.iter().try_for_each(Server::kill)?;
+            try_join_all(self.cluster.servers.iter().map(Server::wipe)).await?;
+            try_join_all(self.cluster.servers.iter_mut().map(Server::start)).await?;
+            report_phase(
+                self.run_phase("read after the loss of all disks", concurrency, read_row)
+                    .await?,
+            );
+            report_phase(
+                self.run_phase("write after that", concurrency, write_row)
+                    .await?,
+            );
+        }
         self.cluster
             .servers
             .iter()

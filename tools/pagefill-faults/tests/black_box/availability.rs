@@ -149,6 +149,7 @@ async fn burst_of_opens_on_one_server_ends() -> Result<()> {
         tenant_count: 1500,
         server_count: 1,
         concurrency: 1500,
+        includes_restarts: false,
         timeout: TIMEOUT,
         store_arguments: Vec::new(),
         serve_arguments: Vec::new(),
