@@ -19,25 +19,49 @@ use crate::scenario::*;
 fn check_counts(report: &Report, names: &[&str]) -> Result<()> {
     report.require_success()?;
     ensure!(
-        names.iter().all(|name| report.counts.contains_key(*name)),
+        names.iter().all(|name| report.counts.get(*name) > Some(&0)),
         "one of {names:?} is missing in {report:#?}"
     );
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn history_is_linearizable_under_every_kind_of_fault() -> Result<()> {
-    let options = RunOptions {
+fn build_run_options(faults: &[Fault], durability: Durability) -> RunOptions {
+    RunOptions {
         deployment: build_options(3, "1"),
         seed: 1,
-        faults: Fault::VARIANTS.to_vec(),
-        fault_count: Fault::VARIANTS.len(),
+        faults: faults.to_vec(),
+        fault_count: faults.len(),
         row_count: 8000,
-        durability: Durability::Bucket,
+        durability,
         idle_server_count: 0,
         long_fault_duration: Duration::from_secs(5),
         disk_images: DiskImages::default(),
-    };
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicated_history_is_linearizable_under_faults_of_its_members() -> Result<()> {
+    use Fault::*;
+    let faults = [
+        KillFleet,
+        KillMembers,
+        FreezeMembers,
+        WipeMembers,
+        PartitionMembers,
+        MixedRestartOfMembers,
+        FailedSyncs,
+        StoreSlowness,
+    ];
+    let report = run_with_faults(build_run_options(&faults, Durability::Replicated)).await?;
+    check_counts(
+        &report,
+        &["write/acknowledged", "sampled-group/replicating"],
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_is_linearizable_under_every_kind_of_fault() -> Result<()> {
+    let options = build_run_options(Fault::VARIANTS, Durability::Bucket);
     check_counts(
         &run_with_faults(options).await?,
         &[

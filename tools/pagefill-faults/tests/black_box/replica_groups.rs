@@ -176,12 +176,15 @@ async fn loss_of_all_three_disks_is_reported_until_an_operator_accepts_it() -> R
         deployment.location.restore_tenant(TENANT, &path),
         deployment.location.fork_tenant(TENANT, "fork"),
     );
-    for result in <[Result<String>; 5]>::from(results) {
-        let names_remedy =
-            |error: &anyhow::Error| format!("{error:#}").contains("accept-data-loss");
+    let remedies = ["accept-data-loss"; 3].into_iter().chain(["--shipped"; 2]);
+    for (result, remedy) in <[Result<String>; 5]>::from(results)
+        .into_iter()
+        .zip(remedies)
+    {
+        let names_remedy = |error: &anyhow::Error| format!("{error:#}").contains(remedy);
         ensure!(
             result.as_ref().is_err_and(names_remedy),
-            "expected an error that names the loss, got {result:?}"
+            "expected an error that names {remedy}, got {result:?}"
         );
     }
 
