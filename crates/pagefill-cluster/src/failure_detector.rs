@@ -65,16 +65,12 @@ impl FailureDetector {
         self.peers.get(&peer).copied().unwrap_or_default()
     }
 
-    fn get_jitter(&self, now: Instant) -> Duration {
+    /// Returns the addition to a timeout. It grows when live peers have been slow to answer.
+    pub fn get_jitter_margin(&self, now: Instant) -> Duration {
         self.longest_silence
             .map_or(Duration::ZERO, |(silence, time)| {
                 silence.mul_f64(0.5f64.powf((now - time).div_duration_f64(JITTER_HALF_LIFE)))
             })
-    }
-
-    /// Returns the addition to a timeout. It grows when live peers have been slow to answer.
-    pub fn get_jitter_margin(&self, now: Instant) -> Duration {
-        3 * self.get_jitter(now)
     }
 
     /// Returns the silence after which a peer is `Suspect`.
@@ -114,7 +110,7 @@ impl FailureDetector {
 
     /// Records the reply to the ping in flight, which met `silence`.
     pub fn record_reply(&mut self, peer: u64, load: Load, silence: Duration, now: Instant) {
-        if silence.min(MAX_JITTER) > self.get_jitter(now) {
+        if silence.min(MAX_JITTER) > self.get_jitter_margin(now) {
             self.longest_silence = Some((silence.min(MAX_JITTER), now));
         }
         let health = self.peers.entry(peer).or_default();
@@ -175,9 +171,9 @@ mod tests {
     fn late_reply_raises_the_takeover_timeout_until_it_decays() {
         let (mut detector, now) = (FailureDetector::default(), Instant::now());
         detector.record_reply(PEER, Load::default(), 40 * MILLISECOND, now);
-        assert_eq!(detector.get_takeover_timeout(now), 165 * MILLISECOND);
-        assert!(!detector.record_silence(PEER, 100 * MILLISECOND, now));
+        assert_eq!(detector.get_takeover_timeout(now), 85 * MILLISECOND);
+        assert!(!detector.record_silence(PEER, 43 * MILLISECOND, now));
         let later = now + JITTER_HALF_LIFE;
-        assert_eq!(detector.get_takeover_timeout(later), 105 * MILLISECOND);
+        assert_eq!(detector.get_takeover_timeout(later), 65 * MILLISECOND);
     }
 }

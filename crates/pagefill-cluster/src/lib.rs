@@ -29,6 +29,7 @@ mod options;
 mod owner;
 mod peers;
 pub mod placement;
+mod rack_failure;
 mod rebalancing;
 mod registration;
 mod registry;

@@ -64,9 +64,7 @@ impl Node {
         }
         let probe = async |peer: Option<&NodeIdentity>| {
             let peer = peer.filter(|peer| **peer != self.identity)?;
-            self.peers
-                .probe(peer, self.peers.get_takeover_timeout())
-                .await
+            self.probe_owner(peer).await
         };
         let (owner, standby) =
             tokio::join!(biased; probe(route.get_owner()), probe(route.get_standby()));
