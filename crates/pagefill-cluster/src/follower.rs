@@ -72,6 +72,10 @@ impl FollowerState {
         self.has_stepped_down_within(RETURN_PERIOD)
     }
 
+    pub fn is_move_planned(&self) -> bool {
+        self.test_update(|update| update.is_move_planned)
+    }
+
     fn test_update(&self, test: impl FnOnce(&Update) -> bool) -> bool {
         self.update.as_ref().is_some_and(|(update, _)| test(update))
     }
@@ -120,20 +124,13 @@ impl Replica {
                 let follower = self.follower.lock();
                 let may_trim = follower.test_update(|update| update.is_owner_complete)
                     || !follower.may_regain_ownership();
-                (
-                    follower.test_update(|update| update.is_move_planned),
-                    may_trim,
-                )
+                (follower.is_move_planned(), may_trim)
             };
             let upkeep = async {
                 self.volume.maintain_working_set().await?;
                 self.follower.lock().is_ready = true;
                 let is_move_cancelled = async {
-                    while self
-                        .follower
-                        .lock()
-                        .test_update(|update| update.is_move_planned)
-                    {
+                    while self.follower.lock().is_move_planned() {
                         sleep(CHECK_INTERVAL).await;
                     }
                 };

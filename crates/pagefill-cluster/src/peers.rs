@@ -251,6 +251,11 @@ impl Peers {
         self.get_health(peer).get_liveness()
     }
 
+    /// Returns what `peer` reported in its last answer to a ping.
+    pub fn get_load(&self, peer: &NodeIdentity) -> Option<Load> {
+        self.get_health(peer).load
+    }
+
     /// Returns the silence of `peer` as of its last ping.
     pub fn get_silence(&self, peer: &NodeIdentity) -> Duration {
         self.get_health(peer).silence

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Liveness, Node,
     placement::{Load, choose_move, compute_mean_cost, is_move_due},
+    replication::PlannedMove,
     wire::{Message, Response},
 };
 
@@ -18,7 +19,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INCOMING_COUNT: usize = 8;
 /// How many servers may decline in one round.
 const MAX_REFUSAL_COUNT: usize = 3;
-/// A move is abandoned if this server has not been the tenant's standby for this long.
+/// A move is abandoned if the tenant's owner has not confirmed it for this long.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The tenants that are moving to this server, and when each move was last seen to be under way.
@@ -53,11 +54,27 @@ impl Node {
         Some((replica.tenant.clone(), tenant_load))
     }
 
+    /// Cancels the moves whose target has run out of disk space, since they would never finish.
+    fn cancel_blocked_moves(&self) {
+        for (replica, owner) in self.list_owners() {
+            let is_blocked = |planned: &mut PlannedMove| {
+                let load = self.peers.get_load(&planned.target);
+                load.is_some_and(|load| load.lacks_disk_space())
+            };
+            if let Some(planned) = owner.replication.planned_move.lock().take_if(is_blocked) {
+                let (tenant, target) = (&replica.tenant, planned.target.id);
+                tracing::warn!(%tenant, target, "cancelling a move, as its target lacks disk space");
+            }
+        }
+    }
+
     fn forget_ended_moves(&self) {
         let mut incoming = self.incoming_tenants.lock().clone();
         incoming.retain(|tenant, (_, confirmed_at)| {
-            let route = self.get_route(tenant);
-            if route.is_some_and(|route| route.get_standby() == Some(&self.identity)) {
+            if self.find_replica(tenant).is_some_and(|replica| {
+                replica.is_current_standby(&self.identity)
+                    && replica.follower.lock().is_move_planned()
+            }) {
                 *confirmed_at = Instant::now();
             }
             self.find_owner(tenant).is_none() && confirmed_at.elapsed() < MOVE_TIMEOUT
@@ -113,6 +130,7 @@ impl Node {
         loop {
             sleep_until(self.get_next_tick(CHECK_INTERVAL)).await;
             let was_moving = !self.incoming_tenants.lock().is_empty();
+            self.cancel_blocked_moves();
             self.forget_ended_moves();
             // A server that is recovering tenants of its own has no bandwidth to spare.
             let is_filling = || {

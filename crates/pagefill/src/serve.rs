@@ -141,6 +141,10 @@ impl SecurityOptions {
 
 impl ServeArgs {
     pub async fn run(self) -> Result<()> {
+        // With a handler, a write past the limit on file size fails as on a full disk, and does not end the process.
+        drop(signal(SignalKind::from_raw(
+            rustix::process::Signal::XFSZ.as_raw(),
+        ))?);
         let hangups = signal(SignalKind::hangup())?;
         let (keys, authenticator) = self
             .security

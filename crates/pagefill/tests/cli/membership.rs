@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagefill_store::{Priority, Store, StoreOptions};
 use pagefill_testkit::{Cluster, HranaClient, Server, StoreLocation, wait_until};
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
-use crate::fixture::{Fixture, TIMEOUT};
+use crate::fixture::{Fixture, TIMEOUT, create_database};
 use crate::writers::{Writer, count_rows};
 
 fn connect_store(location: &StoreLocation) -> Store {
@@ -167,6 +167,40 @@ async fn server_keeps_serving_after_sighup() {
     server.process().unwrap().send_signal(Signal::HUP).unwrap();
     writer.stop().await;
     assert!(server.terminate().await.unwrap().success());
+}
+
+/// A limit on file size stands in for a full disk, because it needs no privilege.
+#[tokio::test]
+async fn tenant_that_cannot_fill_moves_to_a_server_where_it_can() {
+    let fixture = Fixture::new().await;
+    let path = fixture.get_path("app.db");
+    drop(create_database(&path, "", 12_000));
+    fixture.location.import_tenant("app", &path).await.unwrap();
+    let mut cluster = fixture.start_cluster(1, &["--rebalance-interval=0s"]).await;
+    let server = &cluster.servers[0];
+    let process_id = Pid::from_raw(server.process().unwrap().id() as i32);
+    let limit = Rlimit {
+        current: Some(1 << 20),
+        maximum: None,
+    };
+    prlimit(process_id, Resource::Fsize, limit).unwrap();
+    let (admin, client) = (server.admin(), HranaClient::new(&server.url(), TIMEOUT));
+    let writer = Writer::start(client.clone(), "app");
+    let check = || async {
+        let status = admin.get_tenant("app").await?;
+        Ok(status.other_fields["fill_error"].as_str().map(drop))
+    };
+    wait_until("the fill fails", TIMEOUT, check).await.unwrap();
+
+    cluster.add_servers(&["rack-1"]).await.unwrap();
+    let check = || async {
+        let status = admin.get_tenant("app").await?;
+        Ok(status.owner.filter(|_| status.state == "complete"))
+    };
+    let owner = wait_until("the file is complete", TIMEOUT, check).await;
+    assert_eq!(owner.unwrap(), "server-1");
+    writer.stop().await;
+    assert_eq!(count_rows(&client, "app", "items").await, 12_000);
 }
 
 async fn count_owned_tenants(cluster: &Cluster) -> anyhow::Result<BTreeMap<String, usize>> {
