@@ -94,6 +94,15 @@ pub fn is_interior_page(page: &[u8]) -> bool {
     matches!(page.first(), Some(&(INDEX_INTERIOR | TABLE_INTERIOR)))
 }
 
+/// Returns the two pages with which SQLite balances a child: its neighbours, or the nearest two.
+pub fn list_siblings(children: &[PageNumber], child_index: usize) -> Vec<PageNumber> {
+    let start = (child_index.saturating_sub(1)).min(children.len().saturating_sub(3));
+    (start..children.len().min(start + 3))
+        .filter(|index| *index != child_index)
+        .map(|index| children[index])
+        .collect()
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cell<'a> {
     /// Zero in an index.

@@ -1,7 +1,8 @@
-//! Lookup hints: for each leaf of an index, the table leaves to which each of its keys points.
+//! Lookup hints: for a leaf and one of its keys, the leaves of other trees that are needed next.
 //!
-//! With them, a search reads an index leaf and its rows in one round trip. A hint selects what is
-//! fetched, and never what a page contains, so a stale or false one costs only a read.
+//! Those of an index leaf name the table leaves of a key's rows, and those of a table leaf the index
+//! leaves of a row's entries. So a search or an update takes one round trip in place of two. A hint
+//! selects what is fetched, and never what a page contains: a stale or false one costs only a read.
 
 use crate::{
     PageNumber,
@@ -13,14 +14,14 @@ use crate::{
 /// The first block of the hints has this number in its checksum.
 pub const FIRST_HINT_BLOCK_NUMBER: u64 = 1 << 32;
 /// A key with more rows in one index leaf has no hint.
-pub(crate) const MAX_ROWS_PER_KEY: usize = 64;
-/// The index leaf (4) and the length of its hints (2).
+pub(crate) const MAX_LEAVES_PER_HINT: usize = 64;
+/// The source leaf (4) and the length of its hints (2).
 const RECORD_HEADER_BYTES: usize = 6;
 const HAS_COUNT_FLAG: u16 = 1 << 15;
 
 /// A 15-bit hash of a key. It ignores ASCII case, zero bytes and the difference between an integer
 /// and its decimal text, so that it survives the usual collations, affinities and encodings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Fingerprint(u16);
 
 impl Fingerprint {
@@ -42,7 +43,7 @@ impl Fingerprint {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hint {
     pub fingerprint: Fingerprint,
-    pub table_leaves: Vec<PageNumber>,
+    pub leaves: Vec<PageNumber>,
 }
 
 /// Encodes and searches the payloads of hint blocks.
@@ -59,15 +60,14 @@ impl HintCodec {
         }
     }
 
-    pub(crate) fn measure_hint(self, hint: &Hint) -> usize {
-        let leaf_count = hint.table_leaves.len();
+    pub(crate) fn measure_hint(self, leaf_count: usize) -> usize {
         2 + usize::from(leaf_count != 1) + leaf_count * self.page_number_bytes
     }
 
-    /// Appends the hints of `index_leaf` to `payloads`. Index leaves must come in ascending order.
+    /// Appends the hints of `source_leaf` to `payloads`. Leaves must come in ascending order.
     pub(crate) fn encode_hints(
         self,
-        index_leaf: PageNumber,
+        source_leaf: PageNumber,
         hints: &[Hint],
         payloads: &mut Vec<u8>,
     ) {
@@ -75,22 +75,22 @@ impl HintCodec {
         for hint in hints {
             let header_bytes = record_start.map_or(RECORD_HEADER_BYTES, |_| 0);
             let block_end = payloads.len().next_multiple_of(BLOCK_PAYLOAD_BYTES);
-            if payloads.len() + header_bytes + self.measure_hint(hint) > block_end {
+            if payloads.len() + header_bytes + self.measure_hint(hint.leaves.len()) > block_end {
                 payloads.resize(block_end, 0);
                 record_start = None;
             }
             let start = *record_start.get_or_insert_with(|| {
-                payloads.extend(index_leaf.to_be_bytes().into_iter().chain([0; 2]));
+                payloads.extend(source_leaf.to_be_bytes().into_iter().chain([0; 2]));
                 payloads.len()
             });
-            match hint.table_leaves.len() {
+            match hint.leaves.len() {
                 1 => payloads.extend(hint.fingerprint.0.to_be_bytes()),
                 leaf_count => {
                     payloads.extend((hint.fingerprint.0 | HAS_COUNT_FLAG).to_be_bytes());
                     payloads.push(leaf_count as u8);
                 }
             }
-            for leaf in &hint.table_leaves {
+            for leaf in &hint.leaves {
                 payloads.extend(&leaf.to_be_bytes()[4 - self.page_number_bytes..]);
             }
             let length = (payloads.len() - start) as u16;
@@ -98,16 +98,16 @@ impl HintCodec {
         }
     }
 
-    /// Returns the index leaf of a block's first record.
+    /// Returns the source leaf of a block's first record.
     pub fn read_first_leaf(payload: &[u8]) -> Option<PageNumber> {
         read_u32(payload, 0)
     }
 
-    /// Returns the hints in one block that belong to `index_leaf` and have one of `fingerprints`, which ascend.
+    /// Returns the hints in one block that belong to `source_leaf` and have one of `fingerprints`, which ascend.
     pub fn find_hints(
         self,
         mut payload: &[u8],
-        index_leaf: PageNumber,
+        source_leaf: PageNumber,
         fingerprints: &[Fingerprint],
     ) -> Vec<Hint> {
         let take_u16 =
@@ -118,7 +118,7 @@ impl HintCodec {
             Some((leaf, payload.split_off(..length)?))
         });
         let (_, mut record) = records
-            .find(|(leaf, _)| *leaf == index_leaf)
+            .find(|(leaf, _)| *leaf == source_leaf)
             .unwrap_or_default();
         let entries = std::iter::from_fn(|| {
             let field = take_u16(&mut record)?;
@@ -138,7 +138,7 @@ impl HintCodec {
             .filter(|(fingerprint, _)| fingerprints.binary_search(fingerprint).is_ok())
             .map(|(fingerprint, leaves)| Hint {
                 fingerprint,
-                table_leaves: leaves
+                leaves: leaves
                     .chunks(self.page_number_bytes)
                     .map(parse_leaf)
                     .collect(),
@@ -156,7 +156,7 @@ mod tests {
         let (codec, mut payloads) = (HintCodec::new(100_000), Vec::new());
         let create_hint = |key: u16| Hint {
             fingerprint: Fingerprint(key),
-            table_leaves: Vec::from_iter((0..=u32::from(key % 3)).map(|index| 99_000 + index)),
+            leaves: Vec::from_iter((0..=u32::from(key % 3)).map(|index| 99_000 + index)),
         };
         let hints = Vec::from_iter((0..700).map(create_hint));
         let fingerprints = Vec::from_iter((0..700).map(Fingerprint));

@@ -217,6 +217,11 @@ impl Layout {
         layout
     }
 
+    /// Returns the root and height of a tree, unless it is one page.
+    pub(crate) fn find_tree(&self, root: PageNumber) -> Option<(PageNumber, usize)> {
+        self.trees.iter().copied().find(|(other, _)| *other == root)
+    }
+
     fn add_tree(
         &mut self,
         reader: &TreeReader,

@@ -105,9 +105,11 @@ impl Database {
                 return;
             }
             let misses = self.run_ahead.run_pass(workload).await;
-            self.warm_connection();
             let is_bounded = misses.scan.is_none() && !misses.is_over_miss_budget;
             let has_misses = !misses.list_missed_pages().is_empty();
+            if has_misses {
+                self.warm_connection();
+            }
             let round = self.run_ahead.fetch_round(Some(workload), misses);
             if !(is_bounded && has_misses && round.await) {
                 return;

@@ -1,4 +1,4 @@
-//! Predicts the rows behind a missing index leaf from the snapshot's lookup hints.
+//! Predicts the leaves that follow a missing one, from the snapshot's lookup hints.
 //!
 //! SQLite does not reveal the key that it seeks. The candidates are a statement's arguments and
 //! literals, and in a join the values that earlier pages hold within the leaf's range of keys.
@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pagefill_format::{PageNumber, hint::Fingerprint};
-use pagefill_hrana::{Access, Session, Stmt, StreamRequest, StreamResponse, StreamResult, Value};
+use pagefill_hrana::{
+    Access, Intent, Session, Stmt, StreamRequest, StreamResponse, StreamResult, Value,
+};
 use pagefill_volume::Volume;
 
 use crate::{run_ahead::Workload, trace::PredictedMisses};
@@ -17,13 +19,14 @@ const MAX_VALUE_COUNT: usize = 64;
 const MAX_KEY_BYTES: usize = 512;
 const MAX_SQL_BYTES: usize = 16 << 10;
 
-/// An index leaf that a pass of run-ahead missed.
-pub(crate) struct IndexMiss {
+/// A leaf that a pass of run-ahead missed: that of an index, or in a write that of a table too.
+pub(crate) struct LeafMiss {
     pub root: PageNumber,
     pub leaf: PageNumber,
     /// The rows of a key may continue in these, and balancing may have moved them there.
     pub siblings: Vec<PageNumber>,
-    pub join_keys: Vec<JoinKey>,
+    /// `None` in a table with rowids.
+    pub join_keys: Option<Vec<JoinKey>>,
 }
 
 /// A value of an earlier page that lies within the range of a missed index leaf.
@@ -142,59 +145,100 @@ fn list_searched_indexes(session: &mut Session, sql: &str, stmt: &Stmt) -> Vec<(
     loops.enumerate().filter_map(parse_loop).collect()
 }
 
-/// Adds to `misses` the pages that the hints name for its missed index leaves.
+/// Returns the name of the tree at `root`, and whether it is an index.
+fn find_tree_name(session: &mut Session, root: PageNumber) -> (String, bool) {
+    let sql =
+        "SELECT substr(type, 1, 1) || name FROM main.sqlite_schema WHERE rootpage = ? LIMIT 1";
+    let root = Value::Integer { value: root.into() };
+    let text = query_texts(session, Stmt::new(sql, vec![root])).concat();
+    (text.chars().skip(1).collect(), text.starts_with('i'))
+}
+
+/// Returns the siblings of an index leaf that hold a key of the statement, and the table leaves of those keys.
+fn find_rows(
+    volume: &Volume,
+    miss: &LeafMiss,
+    fingerprints: &[Fingerprint],
+    is_inner: bool,
+) -> (Vec<PageNumber>, BTreeSet<PageNumber>) {
+    let is_read =
+        |key: &&JoinKey| is_inner && key.index_key.is_none_or(|key| fingerprints.contains(&key));
+    let join_keys = miss.join_keys.iter().flatten().filter(is_read);
+    let mut fingerprints = fingerprints.to_vec();
+    fingerprints.extend(join_keys.map(|key| key.fingerprint));
+    fingerprints.sort_unstable();
+    let (mut siblings, mut table_leaves) = (Vec::new(), BTreeSet::new());
+    for &leaf in [miss.leaf].iter().chain(&miss.siblings) {
+        let hinted_leaves = volume.find_hinted_leaves(leaf, &fingerprints);
+        siblings.extend((leaf != miss.leaf && !hinted_leaves.is_empty()).then_some(leaf));
+        table_leaves.extend(hinted_leaves);
+    }
+    (siblings, table_leaves)
+}
+
+/// Adds to `misses` the pages that the hints name for its missed leaves.
 pub(crate) fn add_hinted_pages(
     volume: &Volume,
     session: &mut Session,
     workload: &Workload,
     misses: &mut PredictedMisses,
 ) {
-    let index_misses = std::mem::take(&mut misses.index_misses);
-    if index_misses.is_empty() {
+    let leaf_misses = std::mem::take(&mut misses.leaf_misses);
+    if leaf_misses.is_empty() {
         return;
     }
     let mut names = BTreeMap::new();
+    for miss in leaf_misses.iter().filter(|miss| miss.join_keys.is_some()) {
+        (names.entry(miss.root)).or_insert_with(|| find_tree_name(session, miss.root));
+    }
+    let find_index_name =
+        |miss: &LeafMiss| Some(&names.get(&miss.root).filter(|(_, is_index)| *is_index)?.0);
+    let (index_misses, table_misses): (Vec<_>, Vec<_>) =
+        (leaf_misses.iter()).partition(|miss| find_index_name(miss).is_some());
     for (sql, stmt) in list_statements(workload) {
-        let searched_indexes = list_searched_indexes(session, &sql, stmt);
-        if searched_indexes.is_empty() {
-            continue;
-        }
-        let fingerprints = list_fingerprints(&sql, stmt);
+        let mut fingerprints = list_fingerprints(&sql, stmt);
+        fingerprints.sort_unstable();
+        let is_keyword = |word: &str| {
+            ["UPDATE", "DELETE"]
+                .iter()
+                .any(|other| word.eq_ignore_ascii_case(other))
+        };
+        let changes_rows = workload.intent != Intent::ReadOnly && iter_words(&sql).any(is_keyword);
+        let mut written_leaves = BTreeSet::new();
+        let searched_indexes = match index_misses.is_empty() {
+            true => Vec::new(),
+            false => list_searched_indexes(session, &sql, stmt),
+        };
         let max_leaf_count =
             estimate_limit(&sql, stmt).map_or(usize::MAX, |limit| limit.saturating_mul(2));
         for miss in &index_misses {
-            let name = names.entry(miss.root).or_insert_with(|| {
-                let root = Value::Integer {
-                    value: miss.root.into(),
-                };
-                let sql = "SELECT name FROM main.sqlite_schema WHERE rootpage = ? LIMIT 1";
-                query_texts(session, Stmt::new(sql, vec![root])).concat()
-            });
-            let Some((_, is_inner)) = searched_indexes.iter().find(|(other, _)| other == name)
+            let mut searches = searched_indexes.iter();
+            let Some((_, is_inner)) =
+                searches.find(|(name, _)| Some(name) == find_index_name(miss))
             else {
                 continue;
             };
-            let is_read = |key: &&JoinKey| {
-                *is_inner && key.index_key.is_none_or(|key| fingerprints.contains(&key))
-            };
-            let join_keys = miss
-                .join_keys
-                .iter()
-                .filter(is_read)
-                .map(|key| key.fingerprint);
-            let mut fingerprints = Vec::from_iter(fingerprints.iter().copied().chain(join_keys));
-            fingerprints.sort_unstable();
-            let (mut index_leaves, mut table_leaves) = (Vec::new(), BTreeSet::new());
-            for leaf in [miss.leaf].into_iter().chain(miss.siblings.iter().copied()) {
-                let hinted_leaves = volume.find_hinted_leaves(leaf, &fingerprints);
-                index_leaves
-                    .extend((leaf != miss.leaf && !hinted_leaves.is_empty()).then_some(leaf));
-                table_leaves.extend(hinted_leaves);
-            }
+            let (siblings, table_leaves) = find_rows(volume, miss, &fingerprints, *is_inner);
             if (1..=max_leaf_count).contains(&table_leaves.len()) {
-                misses.siblings.insert(miss.leaf, index_leaves);
-                misses.hinted_pages.extend(table_leaves);
+                misses.siblings.insert(miss.leaf, siblings);
+                misses.hinted_pages.extend(&table_leaves);
+                for leaf in table_leaves.into_iter().filter(|_| changes_rows) {
+                    written_leaves.extend(
+                        volume
+                            .find_siblings(leaf)
+                            .into_iter()
+                            .flatten()
+                            .chain([leaf]),
+                    );
+                }
             }
+        }
+        misses.hinted_pages.extend(&written_leaves);
+        for miss in table_misses.iter().filter(|_| changes_rows) {
+            written_leaves.extend([miss.leaf].iter().chain(&miss.siblings));
+        }
+        for leaf in written_leaves {
+            (misses.hinted_pages).extend(volume.find_hinted_leaves(leaf, &fingerprints));
         }
     }
 }

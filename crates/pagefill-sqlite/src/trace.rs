@@ -10,7 +10,7 @@ use crate::{
     FileError,
     chain::ChainTracker,
     index_search::IndexSearchDetector,
-    lookup_hint::IndexMiss,
+    lookup_hint::LeafMiss,
     placeholder::{write_index_placeholder, write_overflow_placeholder, write_tree_placeholder},
     tree_tracker::{Location, TreeTracker},
 };
@@ -22,7 +22,7 @@ const SUBTREE_SCAN_COST: usize = 24;
 const SUBTREE_BUDGET_COST: usize = 3;
 /// Each edge may cause the read of a part.
 const MAX_EDGE_COUNT: usize = 64;
-const MAX_INDEX_MISS_COUNT: usize = 64;
+const MAX_LEAF_MISS_COUNT: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
@@ -77,8 +77,8 @@ pub(crate) struct PredictedMisses {
     /// Overflow and freelist pages, each with how to fetch it.
     pub other_pages: BTreeMap<PageNumber, FetchOptions>,
     /// Empty unless the volume has lookup hints.
-    pub index_misses: Vec<IndexMiss>,
-    /// Table leaves that the request probably needs after its index leaves.
+    pub leaf_misses: Vec<LeafMiss>,
+    /// Leaves that the request probably needs after the missed ones.
     pub hinted_pages: BTreeSet<PageNumber>,
     /// The steps to missing pages, and from outlines.
     pub edges: Vec<Edge>,
@@ -304,24 +304,31 @@ impl Trace {
                     .parent
                     .parse()
                     .is_some_and(|parent| !parent.is_table());
-                if (self.is_write || is_index) && !is_subtree && !is_anchor {
+                let is_sibling = |page| {
+                    self.misses
+                        .siblings
+                        .get(page)
+                        .is_some_and(|pages: &Vec<_>| pages.contains(&page_number))
+                };
+                let is_sibling = location.list_siblings().iter().any(is_sibling);
+                if (self.is_write || is_index) && !is_subtree && !is_anchor && !is_sibling {
                     // A write may split or merge this leaf, and an index range may run past it.
                     // The siblings are stored beside it, so they seldom take a further request.
                     self.misses
                         .siblings
                         .insert(page_number, location.list_siblings());
                 }
-                let index_misses = &mut self.misses.index_misses;
-                if is_index
+                let leaf_misses = &mut self.misses.leaf_misses;
+                if (is_index || self.is_write)
                     && !is_subtree
-                    && index_misses.len() < MAX_INDEX_MISS_COUNT
+                    && leaf_misses.len() < MAX_LEAF_MISS_COUNT
                     && volume.has_lookup_hints()
                 {
-                    index_misses.push(IndexMiss {
+                    leaf_misses.push(LeafMiss {
                         root: location.get_root(),
                         leaf: page_number,
                         siblings: location.list_siblings(),
-                        join_keys: self.tracker.list_join_keys(&location),
+                        join_keys: is_index.then(|| self.tracker.list_join_keys(&location)),
                     });
                 }
                 write_tree_placeholder(&mut page[..self.usable_size], &location, &self.tracker)

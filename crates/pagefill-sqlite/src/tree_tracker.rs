@@ -7,7 +7,7 @@ use std::{
 
 use pagefill_format::{
     PageNumber,
-    btree::{BtreePage, Cell, iter_columns},
+    btree::{BtreePage, Cell, iter_columns, list_siblings},
     hint::Fingerprint,
 };
 
@@ -53,14 +53,8 @@ impl Location {
         })
     }
 
-    /// Returns the two pages with which SQLite balances this one: its neighbours, or the nearest two.
     pub fn list_siblings(&self) -> Vec<PageNumber> {
-        let children = &self.parent.children;
-        let start = (self.child_index.saturating_sub(1)).min(children.len().saturating_sub(3));
-        (start..children.len().min(start + 3))
-            .filter(|index| *index != self.child_index)
-            .map(|index| children[index])
-            .collect()
+        list_siblings(&self.parent.children, self.child_index)
     }
 
     pub fn get_root(&self) -> PageNumber {

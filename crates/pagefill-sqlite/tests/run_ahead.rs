@@ -415,3 +415,24 @@ async fn placeholders_neither_end_a_join_nor_cause_a_scan() {
     let (_, fetched_page_count) = fixture.execute(&[update], false).await;
     assert!(fetched_page_count < 30, "{fetched_page_count} pages");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hints_fetch_the_index_leaves_of_an_updated_row_together_with_it() {
+    // The row, its two index leaves, and with a text key the leaf of that key's index.
+    for (key_type, read_count) in [("INTEGER", 3), ("TEXT", 4)] {
+        let schema = format!(
+            "CREATE TABLE tasks (id {key_type} PRIMARY KEY, owner INTEGER, due INTEGER, body BLOB);
+            CREATE INDEX tasks_by_owner ON tasks (owner);
+            CREATE INDEX tasks_by_due ON tasks (due);
+            WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
+            INSERT INTO tasks SELECT n, n % 4000, n * 7919 % 20011, randomblob(1000) FROM series;"
+        );
+        let fixture = Fixture::new(&schema).await;
+        let stmt = Stmt::new("DELETE FROM tasks WHERE id = '13457'", Vec::new());
+        assert_eq!(
+            fixture.count_prefetch_reads(stmt, read_count).await,
+            read_count,
+            "{key_type}"
+        );
+    }
+}

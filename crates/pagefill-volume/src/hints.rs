@@ -1,6 +1,10 @@
 //! The lookup hints of the base's snapshot.
 
-use pagefill_format::{PageNumber, hint::Fingerprint};
+use pagefill_format::{
+    PageNumber, PageSource,
+    btree::{BtreePage, list_siblings},
+    hint::Fingerprint,
+};
 use roaring::RoaringBitmap;
 
 use crate::Volume;
@@ -10,18 +14,30 @@ impl Volume {
         self.state.read().base.stack.layers[0].has_local_hints()
     }
 
-    /// Returns the table leaves to which the keys with `fingerprints`, which ascend, pointed from
-    /// `index_leaf` in the snapshot.
+    /// Returns the leaves that the snapshot's hints name for the keys of `leaf` with `fingerprints`, which ascend.
     pub fn find_hinted_leaves(
         &self,
-        index_leaf: PageNumber,
+        leaf: PageNumber,
         fingerprints: &[Fingerprint],
     ) -> Vec<PageNumber> {
-        let hints = self.get_base_stack().layers[0].find_hints(index_leaf, fingerprints);
-        hints
-            .into_iter()
-            .flat_map(|hint| hint.table_leaves)
-            .collect()
+        let hints = self.get_base_stack().layers[0].find_hints(leaf, fingerprints);
+        hints.into_iter().flat_map(|hint| hint.leaves).collect()
+    }
+
+    fn find_snapshot_parent(&self, leaf: PageNumber) -> Option<PageNumber> {
+        let snapshot = &self.get_base_stack().layers[0];
+        snapshot.find_subtree_root(snapshot.locate_page(leaf)?.start)
+    }
+
+    /// Returns the siblings of a leaf, if its parent in the snapshot is local and still has it.
+    pub fn find_siblings(&self, leaf: PageNumber) -> Option<Vec<PageNumber>> {
+        let parent = self.find_snapshot_parent(leaf)?;
+        let page = self.read_page(parent).ok()?;
+        let children = BtreePage::parse(parent, &page, page.len())?.list_children();
+        Some(list_siblings(
+            &children,
+            children.iter().position(|child| *child == leaf)?,
+        ))
     }
 
     /// Returns `leaves` and their parents in the snapshot, as far as they need a fetch.
@@ -29,12 +45,7 @@ impl Volume {
         &self,
         leaves: impl IntoIterator<Item = PageNumber>,
     ) -> Vec<PageNumber> {
-        let snapshot = self.get_base_stack().layers[0].clone();
-        let add_parent = |leaf| {
-            let parent = (snapshot.locate_page(leaf))
-                .and_then(|frame| snapshot.find_subtree_root(frame.start));
-            parent.into_iter().chain([leaf])
-        };
+        let add_parent = |leaf| self.find_snapshot_parent(leaf).into_iter().chain([leaf]);
         let pages = RoaringBitmap::from_iter(leaves.into_iter().flat_map(add_parent));
         let state = self.state.read();
         pages

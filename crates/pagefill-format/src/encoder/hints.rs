@@ -1,206 +1,113 @@
-//! Builds the lookup hints of a snapshot, for as many indexes as fit in a share of a standby's budget.
+//! Builds the lookup hints of a snapshot, as far as they fit in a share of a standby's budget.
+
+use std::collections::{BTreeMap, HashMap};
 
 use rayon::prelude::*;
-use roaring::RoaringBitmap;
 
-use super::LayerEncoder;
+use super::{
+    LayerEncoder,
+    index_reader::{IndexLeaf, IndexReader, TableDirectory},
+};
 use crate::{
-    PageNumber,
-    btree::{BtreePage, Cell, Column, iter_columns},
-    get_standby_budget,
-    hint::{Fingerprint, Hint, HintCodec, MAX_ROWS_PER_KEY},
+    PageNumber, get_standby_budget,
+    hint::{Hint, HintCodec, MAX_LEAVES_PER_HINT},
     layout::TreeReader,
     page_index::BLOCK_PAYLOAD_BYTES,
 };
 
 /// The hints of a small database are at most this fraction of it.
 const DATABASE_BYTES_PER_HINT_BYTE: u64 = 50;
-/// The encoder holds the hints in memory.
+/// The encoder holds the hints in memory, and about ten times the size of a table's row hints.
 const MAX_BUDGET_BYTES: u64 = 160 << 20;
-const SAMPLE_LEAF_COUNT: usize = 16;
-/// How many of an index's last columns may be the first column of its table's key.
-const MAX_KEY_COLUMN_COUNT: usize = 4;
-const MAX_KEY_BYTES: usize = 48;
+const MAX_ROW_HINT_BYTES: usize = 8 << 20;
 const LEAVES_PER_BATCH: usize = 1024;
 
-/// A rowid, or the first column of a primary key.
-type RowKey = (i64, Box<[u8]>);
-
-fn to_row_key(column: Column) -> RowKey {
-    let (integer, bytes) = column.get_sort_key();
-    (integer, bytes[..bytes.len().min(MAX_KEY_BYTES)].into())
+/// In the order in which they get the budget.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    UniqueIndex,
+    /// An index with several rows for a key, as that of a foreign key.
+    GroupingIndex,
+    Rows,
+    /// Most such indexes order their rows, and are seldom searched for one key.
+    OtherIndex,
 }
 
-fn read_row_key(page: &BtreePage, cell: Cell) -> RowKey {
-    match page.is_table() {
-        true => (cell.rowid, Box::default()),
-        false => (iter_columns(cell.local_payload).next())
-            .map(to_row_key)
-            .unwrap_or_default(),
-    }
+struct Table<'a> {
+    directory: &'a TableDirectory,
+    unique_indexes: Vec<IndexReader<'a>>,
+    other_indexes: Vec<IndexReader<'a>>,
 }
 
-/// Returns the leaves of a tree in key order, each with `read_divider` of the interior cell after it.
-fn list_leaves<T>(
-    reader: &TreeReader,
-    (root, height): (PageNumber, usize),
-    read_divider: impl Fn(&BtreePage, Cell) -> T,
-) -> Vec<(PageNumber, Option<T>)> {
-    let mut visited = RoaringBitmap::from([root]);
-    (0..height).fold(vec![(root, None)], |level, _| {
-        let mut children = Vec::new();
-        for (page_number, last_divider) in level {
-            reader.with_page(page_number, |page| {
-                let dividers = page
-                    .iter_cells()
-                    .map(|cell| Some(read_divider(&page, cell)));
-                let pairs = page
-                    .list_children()
-                    .into_iter()
-                    .zip(dividers.chain([last_divider]));
-                children.extend(pairs.filter(|(child, _)| visited.insert(*child)));
-            });
-        }
-        children
-    })
+enum Subject<'a> {
+    Index(&'a IndexReader<'a>),
+    Rows(&'a Table<'a>),
 }
 
-/// Finds the leaf of a row by the dividers of its table.
-struct TableDirectory {
-    leaves: Vec<(PageNumber, Option<RowKey>)>,
-    is_descending: bool,
+/// Where the hints of one leaf come from.
+enum HintSource<'a> {
+    Index(&'a IndexReader<'a>, &'a IndexLeaf),
+    Rows(Vec<Hint>),
 }
 
-impl TableDirectory {
-    fn new(reader: &TreeReader, tree: (PageNumber, usize)) -> Self {
-        let leaves = list_leaves(reader, tree, read_row_key);
-        Self {
-            is_descending: matches!(&leaves[..], [first, .., last, _] if first.1 > last.1),
-            leaves,
-        }
-    }
-
-    fn find_leaf(&self, key: &RowKey) -> Option<PageNumber> {
-        let precedes = |divider: &RowKey| divider != key && (divider < key) != self.is_descending;
-        let index =
-            (self.leaves).partition_point(|(_, divider)| divider.as_ref().is_some_and(precedes));
-        self.leaves.get(index).map(|(leaf, _)| *leaf)
-    }
-}
-
-/// A leaf of an index, and the record of the interior cell after it.
-type IndexLeaf = (PageNumber, Option<Vec<u8>>);
-
-struct IndexReader<'a> {
-    reader: &'a TreeReader<'a>,
-    table: &'a TableDirectory,
-    /// The position of the table's key in an entry, counted from its end.
-    key_position: usize,
-}
-
-impl IndexReader<'_> {
-    /// Calls `read` with the columns of each entry of `leaf`.
-    fn with_entries<T: Default>(
-        &self,
-        leaf: &IndexLeaf,
-        read: impl FnOnce(&[Vec<Column>]) -> T,
-    ) -> T {
-        let read_page = |page: BtreePage| {
-            let records = page.iter_cells().map(|cell| cell.local_payload);
-            let records = records.chain(leaf.1.as_deref());
-            read(&Vec::from_iter(
-                records.map(|record| iter_columns(record).collect()),
-            ))
-        };
-        self.reader.with_page(leaf.0, read_page).unwrap_or_default()
-    }
-
-    fn find_row(&self, entry: &[Column]) -> Option<(RowKey, PageNumber)> {
-        let key = to_row_key(*entry.iter().nth_back(self.key_position)?);
-        self.table.find_leaf(&key).map(|leaf| (key, leaf))
-    }
-
-    /// Returns whether the first entry of `leaf` leads to its row. It does not under an unknown
-    /// collation, or with the wrong `key_position`.
-    fn locates_rows(&self, leaf: &IndexLeaf) -> bool {
-        let row = self.with_entries(leaf, |entries| self.find_row(entries.first()?));
-        row.is_some_and(|(key, table_leaf)| {
-            let has_row = |page: BtreePage| {
-                page.iter_cells()
-                    .any(|cell| read_row_key(&page, cell) == key)
+impl Table<'_> {
+    /// Returns what the table can have hints for, each with its rank and estimated bytes.
+    fn list_candidates(&self, codec: HintCodec) -> Vec<(Rank, usize, Subject<'_>)> {
+        let unique_indexes = self.unique_indexes.iter().map(|index| (index, true));
+        let indexes = unique_indexes.chain(self.other_indexes.iter().map(|index| (index, false)));
+        let mut candidates = Vec::from_iter(indexes.map(|(index, is_unique)| {
+            let key_count = index.estimate_sum(|leaf| index.list_hints(leaf).len());
+            let rank = match is_unique {
+                true => Rank::UniqueIndex,
+                false if 3 * key_count <= 2 * index.estimate_row_count() => Rank::GroupingIndex,
+                false => Rank::OtherIndex,
             };
-            self.reader.with_page(table_leaf, has_row) == Some(true)
-        })
+            let measure_hint = |hint: Hint| codec.measure_hint(hint.leaves.len());
+            let byte_count = index
+                .estimate_sum(|leaf| index.list_hints(leaf).into_iter().map(measure_hint).sum());
+            (rank, byte_count, Subject::Index(index))
+        }));
+        let row_count = self
+            .other_indexes
+            .iter()
+            .map(IndexReader::estimate_row_count)
+            .max();
+        let row_bytes = row_count.map(|count| count * codec.measure_hint(self.other_indexes.len()));
+        let row_bytes = row_bytes.filter(|byte_count| *byte_count <= MAX_ROW_HINT_BYTES);
+        candidates
+            .extend(row_bytes.map(|byte_count| (Rank::Rows, byte_count, Subject::Rows(self))));
+        candidates
     }
 
-    /// Groups `entries` by one column, and those of a group that is too large by the next.
-    fn add_hints(&self, entries: &[Vec<Column>], column_index: usize, hints: &mut Vec<Hint>) {
-        for group in
-            entries.chunk_by(|left, right| left.get(column_index) == right.get(column_index))
+    /// Returns, by table leaf, the index leaves that a write of each row may change. A unique key
+    /// seldom changes, so its index is left out.
+    fn list_row_hints(&self) -> BTreeMap<PageNumber, Vec<Hint>> {
+        let key_index = self
+            .unique_indexes
+            .first()
+            .filter(|_| !self.directory.is_key_visible);
+        let key_rows = key_index.into_iter().flat_map(IndexReader::list_rows);
+        let keys: HashMap<_, _> = key_rows
+            .map(|row| ((row.table_leaf, row.row_key), row.index_key))
+            .collect();
+        let mut entries = Vec::new();
+        for row in self.other_indexes.iter().flat_map(IndexReader::list_rows) {
+            let key = keys.get(&(row.table_leaf, row.row_key));
+            entries.push((row.table_leaf, *key.unwrap_or(&row.row_key), row.index_leaf));
+        }
+        entries.sort_unstable();
+        entries.dedup();
+        let mut hints = BTreeMap::<_, Vec<_>>::new();
+        let rows = entries.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1));
+        // More leaves than indexes belong to several rows that share the first column of their key.
+        for row in rows.filter(|row| row.len() <= self.other_indexes.len().min(MAX_LEAVES_PER_HINT))
         {
-            if column_index + 1 >= group[0].len() {
-                continue;
-            }
-            if group.len() > MAX_ROWS_PER_KEY {
-                self.add_hints(group, column_index + 1, hints);
-                continue;
-            }
-            let rows = group.iter().filter_map(|entry| self.find_row(entry));
-            let mut table_leaves = Vec::from_iter(rows.map(|(_, leaf)| leaf));
-            table_leaves.sort_unstable();
-            table_leaves.dedup();
-            hints.push(Hint {
-                fingerprint: Fingerprint::from_column(group[0][column_index]),
-                table_leaves,
+            hints.entry(row[0].0).or_default().push(Hint {
+                fingerprint: row[0].1,
+                leaves: row.iter().map(|(.., index_leaf)| *index_leaf).collect(),
             });
         }
-    }
-
-    fn list_hints(&self, leaf: &IndexLeaf) -> Vec<Hint> {
-        let mut hints = Vec::new();
-        self.with_entries(leaf, |entries| self.add_hints(entries, 0, &mut hints));
         hints
-    }
-}
-
-struct Candidate<'a> {
-    index: IndexReader<'a>,
-    leaves: Vec<IndexLeaf>,
-    is_unique: bool,
-    estimated_bytes: u64,
-}
-
-impl<'a> Candidate<'a> {
-    /// Returns `None` if a sample of the index does not lead to its rows.
-    fn new(
-        reader: &'a TreeReader,
-        table: &'a TableDirectory,
-        tree: (PageNumber, usize),
-        is_unique: bool,
-        codec: HintCodec,
-    ) -> Option<Self> {
-        let leaves = list_leaves(reader, tree, |_, cell| cell.local_payload.to_vec());
-        let sample = Vec::from_iter(leaves.iter().step_by(leaves.len() / SAMPLE_LEAF_COUNT + 1));
-        let create_reader = |key_position| IndexReader {
-            reader,
-            table,
-            key_position,
-        };
-        let index = (0..MAX_KEY_COLUMN_COUNT).map(create_reader).find(|index| {
-            2 * sample
-                .iter()
-                .filter(|leaf| index.locates_rows(leaf))
-                .count()
-                > sample.len()
-        })?;
-        let hints = sample.iter().flat_map(|leaf| index.list_hints(leaf));
-        let sample_bytes: usize = hints.map(|hint| codec.measure_hint(&hint)).sum();
-        Some(Self {
-            estimated_bytes: (sample_bytes * leaves.len() / sample.len()) as u64,
-            index,
-            leaves,
-            is_unique,
-        })
     }
 }
 
@@ -218,53 +125,77 @@ impl LayerEncoder {
             .min(MAX_BUDGET_BYTES)
     }
 
-    /// Returns the payloads of the hint blocks. Unique indexes have priority, and then small ones.
+    /// Returns the trees of the indexes of `table_name` that are unique or not, as `is_unique` says.
+    fn list_index_trees(&self, table_name: &[u8], is_unique: bool) -> Vec<(PageNumber, usize)> {
+        let entries = self
+            .layout
+            .schema_entries
+            .iter()
+            .filter(|entry| entry.is_index);
+        let entries =
+            entries.filter(|entry| entry.table_name == table_name && entry.is_unique == is_unique);
+        entries
+            .filter_map(|entry| self.layout.find_tree(entry.root))
+            .collect()
+    }
+
+    /// Returns the payloads of the hint blocks.
     pub(super) fn build_hints(&self) -> Vec<u8> {
-        let page_count = self.descriptor.database_page_count;
-        let (codec, mut budget_bytes) = (HintCodec::new(page_count), self.get_hint_budget());
+        let codec = HintCodec::new(self.descriptor.database_page_count);
         let reader = TreeReader {
             source: &*self.source,
             usable_size: self.layout.usable_size,
         };
-        // A tree of one page is in the trailer.
-        let trees = self.layout.schema_entries.iter().filter_map(|entry| {
-            let tree = self
-                .layout
-                .trees
-                .iter()
-                .find(|(root, _)| *root == entry.root)?;
-            Some((entry, *tree))
-        });
-        let (indexes, mut tables): (Vec<_>, Vec<_>) = trees.partition(|(entry, _)| entry.is_index);
-        tables.retain(|(table, _)| {
-            indexes
-                .iter()
-                .any(|(index, _)| index.table_name == table.name)
-        });
-        let tables = Vec::from_iter(
-            (tables.iter()).map(|(entry, tree)| (&entry.name, TableDirectory::new(&reader, *tree))),
-        );
-        let mut candidates = Vec::from_iter(indexes.iter().filter_map(|(entry, tree)| {
-            let (_, table) = tables.iter().find(|(name, _)| **name == entry.table_name)?;
-            Candidate::new(&reader, table, *tree, entry.is_unique, codec)
+        let entries = self
+            .layout
+            .schema_entries
+            .iter()
+            .filter(|entry| !entry.is_index);
+        let directories = Vec::from_iter(entries.filter_map(|entry| {
+            let tree = self.layout.find_tree(entry.root)?;
+            let indexes =
+                [true, false].map(|is_unique| self.list_index_trees(&entry.name, is_unique));
+            (indexes != [[], []]).then(|| (TableDirectory::new(&reader, tree), indexes))
         }));
-        candidates.sort_by_key(|candidate| (!candidate.is_unique, candidate.estimated_bytes));
-        let mut leaves = Vec::new();
-        for candidate in &candidates {
-            if let Some(remainder) = budget_bytes.checked_sub(candidate.estimated_bytes) {
-                budget_bytes = remainder;
-                leaves.extend(candidate.leaves.iter().map(|leaf| (leaf, &candidate.index)));
+        let tables = Vec::from_iter(directories.iter().map(|(directory, indexes)| {
+            let open_index = |tree: &_| IndexReader::new(&reader, directory, *tree);
+            let [unique_indexes, other_indexes] =
+                (indexes.each_ref()).map(|trees| trees.iter().filter_map(open_index).collect());
+            Table {
+                directory,
+                unique_indexes,
+                other_indexes,
+            }
+        }));
+        let mut candidates =
+            Vec::from_iter(tables.iter().flat_map(|table| table.list_candidates(codec)));
+        candidates.sort_by_key(|(rank, byte_count, _)| (*rank, *byte_count));
+
+        let (mut budget_bytes, mut sources) = (self.get_hint_budget() as usize, BTreeMap::new());
+        for (_, byte_count, subject) in candidates {
+            let Some(remainder) = budget_bytes.checked_sub(byte_count) else {
+                continue;
+            };
+            budget_bytes = remainder;
+            match subject {
+                Subject::Index(index) => sources.extend(
+                    (index.leaves.iter()).map(|leaf| (leaf.0, HintSource::Index(index, leaf))),
+                ),
+                Subject::Rows(table) => sources.extend(
+                    (table.list_row_hints().into_iter())
+                        .map(|(leaf, hints)| (leaf, HintSource::Rows(hints))),
+                ),
             }
         }
-        leaves.sort_by_key(|(leaf, _)| leaf.0);
         let mut payloads = Vec::new();
-        for batch in leaves.chunks(LEAVES_PER_BATCH) {
-            let hints: Vec<_> = batch
-                .par_iter()
-                .map(|(leaf, index)| index.list_hints(leaf))
-                .collect();
+        for batch in Vec::from_iter(sources).chunks(LEAVES_PER_BATCH) {
+            let list_hints = |(_, source): &(_, HintSource)| match source {
+                HintSource::Index(index, leaf) => index.list_hints(leaf),
+                HintSource::Rows(hints) => hints.clone(),
+            };
+            let hints: Vec<_> = batch.par_iter().map(list_hints).collect();
             for ((leaf, _), hints) in batch.iter().zip(hints) {
-                codec.encode_hints(leaf.0, &hints, &mut payloads);
+                codec.encode_hints(*leaf, &hints, &mut payloads);
             }
         }
         payloads.resize(payloads.len().next_multiple_of(BLOCK_PAYLOAD_BYTES), 0);

@@ -1,6 +1,7 @@
 //! Turns pages into the byte stream of a layer, in bounded memory.
 
 mod hints;
+mod index_reader;
 mod trailer;
 
 use std::{

@@ -32,8 +32,8 @@ impl Layer {
         (self.download_section(&self.hints, directory, read_limit, priority)).await
     }
 
-    /// Returns the hints of `index_leaf` that have one of `fingerprints`, which ascend.
-    pub fn find_hints(&self, index_leaf: PageNumber, fingerprints: &[Fingerprint]) -> Vec<Hint> {
+    /// Returns the hints of `source_leaf` that have one of `fingerprints`, which ascend.
+    pub fn find_hints(&self, source_leaf: PageNumber, fingerprints: &[Fingerprint]) -> Vec<Hint> {
         let read_block = |block_index| {
             let block = self.hints.read_local_block(self.get_id(), block_index)?;
             let payload = block.slice(..block.len().min(BLOCK_PAYLOAD_BYTES));
@@ -45,15 +45,15 @@ impl Layer {
         while start + 1 < end {
             let middle = start.midpoint(end);
             match read_block(middle) {
-                Some((first_leaf, _)) if first_leaf < index_leaf => start = middle,
+                Some((first_leaf, _)) if first_leaf < source_leaf => start = middle,
                 _ => end = middle,
             }
         }
         let codec = HintCodec::new(self.descriptor.database_page_count);
         (start..block_count)
             .map_while(read_block)
-            .take_while(|(first_leaf, _)| *first_leaf <= index_leaf)
-            .flat_map(|(_, payload)| codec.find_hints(&payload, index_leaf, fingerprints))
+            .take_while(|(first_leaf, _)| *first_leaf <= source_leaf)
+            .flat_map(|(_, payload)| codec.find_hints(&payload, source_leaf, fingerprints))
             .collect()
     }
 }
