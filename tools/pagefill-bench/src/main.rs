@@ -1,7 +1,7 @@
 //! The command line of the benchmarks.
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Parser, Subcommand};
@@ -61,7 +61,11 @@ enum Command {
     },
 }
 
-async fn run_command(command: Command, options: &Options) -> Result<Report> {
+async fn run_command(
+    command: Command,
+    options: &Options,
+    scratch_directory: &Path,
+) -> Result<Report> {
     let mut report = Report::default();
     match command {
         Command::Failover(arguments) => return failover::run(options, &arguments).await,
@@ -74,7 +78,9 @@ async fn run_command(command: Command, options: &Options) -> Result<Report> {
         Command::Commit(arguments) => return commit::run(options, &arguments).await,
         Command::Memory(arguments) => return footprint::measure_memory(options, &arguments).await,
         Command::Idle(arguments) => return footprint::measure_idle(options, &arguments).await,
-        Command::Campaign(arguments) => return campaign::run(options, &arguments).await,
+        Command::Campaign(arguments) => {
+            return campaign::run(options, &arguments, scratch_directory).await;
+        }
         Command::Generate => {
             ensure!(!options.templates.is_empty(), "--templates is required");
             for &spec in &options.templates {
@@ -110,10 +116,14 @@ async fn run_command(command: Command, options: &Options) -> Result<Report> {
 }
 
 /// Cancels the command on a signal or a nearly full disk, which ends its child processes.
-async fn run_guarded(command: Command, options: &Options) -> Result<Report> {
+async fn run_guarded(
+    command: Command,
+    options: &Options,
+    scratch_directory: &Path,
+) -> Result<Report> {
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
-        report = run_command(command, options) => report,
+        report = run_command(command, options, scratch_directory) => report,
         Err(error) = options.guard_free_space() => Err(error),
         _ = tokio::signal::ctrl_c() => bail!("interrupted by SIGINT"),
         _ = terminate.recv() => bail!("interrupted by SIGTERM"),
@@ -138,8 +148,11 @@ fn main() -> Result<()> {
     // Growing the descriptor table later would stall the client's connections for 20 to 40 ms.
     drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), 16_383));
 
+    // It outlives the report, because deleting sparse files can take minutes.
+    std::fs::create_dir_all(&options.work_directory)?;
+    let scratch_directory = tempfile::tempdir_in(&options.work_directory)?;
     let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(run_guarded(command, &options));
+    let result = runtime.block_on(run_guarded(command, &options, scratch_directory.path()));
     // An interrupted generation must not delay the exit.
     runtime.shutdown_background();
     let mut report = result?;

@@ -231,7 +231,8 @@ impl Host<'_> {
                 let restarted = start_servers(start_count + 1).await?;
                 *processes.lock() = restarted;
                 for server in &servers {
-                    tokio::fs::remove_dir_all(self.get_data_directory(server, start_count)).await?;
+                    let directory = self.get_data_directory(server, start_count);
+                    tokio::spawn(tokio::fs::remove_dir_all(directory));
                 }
                 Ok(report)
             } else if arguments.losses.iter().any(is_down) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use pagefill_testkit::{StoreStats, TenantStatus};
+use serde::Deserialize;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -23,6 +24,17 @@ const SECOND: Duration = Duration::from_secs(1);
 const HYDRATION_POLL_INTERVAL: Duration = Duration::from_secs(4);
 /// The tenants' final state is read this long before the rack returns.
 const FINAL_STATE_LEAD: Duration = Duration::from_secs(3);
+
+#[derive(Deserialize)]
+struct NodeStatus {
+    recent_failovers: Vec<Failover>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Failover {
+    previous_owner: String,
+    unix_ms: u64,
+}
 
 struct LostTenant {
     kind: FirstRequest,
@@ -366,12 +378,28 @@ impl Measurement<'_> {
         Ok(report)
     }
 
-    /// Times the hydration of the lost tenants and counts the others that moved. It then pauses
+    /// Counts the takeovers since the start of this measurement from servers that did not fail.
+    async fn count_false_failovers(&self, survivors: &Servers) -> Result<usize> {
+        let nodes: Vec<NodeStatus> =
+            serde_json::from_value(survivors.select_admin().list_nodes().await?)?;
+        let start =
+            Duration::from_secs(self.client.arguments.start_at) + self.loss.start - LEAD_TIME;
+        let failing = self.list_failing_node_ids();
+        let failovers = nodes.iter().flat_map(|node| &node.recent_failovers);
+        let false_failovers = failovers.filter(|failover| {
+            Duration::from_millis(failover.unix_ms) >= start
+                && !failing.contains(failover.previous_owner.as_str())
+        });
+        Ok(false_failovers
+            .inspect(|failover| tracing::info!(?failover, "false failover"))
+            .count())
+    }
+
+    /// Times the hydration of the lost tenants and counts false failovers. It then pauses
     /// the remaining fills, so that the next loss starts from idle links.
     async fn observe_recovery(&self, lost_tenants: &[LostTenant]) -> Result<Report> {
         let mut report = Report::default();
         let survivors = self.select_survivors();
-        let failing = self.list_failing_node_ids();
         let mut incomplete: Vec<_> = lost_tenants
             .iter()
             .map(|lost| lost.request.tenant.clone())
@@ -408,26 +436,9 @@ impl Measurement<'_> {
             incomplete.len(),
         );
         sleep_until(final_time).await;
-        let final_statuses = survivors.list_statuses().await?;
-        for (tenant, before) in self.list_tenants() {
-            let owner = final_statuses
-                .get(&tenant.name)
-                .and_then(|status| status.owner.as_ref());
-            if !is_among(before.owner.as_deref(), &failing) && owner != before.owner.as_ref() {
-                tracing::info!(
-                    tenant = tenant.name,
-                    before.owner,
-                    owner,
-                    "a surviving owner changed"
-                );
-                report.add_count(
-                    &format!(
-                        "loss {:02}: other tenants whose owner changed",
-                        self.loss.number
-                    ),
-                    1,
-                );
-            }
+        if self.client.index == 0 {
+            let name = format!("loss {:02}: false failovers", self.loss.number);
+            report.add_count(&name, self.count_false_failovers(&survivors).await?);
         }
         let mut losses = self.client.arguments.losses.iter();
         if losses.any(|loss| loss.start >= self.loss.end) {

@@ -10,7 +10,7 @@ mod loss;
 mod timetable;
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -146,7 +146,12 @@ impl Arguments {
     }
 }
 
-pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
+/// Runs this host's roles, with their files in the empty `data_directory`.
+pub async fn run(
+    options: &Options,
+    arguments: &Arguments,
+    data_directory: &Path,
+) -> Result<Report> {
     ensure!(
         (2..=arguments.server_hosts.len()).contains(&arguments.racks),
         "--racks {} must be from 2 to the number of --server-hosts",
@@ -156,11 +161,9 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
     timetable::assign_racks(&mut arguments.losses, arguments.racks)?;
     (arguments.traffic.hot_keys).get_or_insert(DEFAULT_HOT_KEY_COUNT);
     let mut options = options.clone();
-    std::fs::create_dir_all(&options.work_directory)?;
-    let directory = tempfile::tempdir_in(&options.work_directory)?;
     let log_directory = (arguments.log_directory.clone()).unwrap_or(options.work_directory);
     std::fs::create_dir_all(&log_directory)?;
-    options.work_directory = directory.path().to_owned();
+    options.work_directory = data_directory.to_owned();
     let (options, arguments) = (&options, &arguments);
 
     let find_index = |hosts: &[String]| hosts.iter().position(|host| *host == arguments.host);
