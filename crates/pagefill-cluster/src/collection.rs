@@ -4,8 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagefill_format::TenantName;
-use pagefill_storage::{StorageError, TenantBucket, list_deleted_tenants, sweep_deleted_tenant};
-use tokio::time::timeout;
+use pagefill_storage::{
+    StorageError, TenantBucket, collect_closed_tenant, list_deleted_tenants,
+    list_registered_tenants, sweep_deleted_tenant,
+};
+use tokio::time::{sleep, timeout};
 
 use crate::{Node, owner::Owner, placement::rank_members, replica::Replica};
 
@@ -67,16 +70,41 @@ impl Node {
         }
     }
 
+    /// Returns those of `tenants` for which this server ranks first.
+    fn select_own_tenants(
+        &self,
+        tenants: Result<Vec<TenantName>, StorageError>,
+    ) -> Vec<TenantName> {
+        let mut tenants = tenants
+            .inspect_err(|error| tracing::warn!(%error, "cannot list the tenants to sweep"))
+            .unwrap_or_default();
+        let members = self.get_members();
+        tenants.retain(|tenant| rank_members(&members, tenant)[0] == &self.identity);
+        tenants
+    }
+
+    /// Collects for the tenants that no server has opened, such as the source of many forks.
+    pub(crate) async fn run_closed_tenant_collection(self: Arc<Self>) {
+        loop {
+            // Every server lists every tenant, so a short retention does not shorten this interval.
+            sleep(MAX_COLLECTION_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+            for tenant in self.select_own_tenants(list_registered_tenants(&self.store).await) {
+                let owner = (self.get_route(&tenant)).and_then(|route| route.get_owner().cloned());
+                if owner.is_none_or(|owner| !self.get_members().contains(&owner))
+                    && let Err(error) =
+                        collect_closed_tenant(&TenantBucket::new(&self.store, &tenant)).await
+                {
+                    report_failure(&tenant, &error);
+                }
+            }
+        }
+    }
+
     /// Finishes deletions whose server died, whose retention has ended or whose layers a fork was using.
     pub(crate) async fn run_sweeps(self: Arc<Self>) {
         loop {
             self.wait_for_collection(MAX_SWEEP_INTERVAL).await;
-            let mut tenants = list_deleted_tenants(&self.store)
-                .await
-                .inspect_err(|error| tracing::warn!(%error, "cannot list the deleted tenants"))
-                .unwrap_or_default();
-            let members = self.get_members();
-            tenants.retain(|tenant| rank_members(&members, tenant)[0] == &self.identity);
+            let tenants = self.select_own_tenants(list_deleted_tenants(&self.store).await);
             stream::iter(tenants)
                 .for_each_concurrent(SWEEP_CONCURRENCY, |tenant| {
                     self.clone().sweep_tenant(tenant)

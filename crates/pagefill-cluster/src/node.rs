@@ -253,6 +253,7 @@ impl Node {
         self.spawn(self.clone().run_rebalancing());
         self.spawn(self.clone().run_cleanup());
         self.spawn(self.clone().run_sweeps());
+        self.spawn(self.clone().run_closed_tenant_collection());
         self.spawn(self.clone().run_settings_refresh());
         self.notify_members(Message::Join).await;
         Ok(())

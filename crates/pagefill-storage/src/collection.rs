@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_format::{
     ClusterSettings, Epoch, EpochEnd, ForkPin, LayerId, LogRecord, Manifest, Position, Seal,
     Successor, TenantLifecycle, envelope::Envelope,
@@ -21,6 +21,7 @@ use crate::{
 
 /// A larger seal may hold commits. One that holds only its nonce is smaller.
 const MAX_EMPTY_SEAL_BYTES: u64 = 32;
+const PIN_CONCURRENCY: usize = 16;
 
 /// Unreachable objects of one tenant.
 #[must_use]
@@ -53,17 +54,18 @@ async fn is_pin_released(origin: &TenantBucket, pin: &ForkPin) -> Result<bool, S
 
 /// A pin whose fork cannot be read is kept, and does not stop the rest of the collection.
 pub(crate) async fn find_released_pins(origin: &TenantBucket, pins: &[ForkPin]) -> Vec<ForkPin> {
-    let mut released_pins = Vec::new();
-    for pin in pins {
-        match is_pin_released(origin, pin).await {
-            Ok(is_released) => released_pins.extend(is_released.then(|| pin.clone())),
-            Err(error) => {
-                let (tenant, fork) = (&origin.tenant, &pin.fork);
-                tracing::warn!(%tenant, %fork, %error, "keeping the layers of an unreadable fork");
-            }
-        }
-    }
-    released_pins
+    let check_pin = |pin: ForkPin| async move {
+        let is_released = is_pin_released(origin, &pin).await.unwrap_or_else(|error| {
+            let (tenant, fork) = (&origin.tenant, &pin.fork);
+            tracing::warn!(%tenant, %fork, %error, "keeping the layers of an unreadable fork");
+            false
+        });
+        is_released.then_some(pin)
+    };
+    let checks = stream::iter(pins.to_vec())
+        .map(check_pin)
+        .buffered(PIN_CONCURRENCY);
+    checks.filter_map(std::future::ready).collect().await
 }
 
 impl Inventory {
@@ -167,6 +169,46 @@ impl Garbage {
             tokio::join!(biased; self.delete_keys(&self.segment_keys), self.delete_records());
         Ok(segment_count? + record_count?)
     }
+}
+
+/// Applies `change` to the manifest of a tenant that this process does not own, and returns the
+/// result with what it does not reach. `is_final` is that of `Inventory::find_garbage`.
+pub(crate) async fn release_objects(
+    bucket: &TenantBucket,
+    inventory: Inventory,
+    change: impl Fn(&mut Manifest),
+    is_final: impl Fn(&Manifest, LayerId) -> bool,
+) -> Result<(Garbage, Manifest), StorageError> {
+    let release_references = |manifest: &mut Manifest| {
+        inventory.release_pins(manifest);
+        change(manifest);
+        Ok(())
+    };
+    let manifest = bucket.update_manifest(release_references).await?;
+    let garbage = inventory.find_garbage(bucket, manifest.clone(), |id| is_final(&manifest, id));
+    Ok((garbage, manifest))
+}
+
+/// Expires the restore points and pins of a tenant that has no owner to do so, and returns the
+/// number of deleted objects. It is also safe while the tenant has one.
+pub async fn collect_closed_tenant(bucket: &TenantBucket) -> Result<usize, StorageError> {
+    let previous = bucket.read_existing_manifest(Priority::Upkeep).await?;
+    if previous.restore_points.is_empty() && previous.pins.is_empty() {
+        return Ok(0);
+    }
+    let expiry = Expiry::read(&bucket.store).await?;
+    let released_pins = find_released_pins(bucket, &previous.pins).await;
+    if released_pins.is_empty() && !expiry.would_change(&previous) {
+        return Ok(0);
+    }
+    let inventory = Inventory::take(bucket, released_pins).await?;
+    // An owner may yet publish a layer of its epoch, unless a manifest has already reached it.
+    let published = Reachability::new(&previous);
+    let is_final =
+        |_: &Manifest, id: LayerId| id.epoch < previous.writer_epoch || published.keeps_layer(id);
+    let expire = |manifest: &mut Manifest| expiry.apply(manifest);
+    let (garbage, _) = release_objects(bucket, inventory, expire, is_final).await?;
+    garbage.delete().await
 }
 
 impl Compactor {

@@ -9,8 +9,8 @@ use pagefill_format::{DeletedTenant, LayerId, LogState, Manifest, TenantLifecycl
 use pagefill_store::Priority;
 
 use crate::{
-    Garbage, Log, StorageError, TenantBucket,
-    collection::{Inventory, find_released_pins},
+    Log, StorageError, TenantBucket,
+    collection::{Inventory, find_released_pins, release_objects},
     retention::Expiry,
 };
 
@@ -114,24 +114,6 @@ pub async fn finish_deletion(bucket: &TenantBucket) -> Result<bool, StorageError
         write_tombstone(bucket, &state).await?;
     }
     Ok(state.is_deleted)
-}
-
-/// Applies `change` to the manifest of a tenant that this process does not own, and returns the
-/// result with what it does not reach. `is_final` is that of `Inventory::find_garbage`.
-pub(crate) async fn release_objects(
-    bucket: &TenantBucket,
-    inventory: Inventory,
-    change: impl Fn(&mut Manifest),
-    is_final: impl Fn(&Manifest, LayerId) -> bool,
-) -> Result<(Garbage, Manifest), StorageError> {
-    let release_references = |manifest: &mut Manifest| {
-        inventory.release_pins(manifest);
-        change(manifest);
-        Ok(())
-    };
-    let manifest = bucket.update_manifest(release_references).await?;
-    let garbage = inventory.find_garbage(bucket, manifest.clone(), |id| is_final(&manifest, id));
-    Ok((garbage, manifest))
 }
 
 /// Applies `change` to the manifest, and deletes what the name's earlier tenants no longer need.

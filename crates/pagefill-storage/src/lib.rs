@@ -31,7 +31,7 @@ mod verification;
 mod writeback;
 
 pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants};
-pub use collection::Garbage;
+pub use collection::{Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use copy::{BucketCopy, CopyError, CopyReport, end_copy};
 pub use creation::{create_empty_tenant, import_database};

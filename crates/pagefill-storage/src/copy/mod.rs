@@ -16,8 +16,8 @@ use tokio::time::sleep;
 
 use crate::{
     COLLECTION_GRACE, RestoreTarget, StorageError, TenantBucket,
-    collection::{Inventory, find_released_pins},
-    deletion::{release_objects, withdraw_sweep_request},
+    collection::{Inventory, find_released_pins, release_objects},
+    deletion::withdraw_sweep_request,
     list_deleted_tenants, list_registered_tenants, read_cluster_settings,
     restore::retry_collected,
     update_cluster_settings,

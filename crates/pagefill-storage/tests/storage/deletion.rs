@@ -8,8 +8,9 @@ use object_store::{
 };
 use pagefill_format::{LogRecord, Manifest, Txid, envelope::Envelope};
 use pagefill_storage::{
-    CompactionGoal, RestoreTarget::Latest, StorageError, create_empty_tenant, fork_tenant,
-    list_deleted_tenants, list_registered_tenants, sweep_deleted_tenant,
+    CompactionGoal, RestoreTarget::Latest, StorageError, collect_closed_tenant,
+    create_empty_tenant, fork_tenant, list_deleted_tenants, list_registered_tenants,
+    sweep_deleted_tenant,
 };
 use pagefill_store::{Store, Tuning};
 use tokio::time::{sleep, timeout};
@@ -292,4 +293,21 @@ async fn creations_that_race_a_deletion_succeed_or_report_an_existing_tenant() {
         assert_eq!(first + second, 1, "delay {delay_ms}");
         assert_eq!(owner.verify().await.unwrap(), Txid::FIRST);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_without_an_owner_loses_its_expired_restore_points_and_pins() {
+    let mut source = Owner::create(DAY).await;
+    source.fork("fork", Latest).await.unwrap().delete().await;
+    source.commit_small_writes(3).await;
+    source.rewrite_backup().await;
+    let bucket = &source.log.bucket;
+    assert_eq!(collect_closed_tenant(bucket).await.unwrap(), 0);
+
+    sleep(2 * DAY).await;
+    sweep_all(&source.store).await;
+    collect_closed_tenant(bucket).await.unwrap();
+    assert_eq!(source.list_keys("layers/").await.len(), 1);
+    assert_eq!(source.list_keys("log/").await.len(), 1);
+    source.check_backup().await;
 }

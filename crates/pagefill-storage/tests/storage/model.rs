@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use pagefill_format::{LogRecord, Txid, envelope::Envelope};
 use pagefill_storage::{
-    CompactionGoal::*, CompactionJob, Garbage, RestoreTarget, StorageError, sweep_deleted_tenant,
+    CompactionGoal::*, CompactionJob, Garbage, RestoreTarget, StorageError, collect_closed_tenant,
+    sweep_deleted_tenant,
 };
 use pagefill_store::Store;
 
@@ -97,7 +98,8 @@ async fn run_schedule(seed: u64, initial: Pages) {
                     check_outcome(owner, target, outcome);
                 }
             }
-            11..40 => {
+            11..14 => _ = collect_closed_tenant(&owner.log.bucket).await.unwrap(),
+            14..40 => {
                 owner
                     .commit(&owner.get_pages().generate_any_write(), fastrand::u64(1..3))
                     .await
