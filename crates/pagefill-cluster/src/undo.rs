@@ -7,6 +7,7 @@ use pagefill_storage::{
     PreparedRestore, ReceiptLookup, RestorePointListing, RestoreTarget, StorageError, TenantBucket,
     list_restore_points, purge_deleted_tenants, undelete_tenant,
 };
+use pagefill_store::Priority;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -54,16 +55,27 @@ impl Owner {
         if !matches!(shipping, Ok(Ok(()))) {
             return Ok(None);
         }
-        let restore = PreparedRestore::new(&replica.log, epoch, target).await?;
-        let quiescence = self.quiesce(replica).await?;
-        // The seal of an earlier restore may be in flight, and needs the layers that it staged.
-        if self.stepped_down.is_cancelled() {
-            return Ok(None);
-        }
-        match restore.stage(&replica.log).await {
-            Ok(successor) => Ok(Some((Seal::new(successor), quiescence))),
-            Err(StorageError::Superseded(_)) => Ok(None),
-            Err(error) => Err(error.into()),
+        let mut is_manifest_current = false;
+        loop {
+            let error = match PreparedRestore::new(&replica.log, epoch, target).await {
+                Ok(restore) => {
+                    let quiescence = self.quiesce(replica).await?;
+                    // The seal of an earlier restore may be in flight, and needs the layers that it staged.
+                    if self.stepped_down.is_cancelled() {
+                        return Ok(None);
+                    }
+                    match restore.stage(&replica.log).await {
+                        Ok(successor) => return Ok(Some((Seal::new(successor), quiescence))),
+                        Err(StorageError::Superseded(_)) => return Ok(None),
+                        Err(error) => error,
+                    }
+                }
+                Err(error) => error,
+            };
+            if !error.is_object_missing() || std::mem::replace(&mut is_manifest_current, true) {
+                return Err(error.into());
+            }
+            replica.log.refresh_manifest(Priority::Commit).await?;
         }
     }
 }

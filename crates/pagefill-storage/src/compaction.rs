@@ -28,7 +28,7 @@ const MAX_LAYER_COUNT: usize = 20;
 /// A snapshot is due once change files hold this fraction of the database's pages.
 const SNAPSHOT_CHANGE_RATIO: f64 = 0.3;
 /// When trailers in the manifest exceed this, they move to the boot pack.
-const MAX_MANIFEST_TRAILER_BYTES: usize = 128 << 10;
+pub(crate) const MAX_MANIFEST_TRAILER_BYTES: usize = 128 << 10;
 pub(crate) const MIN_TAIL_LENGTH_HINT: u32 = MAX_TAIL_RECORD_COUNT as u32 + 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -115,6 +115,11 @@ impl Replay {
 
     /// Returns `None` at the end of the log, or at the next discontinuity.
     pub async fn read_commit(&mut self) -> Result<Option<ReplayedCommit>, StorageError> {
+        self.fill_buffer().await.map(|()| self.commits.pop_front())
+    }
+
+    /// Returns once `read_commit` would not wait.
+    pub async fn fill_buffer(&mut self) -> Result<(), StorageError> {
         while self.commits.is_empty() && self.state.position < self.end {
             let record = self.read_record().await?;
             for commit in record.get_commits() {
@@ -133,6 +138,6 @@ impl Replay {
                 }
             };
         }
-        Ok(self.commits.pop_front())
+        Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use pagefill_format::{Epoch, LayerId, LayerKind, Txid};
 use pagefill_store::Priority;
 
@@ -90,14 +91,19 @@ impl RestorePlan {
             _ => next_point.map_or(timeline.txid, |point| point.txid),
         };
         let commit_count = max_txid.distance_from(point.txid);
+        let mut replay = (!has_tail && target != RestoreTarget::Txid(point.txid))
+            .then(|| Replay::new(history.clone(), index, commit_count));
+        let first_records = OptionFuture::from(replay.as_mut().map(Replay::fill_buffer));
+        let (base, first_records) = tokio::join!(biased; base, first_records);
+        first_records.transpose()?;
         Ok(Self {
             target,
-            base: base.await?,
+            base: base?,
             tail: match has_tail {
                 true => stack.get_layers_after(point.txid).to_vec(),
                 false => Vec::new(),
             },
-            replay: (!has_tail).then(|| Replay::new(history.clone(), index, commit_count)),
+            replay,
             last: match has_tail {
                 true => (timeline.txid, timeline.timestamp_ms),
                 false => (point.txid, point.timestamp_ms),

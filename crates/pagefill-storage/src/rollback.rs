@@ -5,8 +5,8 @@
 //! with `Successor::Restored`. Whoever reads that seal first moves the manifest's floor past it.
 
 use pagefill_format::{
-    Discontinuity, Epoch, FormatError, LogRecord, Manifest, PendingRestore, Position, RestorePoint,
-    Successor, TenantLifecycle, Txid,
+    Discontinuity, Epoch, FormatError, LayerId, LogRecord, Manifest, PendingRestore, Position,
+    RestorePoint, Successor, TenantLifecycle, Txid,
 };
 use pagefill_store::Priority;
 use tokio::time::Instant;
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::{
     Log, RestoreTarget, StorageError,
     bucket::report_corruption,
-    compaction::MIN_TAIL_LENGTH_HINT,
+    compaction::{MAX_MANIFEST_TRAILER_BYTES, MIN_TAIL_LENGTH_HINT},
     history::History,
     reachability::Reachability,
     restore_plan::{MergedState, RestorePlan},
@@ -30,8 +30,9 @@ pub struct PreparedRestore {
 impl PreparedRestore {
     /// Reads the state at `target`, while the owner of `epoch` goes on committing.
     /// The head of `log` must hold every commit that was acknowledged before the call.
+    ///
+    /// If this or `stage` finds an object missing, the head's manifest may be out of date.
     pub async fn new(log: &Log, epoch: Epoch, target: RestoreTarget) -> Result<Self, StorageError> {
-        log.refresh_manifest(Priority::Commit).await?;
         let history = History {
             may_have_unshipped_tail: false,
             ..History::from_log(log)?
@@ -70,6 +71,19 @@ impl PreparedRestore {
                 .map(|layer| layer.id);
             Reachability::new(manifest).check_layers(bucket, reused_ids)?;
             manifest.pending_restore = Some(pending.clone());
+            // Servers that have the tenant open do not read the boot pack again.
+            for layer in &stack.layers {
+                let is_known = manifest.layers.contains(&layer.descriptor)
+                    || manifest
+                        .trailers
+                        .iter()
+                        .any(|(id, _)| *id == layer.get_id());
+                if !is_known && layer.trailer.len() <= MAX_MANIFEST_TRAILER_BYTES {
+                    manifest
+                        .trailers
+                        .push((layer.get_id(), layer.trailer.clone()));
+                }
+            }
             Ok(())
         };
         tokio::try_join!(
@@ -120,7 +134,9 @@ impl Log {
             manifest.writer_epoch = state.position.epoch;
             manifest.state = state.clone();
             manifest.state.timestamp_ms = pending.timestamp_ms;
-            (manifest.layers, manifest.trailers) = (pending.layers, Vec::new());
+            let is_restored = |id: &LayerId| pending.layers.iter().any(|layer| layer.id == *id);
+            manifest.trailers.retain(|(id, _)| is_restored(id));
+            manifest.layers = pending.layers;
             manifest.tail_length_hint = MIN_TAIL_LENGTH_HINT;
             let discontinuity = Discontinuity {
                 source_txid: pending.source_txid,

@@ -1,10 +1,10 @@
 //! Command-line options, and the S3 clients built from them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use object_store::{
-    ClientConfigKey, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    ClientConfigKey, RetryConfig, StaticCredentialProvider,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential},
 };
 
 use crate::StoreError;
@@ -113,9 +113,15 @@ impl StoreOptions {
             builder = builder.with_region(region);
         }
         if let Some(credentials) = &self.credentials {
+            // A provider takes precedence over the environment, whose session token is another key's.
+            let provider = StaticCredentialProvider::new(AwsCredential {
+                key_id: credentials.access_key_id.clone(),
+                secret_key: credentials.secret_access_key.clone(),
+                token: None,
+            });
             builder = builder
                 .with_access_key_id(&credentials.access_key_id)
-                .with_secret_access_key(&credentials.secret_access_key);
+                .with_credentials(Arc::new(provider));
         }
         if builder.get_config_value(&AccessKeyId).is_none() && !self.store_instance_credentials {
             return Err(StoreError::Configuration(

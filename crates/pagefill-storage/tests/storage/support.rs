@@ -468,6 +468,7 @@ impl Owner {
 
     /// Restores the tenant in place, and becomes its next owner.
     pub async fn restore_in_place(&mut self, target: RestoreTarget) -> Result<(), StorageError> {
+        self.log.refresh_manifest(PRIORITY).await?;
         let seal = self.stage_restore(target).await?;
         assert!(self.log.seal(self.position.epoch, seal, 1).await?);
         *self = self.start_successor().await;

@@ -237,3 +237,19 @@ async fn state_that_may_precede_an_unshipped_tail_is_never_the_latest() {
         assert_eq!(owner.restore(target).await.unwrap().0, Txid::new(txid));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_in_place_takes_a_fixed_number_of_round_trips() {
+    const LATENCY: Duration = Duration::from_millis(50);
+    for row_count in [300, 30_000] {
+        let store = create_slow_store(LATENCY);
+        let mut owner = Owner::import(&store, "app", Pages::generate(512, row_count), DAY).await;
+        owner.commit_small_writes(100).await;
+        owner.rewrite_backup().await;
+        let start = tokio::time::Instant::now();
+        let seal = owner.stage_restore(at_txid(90)).await.unwrap();
+        assert!(owner.log.seal(owner.position.epoch, seal, 1).await.unwrap());
+        // The clock is paused, so this counts serial requests.
+        assert!(start.elapsed().as_millis() / LATENCY.as_millis() <= 9);
+    }
+}
