@@ -23,7 +23,7 @@ async fn cluster_starts_on_a_copy_that_was_taken_under_load() {
     .await;
     let is_replicating = || async {
         let status = admin.get_tenant("acme").await?;
-        Ok((status.other_fields["is_replicating"] == true).then_some(()))
+        Ok(status.is_replicating.then_some(()))
     };
     wait_until("the group is complete", TIMEOUT, is_replicating)
         .await

@@ -39,6 +39,16 @@ async fn check_restore_in_place(durability: &str) {
     let time = before_mistake["timestamp"].as_str().unwrap();
     tokio::time::sleep(std::time::Duration::from_millis(5)).await;
     execute("DELETE FROM items WHERE id > 10").await;
+    // A listing ships a replicated tenant's commits, so txid 4 is not merged with later ones.
+    let listing = run(2, &["restore-points", "acme"]).await;
+    assert_eq!(
+        listing["restore_points"]
+            .as_array()
+            .unwrap()
+            .last()
+            .unwrap()["txid"],
+        4
+    );
 
     let is_stopping = AtomicBool::new(false);
     let write_events = async {
