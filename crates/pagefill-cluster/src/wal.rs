@@ -14,7 +14,7 @@ use std::{
 
 use pagefill_format::{Epoch, TenantName, Txid, envelope::Envelope};
 use pagefill_protocol::{Event, Tail};
-use pagefill_storage::run_blocking;
+use pagefill_storage::{StorageError, read_object, run_blocking};
 use pagefill_store::{Priority, StoreError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -167,22 +167,11 @@ impl Node {
     /// Reads what earlier processes logged, and starts this one's part of the log.
     ///
     /// The mark names the log's files, so a server that is started on the wrong bucket leaves them alone.
-    pub(crate) async fn open_write_ahead_log(self: &Arc<Self>) -> Result<(), StoreError> {
-        let mut old_mark = None;
-        // A reply that fails its checksum may have been damaged in transit.
-        for _ in 0..4 {
-            match self
-                .store
-                .get(&self.format_mark_key(), Priority::Commit)
+    pub(crate) async fn open_write_ahead_log(self: &Arc<Self>) -> Result<(), StorageError> {
+        let old_mark: Option<Mark> =
+            read_object(&self.store, &self.format_mark_key(), Priority::Commit)
                 .await?
-            {
-                Some(object) => old_mark = Mark::decode(&object.bytes).ok(),
-                None => break,
-            }
-            if old_mark.is_some() {
-                break;
-            }
-        }
+                .map(|(mark, _)| mark);
         let (node, log_id) = (
             self.clone(),
             old_mark.map_or_else(|| fastrand::u64(..), |mark| mark.log_id),

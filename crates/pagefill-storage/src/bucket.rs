@@ -42,7 +42,8 @@ pub(crate) fn report_corruption(key: &str) -> impl Fn(FormatError) -> StorageErr
     }
 }
 
-pub(crate) async fn read_object<T: Envelope>(
+/// Reads and decodes the object at `key`, if it exists. A reply that fails its checksum is requested again.
+pub async fn read_object<T: Envelope>(
     store: &Store,
     key: &str,
     priority: Priority,

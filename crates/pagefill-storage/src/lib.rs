@@ -30,7 +30,7 @@ mod undeletion;
 mod verification;
 mod writeback;
 
-pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants};
+pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants, read_object};
 pub use collection::{Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use copy::{BucketCopy, CopyError, CopyReport, end_copy};
