@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use pagefill_format::{Receipt, RequestId, Txid};
-use pagefill_hrana::{Access, Intent, PipelineResponse};
+use pagefill_hrana::{Access, Intent, PipelineResponse, StreamRequest};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::run_blocking;
 use parking_lot::Mutex;
@@ -55,24 +55,30 @@ impl Job {
     }
 
     /// Takes `write_guard` if there is one, and puts back any guard that the request has finished with.
-    fn run(self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
+    fn run(mut self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
         let database = &self.replica.database;
-        let mut connection = match self.connection {
-            Some(connection) => connection,
-            None => database.acquire_connection()?,
+        let write_access = (self.owner.as_ref()).map(|(owner, _)| owner.write_access.clone());
+        let mut may_yield = write_guard.is_some()
+            && self.connection.is_none()
+            && matches!(self.workload.requests.last(), Some(StreamRequest::Close));
+        let (connection, execution) = loop {
+            let mut connection = match self.connection.take() {
+                Some(connection) => connection,
+                None => database.acquire_connection()?,
+            };
+            connection.session.set_counters(self.baton.counters);
+            if std::mem::take(&mut may_yield) {
+                connection.allow_yield();
+            }
+            let (access, guard) = (write_access.clone(), write_guard.take());
+            let execution =
+                database.execute(&mut connection, &self.workload, self.access, access, guard);
+            if !execution.is_overtaken {
+                break (connection, execution);
+            }
+            database.release_connection(connection);
+            *write_guard = execution.write_guard;
         };
-        connection.session.set_counters(self.baton.counters);
-        let write_access = self
-            .owner
-            .as_ref()
-            .map(|(owner, _)| owner.write_access.clone());
-        let execution = database.execute(
-            &mut connection,
-            &self.workload,
-            self.access,
-            write_access,
-            write_guard.take(),
-        );
         let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
         let stream_id = session.has_stream_state().then(|| {
             self.owner
@@ -129,7 +135,7 @@ impl WriterQueue {
         for (job, outcome) in writers.take(MAX_WRITER_BATCH_LENGTH) {
             _ = outcome.send(job.run(&mut write_guard));
             if write_guard.is_none() {
-                // The job's transaction is still open, and has kept the lock.
+                // The job's transaction is still open and has kept the lock, or it has yielded it.
                 break;
             }
         }

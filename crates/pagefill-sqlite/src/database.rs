@@ -15,7 +15,7 @@ use tokio::sync::OwnedMutexGuard;
 use crate::{
     FileError, MissStatistics, Workload,
     auto_vacuum::observe_vacuums,
-    live_file::{LOCK_TIMEOUT, LiveFile},
+    live_file::{LOCK_TIMEOUT, LiveFile, LockState},
     miss::MissResolver,
     run_ahead::RunAhead,
     vfs::open_connection,
@@ -82,6 +82,8 @@ pub struct Execution {
     pub dependency_txid: Txid,
     /// The volume or its owner changed under the request, so its results are not to be used.
     pub is_expired: bool,
+    /// Another writer committed while the request had yielded the lock. It had no effect, and must run again.
+    pub is_overtaken: bool,
     pub misses: MissStatistics,
 }
 
@@ -219,12 +221,20 @@ impl Database {
             },
             dependency_txid: file.dependency.finish_request(depends_on_allocation),
             is_expired: file.is_expired,
+            is_overtaken: std::mem::replace(&mut file.lock_state, LockState::Kept)
+                == LockState::Overtaken,
             misses: file.misses.reset(None),
         }
     }
 }
 
 impl Connection {
+    /// Lets the next request give up the write lock while it waits for a page. That request must be
+    /// a whole stream, so that it can run again.
+    pub fn allow_yield(&self) {
+        self.file.lock().lock_state = LockState::MayYield;
+    }
+
     pub fn holds_write_lock(&self) -> bool {
         self.file.lock().write_guard.is_some()
     }

@@ -22,6 +22,18 @@ const MAX_PAGE_CACHE_AGE: Duration = Duration::from_secs(5);
 /// A scan contributes this many pages to the hot set, so that it cannot displace the rest.
 const MAX_HOT_PAGES_PER_TRANSACTION: usize = 256;
 
+/// Whether a request gives up the write lock while it waits for a page, so that other writers go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LockState {
+    Kept,
+    /// It does so if it has not committed yet.
+    MayYield,
+    /// It goes on without the lock, which fetches exactly the pages that it needs.
+    Yielded,
+    /// Another writer has committed meanwhile. The request commits nothing, and must run again.
+    Overtaken,
+}
+
 pub(crate) struct LiveFile {
     volume: Arc<Volume>,
     /// SQLite's caches are valid in this generation of the volume only.
@@ -34,6 +46,7 @@ pub(crate) struct LiveFile {
     pub write_access: Option<WriteAccess>,
     /// Held from a request's first write to its end, so that its changes are consecutive.
     pub write_guard: Option<WriteGuard>,
+    pub lock_state: LockState,
     changes: Vec<Arc<Change>>,
     change_page_count: u64,
     pub dependency: Dependency,
@@ -59,6 +72,7 @@ impl LiveFile {
             misses,
             write_access: None,
             write_guard: None,
+            lock_state: LockState::Kept,
             changes: Vec::new(),
             change_page_count: 0,
             dependency: Dependency::default(),
@@ -90,6 +104,30 @@ impl LiveFile {
         Some(create_failure(error.to_string()))
     }
 
+    /// Takes the write lock, unless the request holds it.
+    fn acquire_write_lock(&mut self) -> Result<(), FileError> {
+        let access = (self.write_access.as_ref())
+            .filter(|access| access.generation == self.generation)
+            .ok_or(FileError::NotOwner)?;
+        if self.write_guard.is_none() {
+            self.write_guard = Some(block_on(access.lock())?);
+        }
+        if self.lock_state == LockState::Yielded {
+            let is_newest = require_transaction(&mut self.transaction)?
+                .snapshot
+                .is_newest();
+            self.lock_state = if is_newest {
+                LockState::MayYield
+            } else {
+                LockState::Overtaken
+            };
+        }
+        match self.lock_state {
+            LockState::Overtaken => Err(FileError::Unsupported("a commit after another writer's")),
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if SQLite has gone on after a failed read.
     fn check_reads(&self) -> Result<(), FileError> {
         let error = self.last_error.as_ref().filter(|_| self.has_failed_read);
@@ -113,13 +151,8 @@ impl DatabaseFile for LiveFile {
     }
 
     fn begin_write(&mut self) -> Result<(), FileError> {
-        let access = self
-            .write_access
-            .as_ref()
-            .filter(|access| access.generation == self.generation)
-            .ok_or(FileError::NotOwner)?;
-        if self.write_guard.is_none() {
-            self.write_guard = Some(block_on(access.lock())?);
+        if !self.is_writing {
+            self.acquire_write_lock()?;
         }
         if !self.is_writing
             && !require_transaction(&mut self.transaction)?
@@ -151,7 +184,12 @@ impl DatabaseFile for LiveFile {
             let txid = loop {
                 match snapshot.read_page(page_number, page)? {
                     Some(txid) => break txid,
-                    None => self.misses.fetch_page(page_number)?,
+                    None => {
+                        if self.lock_state == LockState::MayYield && self.changes.is_empty() {
+                            (self.write_guard, self.lock_state) = (None, LockState::Yielded);
+                        }
+                        self.misses.fetch_page(page_number)?
+                    }
                 }
             };
             self.dependency.record_read(page_number, txid);
@@ -193,6 +231,8 @@ impl DatabaseFile for LiveFile {
         if transaction.written_pages.is_empty() {
             return Ok(());
         }
+        self.acquire_write_lock()?;
+        let transaction = require_transaction(&mut self.transaction)?;
         let change = transaction.snapshot.commit(
             std::mem::take(&mut transaction.written_pages),
             transaction.page_count,

@@ -436,3 +436,39 @@ async fn hints_fetch_the_index_leaves_of_an_updated_row_together_with_it() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writer_that_waits_for_a_page_lets_another_commit_and_then_commits_nothing() {
+    const COLD_UPDATE: &str = "UPDATE products SET name = 'cold' WHERE id = 30000";
+    const HOT_UPDATE: &str = "UPDATE products SET name = name || '!' WHERE id = 5";
+    let fixture = Fixture::new(SCHEMA).await;
+    let database = fixture.open_standby(true).await;
+    let write_access = WriteAccess::new(&database.volume);
+    let start_writer = async |statements: &[&str]| {
+        let (database, access) = (database.clone(), write_access.clone());
+        let (workload, guard) = (create_workload(statements), access.lock().await.unwrap());
+        tokio::spawn(run_blocking(move || {
+            let mut connection = database.acquire_connection().unwrap();
+            connection.allow_yield();
+            let execution = database.execute(
+                &mut connection,
+                &workload,
+                Access::ReadWrite,
+                Some(access),
+                Some(guard),
+            );
+            (execution.changes.len(), execution.is_overtaken)
+        }))
+    };
+    // With no other writer, a request that has yielded commits without running again.
+    assert_eq!(start_writer(&[HOT_UPDATE]).await.await.unwrap(), (1, false));
+
+    fixture.backend.stall_next_ranges(1);
+    let cold_writer = start_writer(&[COLD_UPDATE, HOT_UPDATE]).await;
+    fixture.backend.wait_for_ranges(1).await;
+    assert_eq!(start_writer(&[HOT_UPDATE]).await.await.unwrap(), (1, false));
+    fixture.backend.release_ranges();
+    assert_eq!(cold_writer.await.unwrap(), (0, true));
+    let rerun = start_writer(&[COLD_UPDATE, HOT_UPDATE]).await;
+    assert_eq!(rerun.await.unwrap(), (2, false));
+}
