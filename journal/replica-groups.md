@@ -1,0 +1,67 @@
+# Replica groups
+
+## Problem
+
+In `5647c01` the bucket did three jobs besides holding pages: it told a standby that it was current, it fenced the old owner, and it took every commit. On 24 servers of 8 cores a hot read after a rack loss took 99 / 181 ms (median / p99), of which 62 were the log probe, and it cost 11 store requests although it needed no page. A hot write took 226 / 490: detection, a seal, and then a commit. A tenant ran 15 interactive transactions a second.
+
+The plan was a group of owner, standby and witness with nine safety rules. This entry records where the built protocol departs from that plan and why. `model-check.md` has the check, `write-ahead-log.md` the disks, and `takeover-timeout.md` the detection. I worked from the plan's summaries of celld and Neon's safekeepers, and did not read their recovery code.
+
+## One machine, stepped under a lock
+
+`pagefill-protocol` is `step(event, now) -> actions`. The plan had one task for each tenant that owns the machine. I step it inline under a mutex instead:
+
+- The log head, the volume and the role must change together. With a task, a head that contradicts an announced entry and the discard of that entry are two messages, and a read can run between them. Inline, `DiscardUnstored` and `ApplyHead` are consecutive actions under one lock.
+- A read under a lease costs one lock and no task switch.
+- A witness has no task at all while it is idle.
+
+The machine decides only what is safe. Who takes over, and when, stays in the server, because a wrong choice there costs time and nothing else.
+
+After each event the machine runs one `advance` that does whatever its state calls for. Timers are comparisons inside it that request a tick. This removed the class of bug in which one event handler forgets a follow-up, and it lets a model checker fire a tick at any time.
+
+## Departures from the plan
+
+| Plan | Built | Why |
+|---|---|---|
+| Members ship a tail that the owner has not; batches are identified by txid, and a writer that loses a slot ships the rest | Only the owner writes commit records in a replicated epoch. A successor puts the tail **inside its seal** | With two writers and pipelining, batch boundaries differ: the other's slot n ends at txid 3 and the owner's slot n+1, already in flight, starts at 6. Either records that do not follow must be legal, which weakens validation, or nobody may pipeline, which makes the fallback to the bucket slower than the `bucket` level. One writer keeps both, and tail plus seal is one PUT instead of two |
+| A member durably promises before any seal | Promises are in memory | A member is a process. After a restart it is not in the group, so it cannot accept what it promised not to |
+| A reader that an entry in doubt blocks completes it | It is sent to the owner, which demands a takeover if the owner has failed | It is the path that writes take anyway, and works at both levels. It costs such a read the takeover timeout, about 35 ms more. Only reads of pages that were in flight at the failure pay |
+| An epoch with no group runs the old protocol, as separate code | A group of one or two is the same machine with other quorums | Two members: any one fences, and the standby confirms reads with the bucket. `--disable witness` selects it, which is also the ablation |
+| Entries are identified by txid | By index in the epoch; `LogState.entry_count` says how many are in the bucket | The record that tells successors "earlier groups are fenced" has no txid. At the `bucket` level the index is the slot, so a successor knows where its seal goes |
+
+I considered announcing and writing the PUT at the same time, which saves a LAN round trip on each commit. It is wrong: an outsider can read such a record from the bucket and reveal it, after which a standby and witness that never heard of it answer with the older state.
+
+## Changing a group by seal
+
+A change of standby used to be a field of a commit. Making every change a seal leaves one mechanism to prove, but a rack loss takes a peer from 4,000 tenants, and a seal used to end an ownership with its streams and caches. So an `Owner` now spans the epochs that it seals itself:
+
+- Its seal is pipelined behind its records in flight. It holds the announced entries that were not sent yet.
+- Entries that no peer has yet are carried into the next epoch under new indexes. If the standby had one after all, and completes it first, the seal loses that slot and moves to the next.
+- Reads go on under the old group's lease until the seal has won, and then under the new one's. That is safe because the old group stays in `unsettled` until the next commit record, so any successor fences both.
+
+The cost is one store round trip for the commits that arrive during the seal, and one small object for each change that is never deleted.
+
+## The commit in the seal
+
+A successor that has both peers' promises knows every announced entry, so it can execute the waiting write before it owns anything. My first thought was to wait about 10 ms for that commit and then seal. A cold write would then finish its pages while the seal was in flight, wait for it, and pay a second PUT. Sealing only when the commit is ready (or after 400 ms) costs nothing, as reads do not need the seal: the witness answers a query from the one candidate that it has promised.
+
+Such a successor has no epoch yet. It gives routers the position "last slot of the epoch that I am ending", which sorts after every route of the old owner and before every route of the next epoch. That let `min_epoch` go from the messages.
+
+## Retries without a new epoch
+
+A lost reply used to force a new epoch, since only a seal could rule out the first attempt. That expired every transaction of the tenant. Now attempts are numbered, and the owner keeps the requests that are running or were retried. A retry waits for the earlier attempt, a late earlier attempt is dropped, and a stream is named after its last request, so even a lost reply inside a transaction is replayed.
+
+A retry also carries the epoch of its first attempt. If the tenant's `first_epoch` is later, the name was deleted and created again, and the answer is `OUTCOME_UNKNOWN`. Our checks had missed that double application because no workload deleted a tenant while retries were in flight.
+
+## A server without the store
+
+Only a stalled commit used to reveal it, so under reads it kept its tenants for good, and a standby in that state blocked failovers. The bucket lease is a probe that every server runs anyway. A server whose lease has lapsed while sampled peers report live ones, three times in a row, is cut off: it refuses what others can do, asks a peer to succeed it, and fails `/health`. The comparison with peers matters. Without it, an outage of the whole store would make every server refuse and fail its health check, although replicated tenants can go on.
+
+## What I got wrong
+
+| Mistake | Found by | Fix |
+|---|---|---|
+| A candidate adopted an entry that only the owner had, and wrote it to the slot where another candidate had executed its own commit | Model check | At the `bucket` level the owner's tail is ignored |
+| A peer that had sent a deleting seal still confirmed reads on its promise to itself | Model check | That promise becomes a promise to an unknown successor |
+| After owner and standby were lost, reads took 2.3 s like the writes. A write had executed at once, and held back the reads of its pages while it waited for the revocations | Fault harness | Writes fetch their pages, and execute only once earlier groups are fenced |
+| Four corrupt replies for a log's mark made a server start a new log and orphan the intact one | Review | The start fails |
+| The volume discarded announced entries by itself when the epoch changed, which would have dropped a successor's first commit as its seal won | Reading | Only the machine discards |
