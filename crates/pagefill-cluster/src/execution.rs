@@ -172,6 +172,7 @@ impl Node {
             }
             // Writers fetch their pages concurrently, and only then queue for the write lock.
             replica.database.prefetch(&job.workload).await;
+            owner.wait_until_settled().await?;
         }
         let (is_read_only, started_at) = (job.workload.intent == Intent::ReadOnly, Instant::now());
         let confirm = || replica.driver.confirm_read(replica);

@@ -348,6 +348,11 @@ impl GroupDriver {
                 (action, _) => self.perform_action(&node, state, action, replica.as_ref(), head),
             }
         }
+        if let Some(owner) = replica.as_ref().and_then(|replica| replica.get_owner()) {
+            let is_settled = state.machine.get_status().is_settled;
+            (owner.is_settled)
+                .send_if_modified(|value| std::mem::replace(value, is_settled) != is_settled);
+        }
         if let Some(replica) = replica.filter(|_| is_damaged) {
             tracing::error!(tenant = %self.tenant, "an announced commit cannot be applied; closing the tenant");
             self.step(state, Event::Closed, None);

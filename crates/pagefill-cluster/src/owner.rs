@@ -46,6 +46,8 @@ pub(crate) struct Owner {
     pub durable_txid: watch::Sender<Txid>,
     /// The epoch and txid of the log head.
     pub stored: watch::Sender<(Epoch, Txid)>,
+    /// Whether every earlier group is fenced.
+    pub is_settled: watch::Sender<bool>,
     pub commits: Mutex<CommitQueue>,
     pub commit_due: Notify,
     pub requests: RequestTable,
@@ -85,6 +87,7 @@ impl Node {
             durable_txid: watch::Sender::new(durable_txid),
             stored: watch::Sender::new(stored),
             commits: CommitQueue::new(txid).into(),
+            is_settled: Default::default(),
             commit_due: Default::default(),
             requests: Default::default(),
             replication: Default::default(),
@@ -166,6 +169,16 @@ impl Owner {
     pub async fn wait_until_durable(&self, txid: Txid) -> Result<(), SteppedDown> {
         self.wait_for_value(&self.durable_txid, |durable_txid| *durable_txid >= txid)
             .await
+    }
+
+    /// Waits until a commit can become durable. Until then, it would only hold back the reads of its pages.
+    pub async fn wait_until_settled(&self) -> Result<(), RequestError> {
+        let wait = self.wait_for_value(&self.is_settled, |is_settled| *is_settled);
+        timeout(DURABILITY_TIMEOUT, wait).await.map(drop).map_err(|_| {
+            ErrorKind::Unavailable.with_message(format!(
+                "the write was refused: the tenant's previous servers were not fenced in {DURABILITY_TIMEOUT:?}"
+            ))
+        })
     }
 
     /// Waits until this owner's seal and its commits up to `txid` are in the bucket, and hastens both.

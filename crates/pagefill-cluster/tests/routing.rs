@@ -224,6 +224,7 @@ async fn standby_that_returns_from_a_partition_leaves_the_tenant_with_its_owner(
     let node = fixture.get_node(&owner);
     let baton =
         execute_on_stream(node, &fixture.tenant, None, "CREATE TEMP TABLE marker (id)").await;
+    let epoch = node.get_tenant_status(&fixture.tenant).await.unwrap().epoch;
     // What the standby sends to the store in the partition arrives after it.
     let store = fixture.network.stores.lock()[&standby].clone();
     store
@@ -242,6 +243,11 @@ async fn standby_that_returns_from_a_partition_leaves_the_tenant_with_its_owner(
     .await;
     let status = node.get_tenant_status(&fixture.tenant).await.unwrap();
     assert_eq!(status.owner, Some(owner));
+    assert!(
+        status.epoch <= epoch + 2,
+        "epoch {epoch} rose to {}",
+        status.epoch
+    );
 }
 
 #[tokio::test(start_paused = true)]

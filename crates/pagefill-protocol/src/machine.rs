@@ -109,7 +109,7 @@ pub struct Status {
     pub has_promised: bool,
     /// A seal of this server is undecided.
     pub is_sealing: bool,
-    /// It owns the head's epoch, and has fenced all earlier ones.
+    /// It executes writes, and has fenced every epoch before its own.
     pub is_settled: bool,
     /// It is the owner, and a peer has promised a successor.
     pub is_refused: bool,
@@ -158,7 +158,7 @@ impl<P: Clone> Machine<P> {
             epoch: self.member.epoch,
             has_promised: self.member.promise != Promise::None,
             is_sealing: self.role.get_seal_nonce().is_some(),
-            is_settled: matches!(self.role, Role::Owner(_)) && self.fence.is_complete(),
+            is_settled: self.role.is_active() && self.fence.is_complete(),
             is_refused: matches!(&self.role, Role::Owner(owner) if owner.is_refused()),
             is_tail_missing: matches!((&self.role, &self.head), (Role::Candidate(candidate), Some(head))
                 if candidate.is_tail_missing(head, self.id)),
