@@ -7,7 +7,7 @@ use std::{path::Path, sync::Arc};
 use gated_store::GatedStore;
 use pagefill_hrana::{Access, Limits, Session, Stmt, StreamRequest, Value, classify_requests};
 use pagefill_sqlite::{Database, DatabaseOptions, Execution, Workload, WriteAccess};
-use pagefill_storage::{Log, TenantBucket, import_database, run_blocking};
+use pagefill_storage::{Log, TenantBucket, block_on, import_database, run_blocking};
 use pagefill_store::{Priority, Store, Tuning};
 use pagefill_volume::Volume;
 use tempfile::TempDir;
@@ -444,10 +444,11 @@ async fn writer_that_waits_for_a_page_lets_another_commit_and_then_commits_nothi
     let fixture = Fixture::new(SCHEMA).await;
     let database = fixture.open_standby(true).await;
     let write_access = WriteAccess::new(&database.volume);
-    let start_writer = async |statements: &[&str]| {
+    let run_writer = |statements: &[&str]| {
         let (database, access) = (database.clone(), write_access.clone());
-        let (workload, guard) = (create_workload(statements), access.lock().await.unwrap());
+        let workload = create_workload(statements);
         tokio::spawn(run_blocking(move || {
+            let guard = block_on(access.lock()).unwrap();
             let mut connection = database.acquire_connection().unwrap();
             connection.allow_yield();
             let execution = database.execute(
@@ -461,14 +462,14 @@ async fn writer_that_waits_for_a_page_lets_another_commit_and_then_commits_nothi
         }))
     };
     // With no other writer, a request that has yielded commits without running again.
-    assert_eq!(start_writer(&[HOT_UPDATE]).await.await.unwrap(), (1, false));
+    assert_eq!(run_writer(&[HOT_UPDATE]).await.unwrap(), (1, false));
 
     fixture.backend.stall_next_ranges(1);
-    let cold_writer = start_writer(&[COLD_UPDATE, HOT_UPDATE]).await;
+    let cold_writer = run_writer(&[COLD_UPDATE, HOT_UPDATE]);
     fixture.backend.wait_for_ranges(1).await;
-    assert_eq!(start_writer(&[HOT_UPDATE]).await.await.unwrap(), (1, false));
+    assert_eq!(run_writer(&[HOT_UPDATE]).await.unwrap(), (1, false));
     fixture.backend.release_ranges();
     assert_eq!(cold_writer.await.unwrap(), (0, true));
-    let rerun = start_writer(&[COLD_UPDATE, HOT_UPDATE]).await;
+    let rerun = run_writer(&[COLD_UPDATE, HOT_UPDATE]);
     assert_eq!(rerun.await.unwrap(), (2, false));
 }
