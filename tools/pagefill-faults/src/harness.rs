@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -21,6 +21,7 @@ use crate::{
     restores::record_restores,
     rounds::run_fault_rounds,
     schema,
+    undo::run_undo,
     workload::Recorder,
 };
 
@@ -42,6 +43,8 @@ pub struct RunOptions {
     pub fault_count: usize,
     pub row_count: i64,
     pub durability: Durability,
+    /// Whether to restore a tenant in place and undelete it, which needs a retention longer than the run.
+    pub checks_undo: bool,
     /// How many servers get a request only every few seconds.
     pub idle_server_count: usize,
     /// How long one round in 25 lasts. It should exceed every lease and timeout of the servers.
@@ -140,11 +143,17 @@ async fn load_and_check(
         });
     }
     let forks = stop.run_until_cancelled(fork_chain.run_steps(rng.fork(), report));
+    let is_replicated = options.durability != Durability::Bucket;
+    let undo = run_undo(&endpoints, is_replicated, rng.fork(), report);
+    let undo = OptionFuture::from(options.checks_undo.then(|| stop.run_until_cancelled(undo)));
     let rounds = async {
         let _guard = stop.drop_guard_ref();
         run_fault_rounds(deployment, options, &recorders, rng, report).await
     };
-    let (rounds_result, forks_result) = tokio::join!(rounds, forks);
+    let (rounds_result, forks_result, undo_result) = tokio::join!(rounds, forks, undo);
+    report
+        .lock()
+        .record_result("undo", undo_result.flatten().transpose());
     report.lock().record_result("recovery", rounds_result);
     report
         .lock()

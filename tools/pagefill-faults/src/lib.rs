@@ -26,4 +26,5 @@ mod restores;
 mod rounds;
 pub mod schema;
 mod transaction;
+mod undo;
 pub mod workload;

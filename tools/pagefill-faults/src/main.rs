@@ -78,6 +78,9 @@ struct RunArguments {
     /// Duration of one round in 25; it should exceed every lease and timeout
     #[arg(long, default_value = "18s", value_parser = humantime::parse_duration)]
     long_fault_duration: Duration,
+    /// Also restore tenants in place and undelete them; needs `-- --retention 1h` or longer
+    #[arg(long)]
+    undo: bool,
     /// First-byte latency of the stand-in
     #[arg(long, default_value = "5-30")]
     first_byte_ms: String,
@@ -215,6 +218,7 @@ async fn run_clusters(arguments: RunArguments) -> Result<Report> {
         fault_count: arguments.fault_count,
         row_count: arguments.workload.row_count,
         durability: Durability::Bucket,
+        checks_undo: arguments.undo,
         idle_server_count: arguments.idle_server_count,
         long_fault_duration: arguments.long_fault_duration,
         disk_images: DiskImages::default(),

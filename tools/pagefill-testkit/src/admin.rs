@@ -84,6 +84,18 @@ impl AdminClient {
         send_request(self.http.post(url)).await.map(drop)
     }
 
+    /// Runs an action that takes and returns JSON, such as `restore`.
+    pub async fn post_action(
+        &self,
+        tenant: &str,
+        action: &str,
+        body: &serde_json::Value,
+    ) -> Result<serde_json::Value> {
+        let url = format!("{}/{action}", self.format_tenant_url(tenant));
+        let response = send_request(self.http.post(url).json(body)).await?;
+        Ok(response.json().await.map_err(crate::HranaError::from)?)
+    }
+
     pub async fn list_tenants(&self) -> Result<serde_json::Value> {
         let body = self.get_text("admin/v1/tenants").await?;
         Ok(serde_json::from_str(&body)?)
