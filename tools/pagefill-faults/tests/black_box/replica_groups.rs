@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use pagefill_faults::{disk, interposer::DiskState};
+use pagefill_faults::{
+    disk,
+    interposer::DiskState,
+    network::{Endpoint, list_links_across},
+};
 use pagefill_s3sim::{Fault, FaultKind};
 use pagefill_testkit::{HranaClient, wait_until};
 use tokio::time::{sleep, timeout};
@@ -308,4 +312,39 @@ async fn commit_in_doubt_holds_back_only_the_reads_that_depend_on_it() -> Result
     scenario.compare_result(INSERT, write.await?)?;
     scenario.execute(SELECT).await?;
     scenario.finish().await
+}
+
+/// Commits while the reader is cut off: the standby from the owner, or an outsider from every server.
+async fn check_lagging_reader(durability: &str, is_outsider: bool) -> Result<()> {
+    let mut scenario = start_scenario(4, durability).await?;
+    scenario.execute(INSERT).await?;
+    let members = wait_for_group(&scenario).await?;
+    let outsider = (0..4).find(|index| !members.contains(index)).unwrap();
+    let (owner, reader) = (members[0], if is_outsider { outsider } else { members[1] });
+    scenario.entry_index = reader;
+    scenario.execute(SELECT).await?;
+    let links = match is_outsider {
+        true => list_links_across(&[reader], 4),
+        false => [(owner, reader), (reader, owner)]
+            .map(|(from, to)| (Endpoint::Server(from), Endpoint::Server(to)))
+            .into(),
+    };
+    scenario.deployment.network.block_links(&links);
+    scenario.entry_index = owner;
+    scenario.execute(INSERT).await?;
+    scenario.entry_index = reader;
+    scenario.attempt_read(SELECT).await?;
+    scenario.deployment.network.unblock_links(&links);
+    scenario.execute(SELECT).await?;
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_that_missed_a_commit_serves_no_stale_read() -> Result<()> {
+    tokio::try_join!(
+        check_lagging_reader("bucket", false),
+        check_lagging_reader("replicated", false),
+        check_lagging_reader("replicated", true),
+    )
+    .map(drop)
 }
