@@ -154,10 +154,28 @@ async fn loss_of_all_three_disks_is_reported_until_an_operator_accepts_it() -> R
     scenario.execute(INSERT).await?;
     // A restore includes the commits that only the members have, and so leaves them in the bucket.
     scenario.check_restore().await?;
+    save_logs(&scenario)?;
     let members = commit_without_bucket(&scenario).await?;
+    // A copy of a log is known to be old once its server has recorded later progress in the bucket.
+    let old_marks = scenario.deployment.list_objects("wal/").await?;
+    scenario.execute(INSERT).await?;
+    wait_until(
+        "every member has recorded its log's progress",
+        TIMEOUT,
+        || async {
+            let marks = scenario.deployment.list_objects("wal/").await?;
+            let new_mark_count = marks
+                .iter()
+                .filter(|mark| !old_marks.contains(mark))
+                .count();
+            Ok((new_mark_count >= members.len()).then_some(()))
+        },
+    )
+    .await?;
     kill_servers(&scenario, &members).await?;
-    for index in members {
-        scenario.deployment.servers[index].wipe().await?;
+    scenario.deployment.servers[members[0]].wipe().await?;
+    for &index in &members[1..] {
+        restore_old_log(&scenario, index).await?;
     }
     scenario.set_store_faults(&[]).await?;
     scenario.deployment.start_stopped_servers().await?;
