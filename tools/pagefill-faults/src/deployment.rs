@@ -18,7 +18,7 @@ use tempfile::TempDir;
 use crate::{
     endpoints::Endpoints,
     interposer::Interposer,
-    network::{Endpoint, Network, Proxy},
+    network::{Endpoint, Network, Proxy, get_source_ip},
     workload::RECOVERY_TIMEOUT,
 };
 
@@ -99,21 +99,15 @@ impl Deployment {
                 &format!("server-{index}"),
                 &format!("rack-{index}"),
             );
-            let store_proxy = network
-                .start_proxy(
-                    Some(Endpoint::Server(index)),
-                    Endpoint::Store,
-                    store_address,
-                )
-                .await?;
+            let store_proxy = network.start_proxy(Endpoint::Store, store_address).await?;
             let peer_proxy = network
-                .start_proxy(None, Endpoint::Server(index), server.peer_address)
+                .start_proxy(Endpoint::Server(index), server.peer_address)
                 .await?;
             server.store.endpoint = format!("http://{}", store_proxy.address);
             server.arguments = vec!["--advertise".into(), peer_proxy.address.to_string()];
             server.arguments.extend(options.serve_arguments.clone());
             let interposer = Interposer::create(&server.data_directory)?;
-            server.environment = interposer.build_environment();
+            server.environment = interposer.build_environment(get_source_ip(index));
             interposers.push(interposer);
             servers.push(server);
             proxies.extend([store_proxy, peer_proxy]);
@@ -131,19 +125,13 @@ impl Deployment {
 
     /// Starts every server that is not running and waits until these are healthy.
     pub async fn start_stopped_servers(&mut self) -> Result<()> {
-        let network = &self.network;
         let stopped_servers = self
             .servers
             .iter_mut()
-            .enumerate()
-            .filter(|(_, server)| !server.is_running());
-        try_join_all(stopped_servers.map(async |(index, server)| {
-            server.start().await?;
-            network.register_process(index, server.process()?.id());
-            anyhow::Ok(())
-        }))
-        .await
-        .map(drop)
+            .filter(|server| !server.is_running());
+        try_join_all(stopped_servers.map(Server::start))
+            .await
+            .map(drop)
     }
 
     /// Kills a server and waits for its exit.

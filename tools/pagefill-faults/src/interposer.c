@@ -1,8 +1,10 @@
 // Preloaded into a server. Shifts its wall clock, and fails or stalls the I/O on files below
 // PAGEFILL_FAULTS_DIRECTORY, as the file PAGEFILL_FAULTS_CONTROL currently says. Writes to the
 // subdirectory `wal` stay in memory until a sync, so for these a kill is a power loss.
+// Connections come from the loopback address PAGEFILL_FAULTS_SOURCE_IP, which identifies the server.
 
 #define _GNU_SOURCE
+#include <arpa/inet.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -14,6 +16,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <time.h>
@@ -27,6 +30,7 @@ struct control {
 
 static struct control default_control, *control = &default_control;
 static const char *directory;
+static struct sockaddr_in source_address = {.sin_family = AF_INET};
 static char wal_directory[PATH_MAX];
 
 struct deferred_write {
@@ -50,6 +54,7 @@ __attribute__((constructor)) static void map_control_file(void) {
     int descriptor = open(getenv("PAGEFILL_FAULTS_CONTROL"), O_RDWR);
     void *mapping = mmap(NULL, sizeof *control, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
     if (!directory || mapping == MAP_FAILED) abort();
+    if (!inet_aton(getenv("PAGEFILL_FAULTS_SOURCE_IP"), &source_address.sin_addr)) abort();
     control = mapping;
     close(descriptor);
     snprintf(wal_directory, sizeof wal_directory, "%s/wal", directory);
@@ -128,6 +133,15 @@ static int prepare_sync(int descriptor) {
 int fsync(int descriptor) { return prepare_sync(descriptor) ? -1 : CALL_NEXT(fsync, descriptor); }
 
 int fdatasync(int descriptor) { return prepare_sync(descriptor) ? -1 : CALL_NEXT(fdatasync, descriptor); }
+
+int connect(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t length) {
+    const struct sockaddr_in *target = (const void *)address.__sockaddr__;
+    if (target->sin_family == AF_INET && ntohl(target->sin_addr.s_addr) >> 24 == IN_LOOPBACKNET) {
+        setsockopt(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &(int){1}, sizeof(int));
+        if (bind(descriptor, (struct sockaddr *)&source_address, sizeof source_address)) return -1;
+    }
+    return CALL_NEXT(connect, descriptor, address, length);
+}
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = CALL_NEXT(clock_gettime, clock, time);

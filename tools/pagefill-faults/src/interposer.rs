@@ -3,6 +3,7 @@
 use std::{
     ffi::OsString,
     fs::File,
+    net::Ipv4Addr,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -55,17 +56,19 @@ impl Interposer {
         })
     }
 
-    /// Returns the variables that preload the library into a process.
-    pub fn build_environment(&self) -> Vec<(String, OsString)> {
+    /// Returns the variables that preload the library into a process that connects from `source_ip`.
+    pub fn build_environment(&self, source_ip: Ipv4Addr) -> Vec<(String, OsString)> {
+        let build_path = |extension| self.data_directory.with_extension(extension).into();
         [
-            ("LD_PRELOAD", self.data_directory.with_extension("so")),
+            ("LD_PRELOAD", build_path("so")),
+            ("PAGEFILL_FAULTS_CONTROL", build_path("control")),
             (
-                "PAGEFILL_FAULTS_CONTROL",
-                self.data_directory.with_extension("control"),
+                "PAGEFILL_FAULTS_DIRECTORY",
+                self.data_directory.clone().into(),
             ),
-            ("PAGEFILL_FAULTS_DIRECTORY", self.data_directory.clone()),
+            ("PAGEFILL_FAULTS_SOURCE_IP", source_ip.to_string().into()),
         ]
-        .map(|(name, path)| (name.into(), path.into()))
+        .map(|(name, value)| (name.into(), value))
         .into()
     }
 
@@ -123,7 +126,9 @@ mod tests {
         let run_script = |script: &str| {
             let mut command = Command::new("sh");
             command.args(["-c", script]).current_dir(&directory);
-            command.envs(interposer.build_environment()).output()
+            command
+                .envs(interposer.build_environment(Ipv4Addr::LOCALHOST))
+                .output()
         };
         interposer.set_clock_offset(-1_000_000)?;
         let seconds: u64 = String::from_utf8(run_script("date +%s")?.stdout)?

@@ -45,8 +45,12 @@ struct Driver<'a> {
     sql_clients: &'a [HranaClient],
     admin_clients: &'a [AdminClient],
     rng: Rng,
-    /// Each txid with its values, oldest first.
+    /// Each restore point's txid with its values, oldest first.
     states: Vec<(u64, [i64; ROW_COUNT])>,
+    /// Whether the newest state is a restore point only until the next write, as within a batch of a
+    /// replicated tenant.
+    is_state_transient: bool,
+    is_replicated: bool,
     steps: Vec<String>,
 }
 
@@ -77,6 +81,8 @@ pub async fn run_undo(
             admin_clients,
             rng: rng.fork(),
             states: Vec::new(),
+            is_state_transient: false,
+            is_replicated,
             steps: Vec::new(),
         };
         let result = driver.run_steps(&steps, report).await;
@@ -151,6 +157,8 @@ impl Driver<'_> {
                 );
                 client.execute(tenant, update).await?;
                 values[id] = value;
+                self.states.pop_if(|_| self.is_state_transient);
+                self.is_state_transient = self.is_replicated;
                 self.states.push((txid + 1, values));
             }
             Step::Restore => {
@@ -162,6 +170,7 @@ impl Driver<'_> {
                     reply["txid"] == txid + 1,
                     "the restore of txid {target_txid} after txid {txid} returned {reply}"
                 );
+                self.is_state_transient = false;
                 self.states.push((txid + 1, values));
             }
             Step::Delete => admin.delete_tenant(tenant).await?,

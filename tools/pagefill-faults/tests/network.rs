@@ -1,12 +1,12 @@
-//! The proxies block exactly the named direction of the named process.
+//! The proxies block exactly the named direction of the named server.
 
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use pagefill_faults::network::{Endpoint::Server, Network};
+use pagefill_faults::network::{Endpoint::Server, Network, get_source_ip};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpSocket},
     time::timeout,
 };
 
@@ -16,11 +16,12 @@ async fn one_way_partition_holds_bytes_until_it_ends() -> Result<()> {
         Arc::<Network>::default(),
         TcpListener::bind("127.0.0.1:0").await?,
     );
-    network.register_process(0, std::process::id());
     let proxy = network
-        .start_proxy(None, Server(1), listener.local_addr()?)
+        .start_proxy(Server(1), listener.local_addr()?)
         .await?;
-    let mut client = TcpStream::connect(proxy.address).await?;
+    let socket = TcpSocket::new_v4()?;
+    socket.bind((get_source_ip(0), 0).into())?;
+    let mut client = socket.connect(proxy.address).await?;
     let (mut server, _) = listener.accept().await?;
 
     let links = [(Server(0), Server(1)), (Server(1), Server(2))];
