@@ -58,6 +58,20 @@ async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> 
         stall.clone().with_method("LIST"),
         stall.with_key_contains("/manifest"),
     ];
+    // Applies the write to the reference once the server has it, and returns whether it has.
+    let mirror_late_write = async || {
+        let sql = "SELECT 1 FROM item WHERE id = 30001";
+        let is_applied = !scenario
+            .build_client()
+            .execute(TENANT, sql)
+            .await?
+            .rows
+            .is_empty();
+        if is_applied && audit::query_rows(&scenario.reference, sql, [])?.is_empty() {
+            scenario.reference.execute_batch(late_write)?;
+        }
+        anyhow::Ok(is_applied)
+    };
     let replace_owner = async {
         scenario
             .deployment
@@ -68,6 +82,9 @@ async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> 
             .network
             .block_links(&[&links[..], &peer_links].concat());
         scenario.deployment.servers[owner].freeze()?;
+        // The successor may complete the write, which the owner had announced.
+        scenario.open_tenant().await?;
+        mirror_late_write().await?;
         for id in 30002..30010 {
             scenario
                 .execute(&format!("INSERT INTO item VALUES ({id}, 0, 'successor')"))
@@ -109,12 +126,7 @@ async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> 
         tokio::join!(owner_client.execute(TENANT, late_write), replace_owner);
     replace_result?;
 
-    let is_applied = !scenario
-        .build_client()
-        .execute(TENANT, "SELECT 1 FROM item WHERE id = 30001")
-        .await?
-        .rows
-        .is_empty();
+    let is_applied = mirror_late_write().await?;
     let is_unknown = write_result
         .as_ref()
         .is_err_and(HranaError::is_outcome_unknown);
@@ -122,9 +134,6 @@ async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> 
         is_unknown || is_applied == write_result.is_ok(),
         "{write_result:?}, but is_applied is {is_applied}"
     );
-    if is_applied {
-        scenario.reference.execute_batch(late_write)?;
-    }
     scenario.finish().await
 }
 
