@@ -3,15 +3,12 @@
 //! A server lists its notices in the bucket, and the lease lasts while that listing is recent. So a
 //! successor that cannot reach a member writes a revocation there, and waits for the lease to end.
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use pagefill_format::{Epoch, TenantName};
 use pagefill_protocol::{BUCKET_LEASE, Event, MemberId, Now, READ_LEASE};
-use pagefill_storage::Notice;
+use pagefill_storage::{LeaseStart, Notice};
 use pagefill_store::{Priority, StoreError};
 use parking_lot::Mutex;
 use tokio::{
@@ -30,45 +27,10 @@ const CUT_OFF_CHECK_COUNT: u32 = 3;
 const CUT_OFF_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const SAMPLED_PEER_COUNT: usize = 3;
 
-fn read_boot_clock() -> Duration {
-    let mut time = libc::timespec {
-        tv_sec: 0,
-        tv_nsec: 0,
-    };
-    // SAFETY: `time` is a valid `timespec` that outlives the call.
-    unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
-/// The monotonic clock stops while a host is suspended or a virtual machine is paused. These do not.
-#[derive(Clone, Copy)]
-struct ClockReading {
-    monotonic: std::time::Instant,
-    boot: Duration,
-    wall: SystemTime,
-}
-
-impl ClockReading {
-    fn take() -> Self {
-        Self {
-            monotonic: std::time::Instant::now(),
-            boot: read_boot_clock(),
-            wall: SystemTime::now(),
-        }
-    }
-
-    fn has_monotonic_clock_stopped(&self) -> bool {
-        let wall_elapsed = self.wall.elapsed().unwrap_or_default();
-        let elapsed = wall_elapsed.max(read_boot_clock().saturating_sub(self.boot));
-        // It is read last here and first above, so a pause of this thread only adds to it.
-        elapsed > self.monotonic.elapsed() + MAX_CLOCK_GAIN
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct BucketLease {
     /// When the last successful listing was sent.
-    start: Mutex<Option<(Instant, ClockReading)>>,
+    start: Mutex<Option<LeaseStart>>,
     /// Whether this server lacks the store while others have it. It then leaves tenants to them.
     pub is_cut_off: watch::Sender<bool>,
 }
@@ -76,8 +38,8 @@ pub(crate) struct BucketLease {
 impl BucketLease {
     pub fn is_live(&self) -> bool {
         let start = *self.start.lock();
-        start.is_some_and(|(time, clocks)| {
-            time.elapsed() < BUCKET_LEASE && !clocks.has_monotonic_clock_stopped()
+        start.is_some_and(|start| {
+            start.get_age() < BUCKET_LEASE && start.get_suspended_time() <= MAX_CLOCK_GAIN
         })
     }
 }
@@ -118,10 +80,7 @@ impl Node {
     }
 
     pub(crate) async fn renew_bucket_lease(self: &Arc<Self>) -> Result<(), StoreError> {
-        let (incarnation, start) = (
-            self.identity.incarnation,
-            (Instant::now(), ClockReading::take()),
-        );
+        let (incarnation, start) = (self.identity.incarnation, LeaseStart::now());
         let mut finished_keys = Vec::new();
         for entry in self
             .store
@@ -145,7 +104,7 @@ impl Node {
             finished_keys.push(entry.key);
         }
         let previous = *self.bucket_lease.start.lock();
-        if previous.is_some_and(|(_, clocks)| clocks.has_monotonic_clock_stopped()) {
+        if previous.is_some_and(|start| start.get_suspended_time() > MAX_CLOCK_GAIN) {
             // A read lease from before the stop must end too.
             sleep(READ_LEASE).await;
         }

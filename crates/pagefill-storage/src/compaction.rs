@@ -10,10 +10,9 @@ use pagefill_format::{
 };
 use pagefill_store::Priority;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::{
-    Layer, LayerStack, Log, StorageError,
+    Layer, LayerStack, LeaseStart, Log, StorageError,
     image::{Image, MAX_MEMORY_IMAGE_BYTES},
     retention::add_restore_point,
 };
@@ -260,7 +259,7 @@ impl Compactor {
         new_layer: Option<Arc<Layer>>,
         change: impl Fn(&mut Manifest) -> Result<(), StorageError>,
     ) -> Result<Manifest, StorageError> {
-        let sent_at = Instant::now();
+        let sent_at = LeaseStart::now();
         let manifest = self.log.bucket.update_manifest(|manifest| {
             if manifest.writer_epoch > self.get_epoch()
                 || manifest.lifecycle != TenantLifecycle::Active

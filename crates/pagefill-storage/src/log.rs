@@ -23,14 +23,14 @@ use pagefill_format::{
 };
 use pagefill_store::{CreateOutcome, Priority, ReadOutcome, Version};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::{sync::watch, time::Instant};
+use tokio::sync::watch;
 
 pub use self::{
     head::{LogHead, ReceiptLookup},
     notice::Notice,
 };
 use crate::{
-    Layer, LayerStack, StorageError, TenantBucket,
+    Layer, LayerStack, LeaseStart, StorageError, TenantBucket,
     bucket::{report_corruption, retry_corrupt_read},
 };
 
@@ -65,7 +65,7 @@ impl Log {
         if priority == Priority::Urgent {
             bucket.store.reserve_link();
         }
-        let (manifest_read_at, boot_key) = (Instant::now(), bucket.format_key("boot"));
+        let (manifest_read_at, boot_key) = (LeaseStart::now(), bucket.format_key("boot"));
         let (manifest, boot_pack) = tokio::join!(
             biased;
             bucket.read_active_manifest(priority),
@@ -193,7 +193,7 @@ impl Log {
 
     /// Adopts the bucket's manifest. One that has not changed is not transferred again.
     pub async fn refresh_manifest(&self, priority: Priority) -> Result<(), StorageError> {
-        let (read_at, key) = (Instant::now(), self.bucket.format_key("manifest"));
+        let (read_at, key) = (LeaseStart::now(), self.bucket.format_key("manifest"));
         let read = || async {
             let known_version = self.manifest_version.lock().clone();
             match self
@@ -227,7 +227,7 @@ impl Log {
     pub(crate) async fn adopt_manifest(
         &self,
         mut manifest: Manifest,
-        read_at: Instant,
+        read_at: LeaseStart,
         new_layer: Option<Arc<Layer>>,
         priority: Priority,
     ) -> Result<(), StorageError> {
@@ -268,7 +268,7 @@ impl Log {
 
     /// Reads the manifest if the last read would expire before a round of slot requests is answered.
     async fn renew_manifest(&self, priority: Priority) -> Result<(), StorageError> {
-        let is_recent = self.lock_head().manifest_read_at.elapsed() < COLLECTION_GRACE / 2;
+        let is_recent = self.lock_head().manifest_read_at.get_age() < COLLECTION_GRACE / 2;
         if is_recent {
             Ok(())
         } else {

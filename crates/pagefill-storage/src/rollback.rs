@@ -9,10 +9,9 @@ use pagefill_format::{
     RestorePoint, Successor, TenantLifecycle, Txid,
 };
 use pagefill_store::Priority;
-use tokio::time::Instant;
 
 use crate::{
-    Log, RestoreTarget, StorageError,
+    LeaseStart, Log, RestoreTarget, StorageError,
     bucket::report_corruption,
     compaction::{MAX_MANIFEST_TRAILER_BYTES, MIN_TAIL_LENGTH_HINT},
     history::History,
@@ -145,7 +144,7 @@ impl Log {
             record_discontinuity(manifest, discontinuity);
             Ok(())
         };
-        let sent_at = Instant::now();
+        let sent_at = LeaseStart::now();
         match bucket.update_manifest(advance_floor).await {
             Ok(manifest) => (self.adopt_manifest(manifest, sent_at, None, Priority::Commit)).await,
             Err(StorageError::Superseded(_)) => self.refresh_manifest(Priority::Commit).await,

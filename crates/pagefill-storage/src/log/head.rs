@@ -4,9 +4,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use pagefill_format::{LogState, Manifest, Position, Receipt, RequestId, Txid};
-use tokio::time::Instant;
 
-use crate::{COLLECTION_GRACE, LayerStack};
+use crate::{COLLECTION_GRACE, LayerStack, LeaseStart};
 
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
 
@@ -17,7 +16,7 @@ pub struct LogHead {
     /// Without its trailers.
     pub manifest: Arc<Manifest>,
     /// When the latest request that returned the manifest was sent.
-    pub(super) manifest_read_at: Instant,
+    pub(super) manifest_read_at: LeaseStart,
     /// Records past the head have shown that the log reaches at least this position.
     pub(super) proven_position: Position,
     /// Whether the slots past the end of the log have been searched for such records.
@@ -36,7 +35,7 @@ pub enum ReceiptLookup {
 
 impl LogHead {
     /// Returns the head at the floor of `manifest`.
-    pub(super) fn new(manifest: Manifest, manifest_read_at: Instant, stack: LayerStack) -> Self {
+    pub(super) fn new(manifest: Manifest, manifest_read_at: LeaseStart, stack: LayerStack) -> Self {
         Self {
             state: manifest.state.clone(),
             stack: stack.into(),
@@ -78,7 +77,7 @@ impl LogHead {
 
     pub(super) fn can_trust_slot(&self, position: Position) -> bool {
         self.manifest.state.position <= position
-            && self.manifest_read_at.elapsed() < COLLECTION_GRACE
+            && self.manifest_read_at.get_age() < COLLECTION_GRACE
     }
 
     pub(super) fn is_commit_proven(&self, position: Position) -> bool {
