@@ -1,17 +1,27 @@
-//! Exhaustive model checks of pagefill's replication protocol.
+//! Runs the product's `pagefill_protocol::Machine` on every server of a small model of the bucket,
+//! the network, the disks and time. See `journal/model-check.md`.
 //!
-//! - [`log`]: pipelined commits, seal windows, probe reads, compaction and slot deletion.
-//! - [`lease`]: lease reads, standby changes and settlement after a takeover.
-//! - [`retry`]: at-most-once execution of a forwarded write.
-//!
-//! The last two assume the property that the first checks: the log is one sequence of commits and
-//! seals. Each model has a `Mutation` enum whose variants remove one rule each; the tests require a
-//! counterexample for every variant. The models share no code with the implementation.
+//! A database is the list of its writes. A [`World`] takes one [`Step`] at a time, and checks the
+//! promises after each. `search` tries every order of steps within [`Bounds`], and `walk` draws
+//! long random ones and then checks liveness.
 
-mod bit_set;
-mod check;
-pub mod lease;
-pub mod log;
-pub mod retry;
+mod bounds;
+mod bucket;
+mod disk;
+mod liveness;
+mod planted;
+mod properties;
+mod search;
+mod server;
+mod step;
+mod task;
+mod walk;
+mod world;
 
-pub use check::{Report, check_model, find_counterexample};
+pub use bounds::{Bounds, list_scenarios};
+pub use planted::PlantedBug;
+pub use properties::Violation;
+pub use search::search_states;
+pub use step::Step;
+pub use walk::{Counterexample, run_walk, run_walks};
+pub use world::World;

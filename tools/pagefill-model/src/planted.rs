@@ -1,0 +1,132 @@
+//! One or more bugs for each safety rule of `docs/guarantees.md`, to show that the check finds them.
+//!
+//! Each alters what a machine is told or what it is seen to do, so the product has no switch for it.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use pagefill_format::Txid;
+use pagefill_protocol::{Action, Event, Now, Reply, Request};
+
+use crate::{
+    bucket::{Bucket, Write},
+    server::Server,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, ValueEnum)]
+pub enum PlantedBug {
+    /// Rule 1: a new owner does not fence the groups before its own
+    UnfencedOldGroup,
+    /// Rule 2: a member votes after its bucket lease has ended
+    VoteWithoutLease,
+    /// Rule 2: an owner ships an entry that no peer has
+    UnannouncedCommit,
+    /// Rule 3: a promise does not report the last grant
+    UnreportedGrant,
+    /// Rule 4: a restarted process votes in its old epoch
+    RestartKeepsVote,
+    /// Rule 4: an empty disk counts as an empty log
+    EmptyDiskDonates,
+    /// Rule 5: a candidate's first commit is an object of the next epoch, beside its seal
+    CommitBesideSeal,
+    /// Rule 6: an entry in doubt is revealed
+    RevealInDoubt,
+    /// Rule 6: an entry counts as persisted although its sync failed
+    IgnoredSyncError,
+    /// Rule 7: a peer reads its stored state, without the announced entries
+    ReadWithoutAnnounced,
+    /// Rule 8: the seal of a replicated epoch leaves out its tail
+    SealWithoutTail,
+    /// Rule 8: a free slot confirms an outsider's read in a replicated epoch
+    TrustFreeSlot,
+    /// Rule 9: a seal that has lost its slot to a commit is repeated with that commit's entries
+    RepeatedEntries,
+}
+
+impl PlantedBug {
+    pub(crate) fn alter_input(self, event: &mut Event<Write>, now: &mut Now) {
+        match (self, event) {
+            (Self::UnfencedOldGroup, Event::Head(head)) => head.unsettled.clear(),
+            (Self::VoteWithoutLease, _) => now.has_bucket_lease = true,
+            (
+                Self::UnreportedGrant,
+                Event::Reply {
+                    reply: Some(Reply::Promised { lease_duration, .. }),
+                    ..
+                },
+            ) => *lease_duration = Duration::ZERO,
+            (
+                Self::UnannouncedCommit,
+                Event::Request {
+                    request:
+                        Request::Append {
+                            tail,
+                            is_replicated: false,
+                            ..
+                        },
+                    ..
+                },
+            ) => tail.entries.clear(),
+            (
+                Self::UnannouncedCommit,
+                Event::Reply {
+                    reply: Some(Reply::Appended { entry_count, .. }),
+                    ..
+                },
+            ) => *entry_count += 1,
+            (Self::IgnoredSyncError, Event::Persisted { is_durable, .. }) => *is_durable = true,
+            _ => {}
+        }
+    }
+
+    /// `server` has just returned `actions`, and has performed none.
+    pub(crate) fn alter_actions(
+        self,
+        actions: Vec<Action<Write>>,
+        server: &Server,
+        bucket: &Bucket,
+    ) -> Vec<Action<Write>> {
+        let head = &bucket.get_prefix(server.record_count.unwrap_or(0)).head;
+        let is_replicated = head.group.is_some_and(|group| group.is_replicated);
+        let mut altered = Vec::new();
+        for mut action in actions {
+            match (self, &mut action) {
+                (
+                    Self::CommitBesideSeal,
+                    Action::PutSeal {
+                        position, entries, ..
+                    },
+                ) if server.is_active
+                    && !entries.is_empty()
+                    && head.group.is_some_and(|group| group.owner != server.id) =>
+                {
+                    let (position, entries) = (position.get_next_epoch(), std::mem::take(entries));
+                    altered.push(Action::PutCommit { position, entries });
+                }
+                (Self::RevealInDoubt, Action::Confirmed { .. }) if !server.is_active => {
+                    altered.push(Action::Durable(Txid::MAX))
+                }
+                (Self::ReadWithoutAnnounced, Action::ApplyEntries(_))
+                    if !server.machine.get_status().is_sealing =>
+                {
+                    continue;
+                }
+                (Self::SealWithoutTail, Action::PutSeal { entries, .. }) if is_replicated => {
+                    entries.clear()
+                }
+                (Self::TrustFreeSlot, Action::Unconfirmed { round }) if is_replicated => {
+                    action = Action::Confirmed { round: *round }
+                }
+                (Self::RepeatedEntries, Action::PutSeal { .. }) if is_replicated => {
+                    altered.push(action.clone());
+                    if let Action::PutSeal { position, .. } = &mut action {
+                        *position = position.add_slots(1);
+                    }
+                }
+                _ => {}
+            }
+            altered.push(action);
+        }
+        altered
+    }
+}
