@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Liveness, Node,
     placement::{Load, choose_move, compute_mean_cost, is_move_due},
+    replica::Replica,
     replication::PlannedMove,
     wire::{Message, Response},
 };
@@ -52,6 +53,16 @@ impl Node {
         self.update_load();
         metrics::counter!("pagefill_planned_moves_total").increment(1);
         Some((replica.tenant.clone(), tenant_load))
+    }
+
+    /// Returns whether a tenant that this server asked `source` for keeps that server as its standby.
+    /// It has the pages, where any other would have to load them behind the fills of other moves.
+    pub(crate) fn should_keep_as_standby(&self, replica: &Replica, source: &NodeIdentity) -> bool {
+        let has_space = |load: Load| load.get_spare_bytes() >= replica.get_size();
+        self.incoming_tenants.lock().contains_key(&replica.tenant)
+            && source.rack != self.identity.rack
+            && self.peers.get_liveness(source) == Liveness::Alive
+            && self.peers.get_load(source).is_some_and(has_space)
     }
 
     /// Cancels the moves whose target has run out of disk space, since they would never finish.

@@ -103,7 +103,10 @@ impl Node {
             .flat_map(|ownership| ownership.iter_members().skip(1));
         // A peer that has just promised is known to be alive.
         let kept = GroupPeers {
-            standby: None,
+            standby: route
+                .get_owner()
+                .filter(|owner| self.should_keep_as_standby(replica, owner))
+                .cloned(),
             witness: old_peers
                 .filter(|peer| **peer != self.identity)
                 .last()

@@ -2,6 +2,9 @@
 
 mod decisions;
 mod fleet;
+mod moves;
+#[path = "../support/mod.rs"]
+mod support;
 
 use fleet::*;
 use pagefill_cluster::placement::Load;
