@@ -36,3 +36,25 @@ A takeover needs two independent silences, the router's and the standby's, so on
 ## What the simulation added
 
 Two servers that could reach the bucket but not each other sealed each other every 0.2 to 0.6 s. Neither lived the 2.2 s needed to commit. A deposed owner now waits 5 s before it takes a tenant back from a successor that it cannot reach. A router that alone cannot reach the owner relays writes through the standby.
+
+## False failovers from one lost packet
+
+Four false failovers in a crash of a rack were unexplained (`rack-loss.md`). The claim above, that one lost packet cannot cause one, is wrong. The router's silence is only 4 to 12 ms, which any busy moment supplies. The standby's is one ping on one TCP connection, and a lost segment with nothing behind it is sent again after 200 ms. Links are saturated just after a rack loss, so that is when packets are lost.
+
+My first guess was CPU starvation. It did not reproduce: six servers on two cores, with 100 spinning processes on those cores for 2 s in every 10, gave no failover on `5647c01`. The scheduler favours the idle ping thread, and the jitter margin covers the rest.
+
+A proxy before each peer port that holds one in 1,000 reads for 200 ms did. Six servers, 24 tenants under writes, three runs of 60 s with 124 to 185 stalls each. The machine was busy, and overloaded in the third run:
+
+| Build | Failovers, stalled packets | Failovers, spinning processes |
+|---|---|---|
+| `5647c01` | 0, 4, 4 | 0 (one run) |
+| An overdue ping is repeated on the data lane; margin of 3 times the jitter (`18e5441`) | 0, 0, 2 | 0, 0, 0 |
+| The same with a margin of 1 time (`56bf293`) | 0, 0, 1 | 1, 0, 0 |
+
+No request failed in any run. `tests/detection.rs` delays only the control lane, and fails without the second ping. This is a sufficient cause; nothing recorded in that campaign can show that it was the actual one. An owner whose whole process stops for longer than the takeover timeout is still replaced, as it must be.
+
+Counting any message from the peer as a sign of life was rejected. In a one-way partition its requests would arrive for ever while ours do not.
+
+A stuck control connection would now go unnoticed, as pings succeed on the other lane, so it has a `TCP_USER_TIMEOUT` of 3 s.
+
+The detector is now a type without I/O or a clock, `FailureDetector`, and `Peers` only feeds it. The first silence beyond the jitter margin also makes the store client hold its background requests.

@@ -42,3 +42,66 @@ I expected three choices to spread a lost rack better. They do not, since only a
 The rules stay. The most loaded server sets the fleet's capacity, and the second variant doubles the traffic without lowering it.
 
 Two weaknesses remain. A returned server receives few, large tenants (as few as 6% of the mean count), since large moves close the gap fastest. And it becomes a standby only when a tenant next needs one, so it can hold none for long.
+
+## Disk space, returned racks and groups of three
+
+The rules above failed on real machines. After four losses, 181 tenants stayed incomplete on 10 full servers beside 8 empty ones, and 9 had been moved. Three causes:
+
+- No rule knew about disk space.
+- A server with an incomplete tenant never moved any, so a full server never did.
+- Only a server at 1.2 times the mean acted, once in three minutes. A returned twentieth of the fleet leaves the others at 1.05.
+
+The model had no disks and counted rounds, not minutes, and the variant that fills a returned rack was rejected because it did not lower the highest load. That was the wrong measure: the next loss is larger, and the empty disks are the spare space.
+
+### The target asks
+
+If sources push, all of them see the same empty server in their cached loads and overfill it, so the target needs an admission protocol anyway. If the target asks, it has the only count that matters. Each second a server looks at the loads from its last pings. It asks a server whose fills exceed its disk, or, every 30 s and then until nothing is due, one that has more than its share. The source decides on its own fresh load. Both count a planned move as finished, so that eight can be in flight. A move is an ordinary fill, so it needs no rate limit of its own.
+
+Six servers with 300 MB disks (tmpfs), 36 tenants of 30 MB, a checked write and read for each tenant every second. Three are killed, which leaves too little space, and come back empty. One run of each build, on a busy machine:
+
+| | `5647c01` | `d55e8f7` | With replica groups (`18e5441`) |
+|---|---|---|---|
+| Incomplete after the loss | 13 | 9 | 9 |
+| None incomplete, after the return | not in 90 s | 6 s | 4 s |
+| Tenants on each server at the end | 10, 21, 5, 0, 0, 0 | 6, 6, 5, 7, 6, 6 at 43 s | 6 each at 45 s |
+| Failed or wrong requests | 0 of 8,634 | 0 of 7,272 | 0 of 6,678 |
+
+With 12 servers in 4 racks, 96 tenants of 10 MB and no disk limit, a returned rack had its 24 tenants after 45 s, nearly all of it the wait for the first check. None of 18,698 requests failed, and the slowest write after the return took 0.10 s.
+
+Faults found on the way, by reading or in runs:
+
+| Fault | Fix |
+|---|---|
+| A tenant that moved for space would fail back, as its old server has more of its pages | Failback needs space for the whole tenant |
+| The old file stayed for 90 s, blocking the fills for which it had moved | It is trimmed when a fill lacks space |
+| A move to a server whose disk then failed never ended, and the source's fill stayed paused | The source cancels it |
+| On 24 machines, a rack lost 21 s after another returned: 87 of 486 tenants had shown no ready standby. The likely cause is that new standbys load behind the moves | The previous owner, which has the pages, becomes the standby. Not measured again on that fleet |
+
+### Which tenant moves
+
+The model, seed 0. A round is now one request by each server, not three minutes.
+
+| Choice | First balancing | Rack's return | Fewest tenants, of the mean |
+|---|---|---|---|
+| The old rules | 195 moves, 2.6 TB | 218 moves, 2.6 TB; lowest cost 0.60 after 10 hours | 0.06 |
+| The largest that narrows the gap (`48c17d1`, removed in `75811bd`) | 206, 2.4 TB | 308, 3.6 TB; 0.80 | 0.07 |
+| Nearest the source's mean size | 810, 1.5 TB | 1,641, 2.8 TB; 0.80 | 0.67 |
+| **Mean size for an underloaded target, else the largest** | 498, 2.0 TB | 1,560, 3.0 TB; 0.80 | 0.67 |
+
+A server with four huge tenants has its share of bytes and almost none of the requests and failovers. Typical tenants cost five times as many handovers.
+
+### Partners
+
+A server shares groups only with its partners, so that their connections stay warm and their loads are at most 5 s old. A ring of neighbours or a fixed partition would change for everyone when a server joins. Instead the fleet is divided into cells of about 9 by the hash of the node id, several times over, and partners share a cell. The relation is symmetric, and has the triangles that a group needs, since in a failover the standby calls the witness.
+
+| Divisions | Most servers that one shares groups with | Survivors that inherit, of 571 | Most tenants on one |
+|---|---|---|---|
+| None (the old rule) | unbounded | 542 to 555 | 10 to 12 |
+| 4 | 53 | 445 | 21 |
+| **8** | 93 | 503 to 510 | 12 to 15 |
+
+The bound costs spread, and the placement test's limit went from 90% of the survivors to 85% for that reason. Its limit of 15 tenants on one survivor is unchanged.
+
+A failover's seal names the new group with no time for a ping. In a silent rack loss the cached state would call the dead owner's neighbours alive. So the first suspicion of a server pings its partners in that rack, and they are suspected too before the takeover timeout ends.
+
+A returned server still becomes a standby only when a group changes.

@@ -158,4 +158,4 @@ I expected the first two to suffice, and they changed nothing at the tail. My fi
 
 **The first answer is bound by CPU and bytes.** With 2,000 MB/s of egress, 315 lost tenants kept 22 cores at 95% for 200 ms, or 13 ms each, stand-in and client included. The profile is flat: 45% kernel, 15% the ping thread, 13% the stand-in, and no function of the product above 4%. In the fleet, 2,400 first requests of 0.1 MB were also 150 ms of the whole egress. Neither was reduced. Smaller frames would cut the bytes, at a cost in compression.
 
-None of this has run on real machines. The four false failovers of the second campaign did not recur, and stay unexplained.
+None of this has run on real machines. The four false failovers of the second campaign did not recur; `leases-and-detection.md` has a probable cause.
