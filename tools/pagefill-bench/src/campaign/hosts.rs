@@ -103,6 +103,7 @@ impl Host<'_> {
 
     pub async fn run_shard(&self, index: usize) -> Result<Report> {
         let arguments = self.arguments;
+        let end_time = self.clock.locate_offset(arguments.get_end()).await?;
         let _shard =
             self.start_store(&format!("shard-{index}"), arguments.base_port, |command| {
                 command
@@ -122,7 +123,7 @@ impl Host<'_> {
                 load,
             );
         }
-        sleep_until(self.clock.locate_offset(arguments.get_end()).await?).await;
+        sleep_until(end_time).await;
         Ok(report)
     }
 
@@ -183,6 +184,7 @@ impl Host<'_> {
 
     pub async fn run_servers(&self) -> Result<Report> {
         let arguments = self.arguments;
+        let end_time = self.clock.locate_offset(arguments.get_end()).await?;
         let mut servers = arguments.list_servers();
         let earlier_count = servers
             .iter()
@@ -245,7 +247,7 @@ impl Host<'_> {
         for loss_report in reports.await? {
             report.merge(loss_report);
         }
-        sleep_until(self.clock.locate_offset(arguments.get_end()).await?).await;
+        sleep_until(end_time).await;
         for process in processes.lock().iter() {
             let has_exited = process.get_exit_status().is_some();
             report.add_count("servers that exited by themselves", usize::from(has_exited));
