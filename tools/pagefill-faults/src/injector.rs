@@ -64,8 +64,7 @@ impl<'a> Injector<'a> {
         }
     }
 
-    /// Records that every tenant has committed a write since the last fault, which leaves none that
-    /// depends on a lost disk.
+    /// Records that every tenant has a whole group again, so that none has a member whose disk is lost.
     pub fn record_recovery(&mut self) {
         self.lost_disk_indexes.clear();
     }

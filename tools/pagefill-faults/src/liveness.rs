@@ -60,7 +60,7 @@ pub async fn check_usage(deployment: &Deployment, report: &SharedReport) -> Resu
     .await
 }
 
-/// Waits until a tenant has a group of three that commits at the tenant's level. A smaller
+/// Waits until a tenant under writes has a group of three that commits at the tenant's level. A smaller
 /// deployment, or a release without levels, has no such groups.
 pub async fn check_group(deployment: &Deployment, tenant: &str) -> Result<()> {
     wait_until(
@@ -75,10 +75,12 @@ pub async fn check_group(deployment: &Deployment, tenant: &str) -> Result<()> {
             else {
                 return Ok(Some(()));
             };
-            ensure!(
-                status.witness.is_some() && status.is_replicating == (level == "replicated"),
-                "{status:?}"
-            );
+            // A commit that is not in the bucket shows that every member is the running process.
+            let is_at_level = match level {
+                "replicated" => status.is_replicating && status.stored_txid < Some(status.txid),
+                _ => !status.is_replicating,
+            };
+            ensure!(status.witness.is_some() && is_at_level, "{status:?}");
             Ok(Some(()))
         },
     )

@@ -149,7 +149,6 @@ impl Rounds<'_> {
         self.report
             .lock()
             .add_sample("recovery_ms", duration.as_millis() as u64);
-        self.injector.record_recovery();
         self.write_log("recovered")?;
         // Otherwise most faults would hit groups that are still being rebuilt.
         let (started_at, deployment) = (Instant::now(), &*self.injector.deployment);
@@ -162,6 +161,7 @@ impl Rounds<'_> {
         self.report
             .lock()
             .add_sample("group_recovery_ms", started_at.elapsed().as_millis() as u64);
+        self.injector.record_recovery();
         liveness::check_usage(self.injector.deployment, self.report).await
     }
 

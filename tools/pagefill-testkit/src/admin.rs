@@ -21,6 +21,8 @@ pub struct TenantStatus {
     pub is_replicating: bool,
     pub epoch: u64,
     pub txid: u64,
+    /// The newest transaction in the bucket.
+    pub stored_txid: Option<u64>,
     /// `closed`, `incomplete` or `complete`.
     pub state: String,
     pub page_count: u64,
