@@ -440,6 +440,7 @@ async fn shutdown_closes_websockets() {
     let (mut client, _) = server.connect(None).await;
     client.open_stream(1).await;
     server.state.shutdown.cancel();
+    assert!(client.0.next().await.unwrap().unwrap().is_ping());
     assert_eq!(client.receive_message().await["type"], "hello_error");
     assert_eq!(client.receive_message().await["close_code"], 1001);
 }

@@ -32,6 +32,7 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const DRAIN_PING: &str = "drain";
 /// The limit of RFC 6455.
 const MAX_CLOSE_REASON_BYTES: usize = 123;
 
@@ -117,7 +118,8 @@ async fn serve_socket(socket: WebSocket, state: AppState, tenant: TenantName) {
                 Ok(None) => return Ok(()),
                 Err(_) => (Message::Ping(Default::default()), None),
             };
-            write_message(&mut sink, message, !drain.holds_responses()).await?;
+            let should_flush = !drain.holds_responses() || matches!(message, Message::Ping(_));
+            write_message(&mut sink, message, should_flush).await?;
         }
     };
     let read_messages = async { Ok::<_, ()>(connection.read_messages(&mut source, &drain).await) };
@@ -175,15 +177,18 @@ impl Connection {
         drain: &Drain,
     ) -> (u16, String) {
         let mut hello_timeout = std::pin::pin!(sleep(HELLO_TIMEOUT));
+        let mut has_seen_drain = false;
         while !drain.is_timed_out() {
             let message = tokio::select! {
                 biased;
                 () = self.state.shutdown.cancelled(), if !drain.is_started() => {
                     drain.start();
+                    // A slow client answers this only after it has seen every earlier response.
+                    _ = self.outgoing.send((Message::Ping(DRAIN_PING.into()), None)).await;
                     continue;
                 }
                 message = source.next() => message,
-                () = async { sleep(QUIET_INTERVAL).await }, if drain.is_started() => {
+                () = async { sleep(QUIET_INTERVAL).await }, if has_seen_drain => {
                     let is_answered = self.permits.available_permits() == MAX_REQUEST_BYTES;
                     if is_answered && drain.holds_responses() {
                         break;
@@ -196,7 +201,11 @@ impl Connection {
             };
             let text = match message {
                 Some(Ok(Message::Text(text))) => text,
-                Some(Ok(Message::Ping(_) | Message::Pong(_))) => continue,
+                Some(Ok(Message::Ping(_))) => continue,
+                Some(Ok(Message::Pong(payload))) => {
+                    has_seen_drain |= drain.is_started() && payload == DRAIN_PING;
+                    continue;
+                }
                 Some(Ok(Message::Binary(_))) => {
                     return (
                         close_code::UNSUPPORTED,

@@ -16,7 +16,7 @@ use super::websocket::Responder;
 /// Shorter than the time after which the backend expires an idle stream.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a statement that only sets up its stream waits for a `close_stream` that was sent with it.
-const CLOSE_TIMEOUT: Duration = Duration::from_millis(20);
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 const CLOSE_RESPONSE: &str = r#"{"type":"close_stream"}"#;
 const MAX_PIPELINE_LENGTH: usize = 64;
 /// A `fetch_cursor` response ends with the entry that reaches this size.
