@@ -39,7 +39,7 @@ pub struct Limits {
     /// Most memory that SQLite may allocate in this process, page caches included
     #[arg(long, env = "PAGEFILL_MAX_SQLITE_HEAP_SIZE", default_value = "4GiB")]
     pub max_sqlite_heap_size: ByteSize,
-    /// Most space in TMPDIR for sorts, temporary tables and cursors; one file may use a quarter
+    /// Most space in TMPDIR for sorts, temporary tables and cursors; a tenant may use half
     #[arg(long, env = "PAGEFILL_MAX_TEMPORARY_SIZE", default_value = "16GiB")]
     pub max_temporary_size: ByteSize,
 }

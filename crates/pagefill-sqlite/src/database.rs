@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use pagefill_format::Txid;
-use pagefill_hrana::{Access, Limits, Session, StreamResult};
+use pagefill_hrana::{Access, Limits, Session, StreamResult, set_temporary_file_tenant};
 use pagefill_storage::run_blocking;
 use pagefill_volume::{Change, Volume};
 use parking_lot::Mutex;
@@ -208,6 +208,7 @@ impl Database {
             file.write_guard = file.write_guard.take().or(write_guard);
             file.start_request();
         }
+        set_temporary_file_tenant(self.volume.get_tenant().as_str().into());
         let results = connection.session.execute(&workload.requests, access);
         let depends_on_allocation = connection.session.depends_on_allocation();
         let mut file = connection.file.lock();

@@ -119,7 +119,7 @@ impl BackendStream {
             return Ok(Box::new(io::Cursor::new(chunk.lines)));
         }
         let mut file = File::from_std(tempfile::tempfile().map_err(report_spool_error)?);
-        let (mut space, mut length) = (TemporarySpace::default(), 0);
+        let (mut space, mut length) = (TemporarySpace::new(self.tenant.as_str().into()), 0);
         loop {
             length += chunk.lines.len() as u64;
             space.extend_to(length).map_err(report_spool_error)?;

@@ -42,9 +42,9 @@ async fn allocation_past_the_heap_limit_fails_only_its_statement() {
 }
 
 #[tokio::test]
-async fn temporary_files_are_limited_singly_and_together() {
+async fn temporary_files_are_limited_singly_for_each_tenant_and_together() {
     let fixture = Fixture::new().await;
-    let (_cluster, client) =
+    let (cluster, client) =
         start_server_with_tenant(&fixture, &["--max-temporary-size=64MB"]).await;
     let sort = async |megabytes| {
         let rows = format_row_query(megabytes);
@@ -59,21 +59,29 @@ async fn temporary_files_are_limited_singly_and_together() {
     );
 
     let create_table = format!("CREATE TEMP TABLE t AS {}", format_row_query(14));
+    for tenant in ["globex", "hooli"] {
+        cluster.servers[0]
+            .admin()
+            .create_tenant(tenant)
+            .await
+            .unwrap();
+    }
     let mut streams = Vec::new();
-    let error = loop {
-        assert!(streams.len() <= 5, "the tables exceed the limit");
-        let mut stream = client.open_stream("acme");
-        match stream.execute(create_table.as_str()).await {
-            Ok(_) => streams.push(stream),
-            Err(error) => break error,
+    for (tenant, expected_text) in [
+        ("acme", None),
+        ("acme", None),
+        ("acme", Some("the tenant's temporary files exceed half")),
+        ("globex", None),
+        ("globex", None),
+        ("hooli", Some("the server's temporary files exceed")),
+    ] {
+        let mut stream = client.open_stream(tenant);
+        match (stream.execute(create_table.as_str()).await, expected_text) {
+            (Ok(_), None) => streams.push(stream),
+            (Err(error), Some(text)) if error.to_string().contains(text) => {}
+            (result, _) => panic!("{tenant}: expected {expected_text:?}, received {result:?}"),
         }
-    };
-    assert!(
-        error
-            .to_string()
-            .contains("files exceed max-temporary-size"),
-        "{error}"
-    );
+    }
 
     let expected_rows = [[Value::Integer((1..=14_000).sum())]];
     for mut stream in streams {
