@@ -201,16 +201,15 @@ impl Node {
         let needs_bucket =
             !is_current || update.manifest_revision > replica.log.lock_head().manifest.revision;
         let position = replica.log.get_position();
-        if position.epoch == update.route.position.epoch {
-            // The owner may submit as many again as it has in flight before it fails.
-            let missing_count = update.route.position.slot.distance_from(position.slot);
-            replica.probe_window.store(
-                missing_count
-                    .saturating_add(update.in_flight_count.saturating_mul(2))
-                    .saturating_add(1),
-                Relaxed,
-            );
-        }
+        // The owner may submit as many again as it has in flight before it fails.
+        let missing_count = match position.epoch == update.route.position.epoch {
+            true => update.route.position.slot.distance_from(position.slot),
+            false => update.route.position.slot.get().saturating_add(1),
+        };
+        let window = missing_count.saturating_add(update.in_flight_count.saturating_mul(2));
+        replica
+            .probe_window
+            .store(window.saturating_add(1), Relaxed);
         if needs_bucket {
             replica.follower_wakeup.notify_one();
         }

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - The head only moves forward, by one record at its position or by adopting a manifest.
 //! - A collected slot looks free. So a free slot or a seal counts only if a manifest read, sent
-//!   less than `COLLECTION_GRACE` earlier, had its floor at or below that slot. A commit always
+//!   less than `COLLECTION_GRACE` earlier or at any time since, had its floor at or below that slot. A commit always
 //!   counts, because a slot only ever holds the commit that the owner of its epoch chose for it.
 //! - A slot that a later record proves to have held a commit never counts as the end of the log.
 //! - No lock is held across a request, so probes, seals and appends may run concurrently.
@@ -164,12 +164,23 @@ impl Log {
     /// Applies a record that is in the bucket at `position`, if that is the head's position.
     /// Returns whether the head is past `position` afterwards.
     pub fn apply(&self, position: Position, record: LogRecord) -> Result<bool, StorageError> {
+        self.apply_record(position, record, false)
+    }
+
+    /// Like `apply`. `is_retained` is the result of `verify_retention`, if that was called.
+    pub(crate) fn apply_record(
+        &self,
+        position: Position,
+        record: LogRecord,
+        is_retained: bool,
+    ) -> Result<bool, StorageError> {
         let mut head = self.lock_head();
         if head.state.position != position || head.state.is_deleted {
             return Ok(head.state.position > position);
         }
         if let LogRecord::Seal(_) = record {
-            if !head.can_trust_slot(position) || head.state.is_restored_by(&record) {
+            if !(is_retained || head.can_trust_slot(position)) || head.state.is_restored_by(&record)
+            {
                 return Ok(false);
             }
             if head.is_commit_proven(position) {
@@ -276,6 +287,19 @@ impl Log {
         }
     }
 
+    /// Returns whether `position`, which has just been read, had not been collected then.
+    ///
+    /// A manifest that is read afterwards shows that however long it takes. Reading the slot again
+    /// instead would never end while the store's queue is longer than `COLLECTION_GRACE`.
+    pub(crate) async fn verify_retention(&self, position: Position) -> Result<bool, StorageError> {
+        if self.lock_head().can_trust_slot(position) {
+            return Ok(true);
+        }
+        self.refresh_manifest(Priority::Commit).await?;
+        let head = self.lock_head();
+        Ok(!head.state.is_deleted && head.manifest.state.position <= position)
+    }
+
     pub(crate) async fn read_record(
         bucket: &TenantBucket,
         position: Position,
@@ -379,10 +403,10 @@ impl Log {
                     if has_next_epoch {
                         self.record_proof(start.get_next_epoch());
                     }
-                    let mut head = self.lock_head();
-                    if !head.can_trust_slot(position) {
+                    if !self.verify_retention(position).await? {
                         continue;
                     }
+                    let mut head = self.lock_head();
                     if head.proven_position <= position {
                         head.is_end_checked = true;
                         return Ok(());
@@ -441,11 +465,12 @@ impl Log {
             self.wait_past(Position { slot, ..position }).await;
         }
         let is_own_record = other.is_none();
-        if self.apply(position, other.unwrap_or_else(|| record.clone()))? {
-            return Ok(is_own_record);
+        match other.unwrap_or_else(|| record.clone()) {
+            seal @ LogRecord::Seal(_) => self.apply_seal(position, seal).await?,
+            commit => _ = self.apply(position, commit)?,
         }
-        // The seal counts only after a newer read of the manifest.
-        self.catch_up(1, priority).await.map(|()| false)
+        // A manifest may have moved the head past the slot, which then says nothing.
+        Ok(is_own_record && self.lock_head().manifest.state.position <= position)
     }
 
     /// Ends `epoch`, and returns whether the head is in the epoch that `seal` began.

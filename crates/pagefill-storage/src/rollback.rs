@@ -117,7 +117,9 @@ impl Log {
             _ => None,
         };
         let Some(mut state) = state else {
-            return self.apply(position, seal).map(drop);
+            let is_retained =
+                self.get_position() == position && self.verify_retention(position).await?;
+            return self.apply_record(position, seal, is_retained).map(drop);
         };
         state.apply(&seal)?;
         let bucket = &self.bucket;

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use pagefill_format::{LogRecord, Position, Slot, Txid};
-use pagefill_storage::{CompactionGoal, Log, RestoreTarget, StorageError};
-use tokio::time::sleep;
+use pagefill_storage::{COLLECTION_GRACE, CompactionGoal, Log, RestoreTarget, StorageError};
+use tokio::time::{sleep, timeout};
 
 use crate::support::*;
 
@@ -278,4 +278,13 @@ async fn commit_that_skips_a_txid_is_refused() {
             .contains("do not follow txid 1")
     );
     assert_eq!(owner.log.get_position(), position);
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_is_read_and_sealed_while_every_request_outlasts_the_collection_grace() {
+    let store = create_slow_store(COLLECTION_GRACE.mul_f64(1.2));
+    let owner = Owner::import(&store, "app", Pages::generate(512, 10), DAY);
+    let take_over = async { owner.await.start_successor().await.position };
+    let position = timeout(100 * COLLECTION_GRACE, take_over).await.unwrap();
+    assert_eq!(position.epoch.get(), 2);
 }
