@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use pagefill_cluster::{Operation, TenantState, TenantStatus};
-use pagefill_storage::{RestoreTarget, verify_tenant};
+use pagefill_storage::verify_tenant;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -45,7 +45,6 @@ async fn compare_fill_with_restore(
     server: &Server,
     tenant: &Tenant,
 ) -> Result<(PathBuf, String)> {
-    let store = cluster.connect_reliable_store();
     loop {
         if let Some(TenantStatus {
             database_path: Some(filled_path),
@@ -55,10 +54,7 @@ async fn compare_fill_with_restore(
         }) = checkpoint_tenant(server, tenant).await
         {
             let filled = std::fs::read(filled_path)?;
-            let (path, restored_txid) = cluster
-                .restore_tenant(&store, &tenant.name, RestoreTarget::Latest)
-                .await
-                .context("restore failed")?;
+            let (path, restored_txid) = cluster.restore_latest(&tenant.name).await?;
             // A write with an unknown outcome may still commit.
             if restored_txid == txid {
                 let restored = std::fs::read(&path)?;
@@ -97,6 +93,9 @@ pub async fn audit_cluster(cluster: &Cluster, checks_resources: bool) -> Result<
     }
     cluster.tenants.lock().retain(|tenant| !tenant.is_deleted());
     let mut tenants = cluster.tenants.lock().clone();
+    for tenant in tenants.iter_mut().filter(|_| cluster.may_lose_all_logs) {
+        *tenant = cluster.accept_lost_tail(tenant.clone()).await?;
+    }
     check_recovery(&servers, &tenants).await?;
     if checks_resources {
         check_idle_resources(cluster, &servers).await?;

@@ -75,6 +75,8 @@ pub struct Bucket {
     objects: Mutex<Objects>,
     pub fault_periods: Mutex<Vec<StoreFaultPeriod>>,
     max_latency: Duration,
+    /// By incarnation, the host of each process and when it first listed its notices.
+    process_starts: Mutex<BTreeMap<u64, (usize, Duration)>>,
     request_count: Mutex<u64>,
     rate_limit: Mutex<Option<RateLimit>>,
     /// The host that last wrote a log record, which is probably an owner.
@@ -97,6 +99,34 @@ fn create_not_found_error(path: String, body: &str) -> Error {
 impl Bucket {
     pub fn get_request_count(&self) -> u64 {
         *self.request_count.lock()
+    }
+
+    pub fn find_process_start(&self, incarnation: u64) -> Option<(usize, Duration)> {
+        self.process_starts.lock().get(&incarnation).copied()
+    }
+
+    fn record_process_start(&self, host_index: Option<usize>, listed_prefix: &str) -> Option<()> {
+        let digits = listed_prefix
+            .strip_prefix("revocations/")?
+            .strip_suffix('/')?;
+        let (incarnation, start) = (
+            u64::from_str_radix(digits, 16).ok()?,
+            (host_index?, get_time()),
+        );
+        self.process_starts
+            .lock()
+            .entry(incarnation)
+            .or_insert(start);
+        Some(())
+    }
+
+    /// Returns the time after which no fault so far delays a request or applies a late write.
+    pub fn get_last_fault_end(&self) -> Duration {
+        let periods = self.fault_periods.lock();
+        let ends = periods
+            .iter()
+            .map(|period| period.end + MAX_LATE_WRITE_DELAY);
+        ends.max().unwrap_or_default()
     }
 
     pub fn list_keys(&self, infix: &str) -> Vec<String> {
@@ -167,6 +197,7 @@ impl BucketClient {
     ) -> Result<(T, Option<StoreFault>)> {
         let (bucket, host_index, sent_at) = (self.bucket.clone(), self.host_index, Instant::now());
         let request = async move {
+            bucket.record_process_start(host_index, &key);
             let is_layer_read = method == "store GET" && key.contains("/layers/");
             let (fault, remaining_time) = bucket.draw_fault(host_index, is_layer_read).unzip();
             let max_latency = bucket.max_latency;

@@ -67,6 +67,8 @@ pub struct Host {
     server: Mutex<Option<Server>>,
     /// It outlasts a restart.
     pub wall_clock_offset_ms: AtomicI64,
+    /// When it last started with a wiped or damaged write-ahead log.
+    pub log_lost_at: Mutex<Option<Duration>>,
     /// Earlier states of the disk, oldest first.
     pub images: Mutex<Vec<Image>>,
     /// Held from the decision to stop the server until its successor has joined.
@@ -85,6 +87,10 @@ pub struct Cluster {
     pub directory: PathBuf,
     /// The furthest that any wall clock has been set ahead.
     pub max_clock_offset_ms: AtomicI64,
+    /// Whether tenants start at the `replicated` level.
+    pub is_replicated: bool,
+    /// Whether a tenant may lose the write-ahead logs of all its members.
+    pub may_lose_all_logs: bool,
     options: NodeOptions,
     rack_count: usize,
     start_count: AtomicUsize,
@@ -100,23 +106,30 @@ impl Cluster {
         options.rebalance_interval = Duration::from_secs(choose(&[0, 2]));
         options.fill_mb_per_s = choose(&[None, Some(0.05)]);
         options.page_memory = ByteSize::mib(choose(&[1, 1024, 1024]));
-        options.disable = vec![
-            Mechanism::Duplicates,
-            Mechanism::RunAhead,
-            Mechanism::Standby,
-        ];
-        options.disable.retain(|_| draw_chance(0.15));
-        let (host_count, rack_count) = (choose(&[2, 3, 3, 3, 4]), fastrand::usize(1..=3));
+        options.wal_size = ByteSize::kib(choose(&[32, 256]));
+        let is_replicated = profile == Profile::PowerFailures || draw_chance(0.4);
+        let (mut host_count, mut rack_count) = (choose(&[2, 3, 3, 3, 4]), fastrand::usize(1..=3));
+        options.disable = vec![Mechanism::Duplicates, Mechanism::RunAhead];
+        if is_replicated {
+            (host_count, rack_count) = (choose(&[3, 3, 4, 5]), fastrand::usize(3..=5));
+        } else {
+            options
+                .disable
+                .extend([Mechanism::Standby, Mechanism::Witness]);
+        }
+        options.disable.retain(|_| draw_chance(0.1));
         match profile {
             Profile::MissingPages => options.fill_mb_per_s = Some(0.03),
+            Profile::SkewedClocks => options.retention = Some(Duration::from_secs(3600)),
             Profile::DiskOutage => options.page_memory = ByteSize::mib(32),
+            Profile::StoreCutoff => host_count = host_count.max(3),
             _ => {}
         }
         let max_latency = Duration::from_millis(choose(&[3, 15, 50]));
         record_event(
             &format!("schedule {profile:?}"),
             format_args!(
-                "{host_count} hosts, {rack_count} racks, store latency {max_latency:?}, retention {:?}, disabled {:?}",
+                "{host_count} hosts, {rack_count} racks, is_replicated {is_replicated}, store latency {max_latency:?}, retention {:?}, disabled {:?}",
                 options.retention, options.disable
             ),
         );
@@ -129,6 +142,8 @@ impl Cluster {
             bucket: Bucket::new(max_latency).into(),
             network: Network::default(),
             max_clock_offset_ms: 0.into(),
+            is_replicated,
+            may_lose_all_logs: profile == Profile::PowerFailures,
             directory,
             options,
             rack_count,

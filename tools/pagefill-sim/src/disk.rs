@@ -1,4 +1,4 @@
-//! What a server's tenant files hold after a crash.
+//! What a server's tenant files and write-ahead log hold after a crash.
 //!
 //! Servers use real files. Each `fsync` is observed, so the state after a power loss can be
 //! computed: any mix of synced and unsynced sectors, under any directory listing since the last
@@ -21,6 +21,7 @@ use crate::{
     random::{choose, draw_chance},
 };
 
+pub const WAL_DIRECTORY: &str = "wal";
 const SECTOR_BYTES: usize = 512;
 
 /// File contents by path relative to the data directory.
@@ -82,11 +83,12 @@ pub enum SyncOutcome {
 pub struct Disk {
     root: PathBuf,
     files: BTreeMap<Inode, TrackedFile>,
-    /// For each tenant directory, the listings that a power loss may leave.
+    /// For each directory of files, the listings that a power loss may leave.
     listings: BTreeMap<PathBuf, Vec<Listing>>,
     /// Power fails at the start of the sync at which this reaches zero.
     pub syncs_until_power_loss: Option<u32>,
     image_at_power_loss: Option<Image>,
+    pub last_wal_sync_at: Duration,
     /// Each fault with the time of its end.
     pub fault_periods: Vec<(DiskFault, Duration)>,
 }
@@ -102,12 +104,14 @@ impl Disk {
     /// Creates the data directory `root`, which durably holds `image`.
     pub fn create(root: PathBuf, image: &Image) -> io::Result<Self> {
         fs::create_dir_all(root.join("tenants"))?;
+        fs::create_dir_all(root.join(WAL_DIRECTORY))?;
         let mut disk = Self {
             root: root.canonicalize()?,
             files: BTreeMap::new(),
             listings: BTreeMap::new(),
             syncs_until_power_loss: None,
             image_at_power_loss: None,
+            last_wal_sync_at: Duration::ZERO,
             fault_periods: Vec::new(),
         };
         for (path, contents) in image {
@@ -116,10 +120,16 @@ impl Disk {
             fs::write(&path, contents)?;
             disk.sync_path(&path)?;
         }
-        for directory in list_entries(&disk.root.join("tenants"))? {
+        for directory in disk.list_directories()? {
             disk.sync_path(&directory)?;
         }
         Ok(disk)
+    }
+
+    fn list_directories(&self) -> io::Result<Vec<PathBuf>> {
+        let mut directories = list_entries(&self.root.join("tenants"))?;
+        directories.push(self.root.join(WAL_DIRECTORY));
+        Ok(directories)
     }
 
     fn track_file(&mut self, path: &Path) -> io::Result<(Inode, &mut TrackedFile)> {
@@ -187,11 +197,13 @@ impl Disk {
         }
         let path = fs::read_link(format!("/proc/self/fd/{descriptor}"));
         let path = path.expect("the descriptor is open");
-        if path.exists()
-            && path
-                .parent()
-                .is_some_and(|parent| parent.starts_with(self.root.join("tenants")))
-        {
+        let is_log = path.starts_with(self.root.join(WAL_DIRECTORY));
+        let is_of_tenant =
+            (path.parent()).is_some_and(|parent| parent.starts_with(self.root.join("tenants")));
+        if is_log {
+            self.last_wal_sync_at = get_time();
+        }
+        if path.exists() && (is_log || is_of_tenant) {
             if path.is_file()
                 && let Some(errno) = self.draw_sync_error()
             {
@@ -206,7 +218,7 @@ impl Disk {
 
     fn read_image(&mut self, loses_writes: bool) -> io::Result<Image> {
         let mut image = Image::new();
-        for directory in list_entries(&self.root.join("tenants"))? {
+        for directory in self.list_directories()? {
             let listings = self.record_listing(&directory)?;
             let listing = match loses_writes && fastrand::bool() {
                 true => choose(listings),

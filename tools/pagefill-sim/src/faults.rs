@@ -8,20 +8,19 @@ use std::{
 use pagefill_cluster::Operation;
 use pagefill_format::TenantName;
 use pagefill_storage::COLLECTION_GRACE;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{
     bucket::{StoreFault, StoreFaultPeriod},
-    cluster::{Cluster, Server},
-    disk::{DiskFault, Image},
+    cluster::Cluster,
+    disk::DiskFault,
     network::{LinkFault, LinkFaultPeriod},
     process::get_time,
     random::{choose, draw_chance, draw_duration},
+    restart::Stop,
     trace::record_event,
 };
 
-/// Longer than a server's interval between syncs.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(7);
 const MAINTENANCE: [&[Operation]; 5] = [
     &[Operation::Compact, Operation::Gc],
     &[Operation::Snapshot, Operation::Gc],
@@ -32,30 +31,11 @@ const MAINTENANCE: [&[Operation]; 5] = [
 const MAX_CLOCK_JUMP_MS: i64 = 48 * 3600 * 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stop {
-    Kill,
-    PowerLoss,
-    PowerLossDuringSync,
-    Shutdown,
-    Drain,
-}
-
-/// What a server finds on its disk when it restarts.
-#[derive(Clone, Copy, Debug)]
-enum DiskState {
-    Unchanged,
-    Wiped,
-    Old,
-    Foreign,
-    /// Some files are from an earlier state of the disk.
-    Torn,
-    BitFlips,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Restart(Stop),
     Pause,
+    /// A pause in which `CLOCK_MONOTONIC` stops.
+    Suspend,
     /// Cuts a host off from its peers in both directions.
     Isolation,
     /// Cuts one or two hosts off from the others and from the bucket. Their clients still reach them.
@@ -67,6 +47,10 @@ pub enum Fault {
     PageReadOutage,
     Disk(DiskFault),
     ClockJump,
+    /// One to all hosts lose power at once, and return one by one.
+    PowerFailure,
+    /// Sets the tenant's durability level at random.
+    LevelChange,
     Maintenance,
 }
 
@@ -76,7 +60,9 @@ const FAULTS: &[Fault] = &[
     Fault::Restart(Stop::PowerLossDuringSync),
     Fault::Restart(Stop::Shutdown),
     Fault::Restart(Stop::Drain),
+    Fault::PowerFailure,
     Fault::Pause,
+    Fault::Suspend,
     Fault::Isolation,
     Fault::Partition,
     Fault::Links(LinkFault::Blocked),
@@ -95,12 +81,15 @@ const FAULTS: &[Fault] = &[
     Fault::Store(StoreFault::LayerReadsDown),
     Fault::Disk(DiskFault::Full),
     Fault::Disk(DiskFault::SyncError),
+    Fault::Disk(DiskFault::SyncFull),
+    Fault::Disk(DiskFault::Failed),
+    Fault::Store(StoreFault::StrayNotFound),
     Fault::ClockJump,
     Fault::Maintenance,
 ];
 
 /// This many faults, from the first, can cause a takeover. Most schedules have one of them.
-const SERVER_FAULT_COUNT: usize = 11;
+const SERVER_FAULT_COUNT: usize = 13;
 
 /// Draws the faults of one schedule. A few kinds, repeated, reach deeper states than all kinds at once.
 pub fn draw_fault_kinds() -> Vec<Fault> {
@@ -112,7 +101,7 @@ pub fn draw_fault_kinds() -> Vec<Fault> {
     faults
 }
 
-fn draw_fault_duration() -> Duration {
+pub fn draw_fault_duration() -> Duration {
     match fastrand::bool() {
         true => draw_duration(Duration::from_secs(3)),
         false => Duration::from_secs(20).mul_f64(fastrand::f64().powi(2)),
@@ -145,7 +134,7 @@ impl Cluster {
         }
     }
 
-    fn isolate_host(&self, host_index: usize, duration: Duration) {
+    pub fn isolate_host(&self, host_index: usize, duration: Duration) {
         let is_affected = |source, destination| source == host_index || destination == host_index;
         self.impair_links(LinkFault::Blocked, duration, is_affected);
     }
@@ -166,112 +155,7 @@ impl Cluster {
             }));
     }
 
-    /// Keeps the current state of each disk, for a later restart with an old or foreign one.
-    pub fn save_disk_images(&self) {
-        for (host_index, host) in self.hosts.iter().enumerate() {
-            let image = self
-                .find_server(host_index)
-                .map(|server| server.get_disk().lock().capture_image());
-            host.images
-                .lock()
-                .extend(image.filter(|image| !image.is_empty()));
-        }
-    }
-
-    fn draw_disk_image(&self, host_index: usize, mut image: Image) -> Image {
-        use DiskState::*;
-        let draw_saved_image = |host_index: usize| {
-            fastrand::choice(self.hosts[host_index].images.lock().iter())
-                .cloned()
-                .unwrap_or_default()
-        };
-        let state = choose(&[
-            Unchanged, Unchanged, Unchanged, Unchanged, Wiped, Old, Foreign, Torn, BitFlips,
-        ]);
-        record_event(
-            &format!("disk {state:?}"),
-            format_args!("host {host_index}"),
-        );
-        match state {
-            Unchanged => {}
-            Wiped => image.clear(),
-            Old => image = draw_saved_image(host_index),
-            Foreign => image = draw_saved_image(self.draw_host_index()),
-            Torn => {
-                let (is_presence_old, is_random) = (draw_chance(0.3), draw_chance(0.3));
-                image.extend(
-                    draw_saved_image(host_index)
-                        .into_iter()
-                        .filter(|(path, _)| match is_random {
-                            true => fastrand::bool(),
-                            false => path.ends_with("presence") == is_presence_old,
-                        }),
-                );
-            }
-            BitFlips => {
-                for contents in image.values_mut().filter(|contents| !contents.is_empty()) {
-                    for _ in 0..choose(&[0, 1, 20]) {
-                        let index = fastrand::usize(..contents.len());
-                        contents[index] ^= 1 << fastrand::u8(..8);
-                    }
-                }
-            }
-        }
-        image
-    }
-
-    async fn stop_server(&self, host_index: usize, server: &Server, stop: Stop) {
-        match stop {
-            Stop::Kill => {}
-            Stop::PowerLoss => server.get_disk().lock().cut_power(),
-            Stop::PowerLossDuringSync => {
-                server.get_disk().lock().syncs_until_power_loss = Some(fastrand::u32(1..=5));
-                _ = timeout(SYNC_TIMEOUT, server.process.wait_until_killed()).await;
-                server.get_disk().lock().cut_power();
-            }
-            Stop::Shutdown => {
-                _ = server
-                    .run(|node| async move { node.shut_down().await })
-                    .await
-            }
-            Stop::Drain => {
-                let caller = self
-                    .find_server(self.draw_host_index())
-                    .unwrap_or(server.clone());
-                let node_id = format!("host-{host_index}");
-                caller
-                    .run(|node| async move { node.drain_node(&node_id).await })
-                    .await;
-                sleep(draw_fault_duration()).await;
-            }
-        }
-        server.process.kill();
-        record_event("server stop", format_args!("host {host_index}"));
-    }
-
-    pub async fn restart_server(
-        self: &Arc<Self>,
-        host_index: usize,
-        stop: Stop,
-        downtime: Duration,
-    ) {
-        let Ok(_restart) = self.hosts[host_index].restart_lock.try_lock() else {
-            return;
-        };
-        let server = self
-            .find_server(host_index)
-            .expect("only a restart stops a server");
-        self.stop_server(host_index, &server, stop).await;
-        if matches!(stop, Stop::PowerLoss | Stop::PowerLossDuringSync) {
-            self.isolate_host(host_index, downtime);
-        }
-        let image = server.get_disk().lock().capture_image();
-        sleep(downtime).await;
-        self.start_server(host_index, &self.draw_disk_image(host_index, image))
-            .await;
-    }
-
-    async fn force_maintenance(&self, tenant: TenantName, operations: &[Operation]) {
+    pub async fn force_maintenance(&self, tenant: TenantName, operations: &[Operation]) {
         let Some(server) = self.find_server(self.draw_host_index()) else {
             return;
         };
@@ -319,6 +203,8 @@ impl Cluster {
             (Fault::Restart(stop), _) => {
                 return self.restart_server(host_index, stop, duration).await;
             }
+            (Fault::PowerFailure, _) => return self.fail_power().await,
+            (Fault::LevelChange, _) => return self.change_level(tenant).await,
             (Fault::Isolation, _) => self.isolate_host(host_index, duration),
             (Fault::Partition, _) => {
                 let other_index = choose(&[host_index, self.draw_host_index()]);
@@ -335,6 +221,7 @@ impl Cluster {
                 self.bucket.fault_periods.lock().push(period);
             }
             (Fault::Pause, Some(server)) => server.process.pause(duration),
+            (Fault::Suspend, Some(server)) => server.process.suspend(duration),
             (Fault::PageReadOutage, _) => return self.fail_page_reads(tenant).await,
             (Fault::Disk(fault), Some(server)) => {
                 let period = (fault, get_time() + duration);

@@ -4,11 +4,11 @@ use std::{
     fs,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use pagefill_cluster::ErrorKind;
+use pagefill_cluster::{ErrorKind, Operation};
 use pagefill_format::{TenantName, Txid};
 use pagefill_storage::{
     RestoreTarget, StorageError, fork_tenant, import_database, restore_database,
@@ -17,11 +17,14 @@ use pagefill_store::Store;
 use tokio::time::sleep;
 
 use crate::{
-    checker::{Contents, Operation, Outcome, check_history},
+    checker::{self, Contents, Outcome, check_history},
     cluster::Cluster,
     database::{generate_database, read_database},
-    random::{choose, draw_chance},
+    process::get_time,
+    random::{choose, draw_chance, draw_duration},
+    restart::Stop,
     trace::record_event,
+    transaction::Style,
     workload::{Tenant, advance_counter},
 };
 
@@ -31,6 +34,10 @@ const MAX_RESTORE_POINT_AGE: Duration = Duration::from_secs(15);
 /// A server cancels a creation that its wall clock shows to have been pending this long.
 const CREATION_TIMEOUT_MS: i64 = 24 * 3600 * 1000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A replicated tenant has one restore point for each batch that it ships.
+const SHIPPING_INTERVAL: Duration = Duration::from_secs(10);
+/// A restore by timestamp is exact to within this, whatever the servers' wall clocks show.
+const TIMESTAMP_TOLERANCE: Duration = Duration::from_secs(3);
 
 /// Checks a deleted tenant against `contents`, which were read just before its deletion. A request
 /// that ended later may have run in this tenant or in the next of its name.
@@ -102,15 +109,27 @@ impl Cluster {
         Ok((path, report.txid))
     }
 
-    async fn read_backup(&self, name: &TenantName) -> Result<Contents> {
-        let restored = self
-            .restore_tenant(&self.connect_reliable_store(), name, RestoreTarget::Latest)
-            .await;
-        read_database(
-            &restored
-                .with_context(|| format!("restore failed for {name}"))?
-                .0,
-        )
+    /// Restores the latest state, as soon as a replicated tenant has shipped its commits.
+    pub async fn restore_latest(&self, name: &TenantName) -> Result<(PathBuf, Txid)> {
+        let store = self.connect_reliable_store();
+        loop {
+            match self
+                .restore_tenant(&store, name, RestoreTarget::Latest)
+                .await
+            {
+                Err(StorageError::UnshippedTail { .. }) => {
+                    // Any operation opens the tenant, whose members may all have restarted.
+                    self.force_maintenance(name.clone(), &[Operation::ResumeFill])
+                        .await;
+                    sleep(RETRY_DELAY).await
+                }
+                result => return result.with_context(|| format!("restore failed for {name}")),
+            }
+        }
+    }
+
+    pub async fn read_backup(&self, name: &TenantName) -> Result<Contents> {
+        read_database(&self.restore_latest(name).await?.0)
     }
 
     /// A restore is a read of the whole tenant. A later one to the same txid is identical or refused.
@@ -152,6 +171,50 @@ impl Cluster {
         Ok(())
     }
 
+    /// A restore to a time holds the writes acknowledged before it, and none that began after it.
+    pub async fn run_timestamp_restore(self: Arc<Self>, tenant: Arc<Tenant>) -> Result<()> {
+        let Some(_backup) = tenant.lock_backup().await else {
+            return Ok(());
+        };
+        let mut start = advance_counter();
+        sleep(TIMESTAMP_TOLERANCE + SHIPPING_INTERVAL * self.is_replicated.into()).await;
+        let (target, target_age) = (
+            RestoreTarget::Timestamp(SystemTime::now()),
+            get_time() - tenant.created_at,
+        );
+        sleep(TIMESTAMP_TOLERANCE).await;
+        let end = advance_counter();
+        sleep(MAX_RESTORE_POINT_AGE.mul_f64(fastrand::f64())).await;
+        let store = self.connect_reliable_store();
+        let restored = self.restore_tenant(&store, &tenant.name, target).await;
+        if let Err(StorageError::UnshippedTail { .. }) = restored {
+            return Ok(());
+        }
+        let (path, txid) = restored.with_context(|| {
+            format!(
+                "lost restore point: {} to {target}, {target_age:?} after its creation",
+                tenant.name
+            )
+        })?;
+        record_event(
+            "tenant restore by timestamp",
+            format_args!("{} to {target}: {txid}", tenant.name),
+        );
+        let contents = read_database(&path)?;
+        ensure!(
+            contents.write_ids.iter().all(|id| *id < end as i64),
+            "wrong restore point: {} at {target} has a write that began after #{end}",
+            tenant.name
+        );
+        if self.is_replicated && self.bucket.get_last_fault_end() > Duration::ZERO {
+            // A seal merges everything that the store had not taken.
+            start = 0;
+        }
+        // It has no end, since a write that it holds may have become durable only later.
+        tenant.record_full_read(start, u64::MAX, &contents);
+        Ok(())
+    }
+
     /// A fork is a read of the whole source, and then a tenant like any other.
     pub async fn run_fork(self: Arc<Self>, source: Arc<Tenant>) -> Result<()> {
         let Some(_backup) = source.lock_backup().await else {
@@ -178,6 +241,7 @@ impl Cluster {
     }
 
     async fn delete_tenant(&self, name: &TenantName) -> Result<()> {
+        let mut may_be_deleted = false;
         loop {
             sleep(RETRY_DELAY).await;
             let Some(server) = self.find_server(self.draw_host_index()) else {
@@ -190,12 +254,14 @@ impl Cluster {
             {
                 Some(Ok(())) => return Ok(()),
                 Some(Err(error)) if error.kind == ErrorKind::TenantNotFound => {
+                    ensure!(may_be_deleted, "failed deletion was applied: {error}");
                     return Ok(());
                 }
                 Some(Err(error)) if error.kind == ErrorKind::Internal => {
                     bail!("deletion failed: {error}")
                 }
-                _ => {}
+                Some(Err(error)) => may_be_deleted |= error.kind == ErrorKind::OutcomeUnknown,
+                None => may_be_deleted = true,
             }
         }
     }
@@ -230,7 +296,7 @@ impl Cluster {
             return Ok(());
         };
         // A write in flight may run in the new tenant, unless it has run in the deleted one.
-        let is_pending = |operation: &&Operation| {
+        let is_pending = |operation: &&checker::Operation| {
             operation.end == u64::MAX
                 && (operation.write.as_ref())
                     .is_some_and(|write| !contents.write_ids.contains(&write.id))
@@ -245,7 +311,33 @@ impl Cluster {
         let successor = self.import_tenant(tenant.name.clone()).await?;
         successor.history.lock().extend(pending);
         self.forget_tenant(&tenant);
+        if self.is_replicated {
+            self.change_level(tenant.name.clone()).await;
+        }
         Ok(())
+    }
+
+    /// Pauses a router that has forwarded a write, kills the owner, and replaces the tenant.
+    /// The router then retries a write that may have been applied in the deleted tenant.
+    pub async fn run_replacement_during_retry(self: Arc<Self>, tenant: Arc<Tenant>) -> Result<()> {
+        let (Some(owner_index), _) = self.find_roles(&tenant.name).await else {
+            return Ok(());
+        };
+        let router = self.find_server((owner_index + 1) % self.hosts.len());
+        let Some(router) = router.filter(|_| !tenant.is_deleted()) else {
+            return Ok(());
+        };
+        let replace = async {
+            sleep(draw_duration(Duration::from_millis(20))).await;
+            router
+                .process
+                .pause(Duration::from_secs(fastrand::u64(2..10)));
+            sleep(draw_duration(Duration::from_millis(50))).await;
+            self.restart_server(owner_index, Stop::Kill, RETRY_DELAY)
+                .await;
+            self.clone().run_replacement(tenant.clone()).await
+        };
+        tokio::join!(biased; tenant.run_transaction(&router, true, Style::Batch), replace).1
     }
 
     /// Forks the tenant and deletes it, so that the fork alone keeps its layers from collection.

@@ -23,7 +23,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Covers the compaction of an idle tail, a collection after it, and the sweeps of deleted tenants.
 const COMPACTION_PERIOD: Duration = Duration::from_secs(200);
 const MEASUREMENT_PERIOD: Duration = Duration::from_secs(20);
-const MAX_IDLE_SERVER_BYTES: usize = 8 << 20;
+const MAX_IDLE_SERVER_BYTES: usize = 2 << 20;
 const MAX_IDLE_TENANT_BYTES: usize = 1 << 20;
 const MAX_IDLE_STORE_REQUESTS_PER_SECOND: u64 = 4;
 /// The manifest, boot pack, registry entry and the like.

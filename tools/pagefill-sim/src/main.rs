@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod database;
 mod disk;
+mod durability;
 mod faults;
 mod lifecycle;
 mod liveness;
@@ -18,6 +19,7 @@ mod network;
 mod process;
 mod profile;
 mod random;
+mod restart;
 mod schedule;
 mod system_calls;
 mod trace;
@@ -37,7 +39,7 @@ use parking_lot::Mutex;
 use crate::{profile::Profile, trace::Summary};
 
 /// Real seconds after which a schedule counts as deadlocked or spinning.
-const SCHEDULE_TIMEOUT_S: u32 = 600;
+const SCHEDULE_TIMEOUT_S: u32 = 300;
 
 #[derive(Parser)]
 #[command(about)]

@@ -44,6 +44,14 @@ pub fn report_idle(timeout: Option<Duration>) {
     STEP_WAKER.take().into_iter().for_each(Waker::wake);
 }
 
+/// Runs `work` as part of no process, so that it meets no fault and its memory is not counted.
+pub fn run_outside_processes<T>(work: impl FnOnce() -> T) -> T {
+    let process = CURRENT.take();
+    let output = work();
+    CURRENT.set(process);
+    output
+}
+
 /// It is never dropped: like a real process, it ends without running destructors.
 pub struct Process {
     pub name: String,
@@ -137,6 +145,18 @@ impl Process {
     pub fn pause(&self, duration: Duration) {
         let mut schedule = self.schedule.lock();
         schedule.paused_until = schedule.paused_until.max(get_time() + duration);
+    }
+
+    pub fn get_pause_end(&self) -> Duration {
+        self.schedule.lock().paused_until
+    }
+
+    /// Like `pause`, but `CLOCK_MONOTONIC` stops too.
+    pub fn suspend(&self, duration: Duration) {
+        let mut schedule = self.schedule.lock();
+        let pause_end = schedule.paused_until.max(get_time());
+        schedule.suspended_time += (get_time() + duration).saturating_sub(pause_end);
+        schedule.paused_until = pause_end.max(get_time() + duration);
     }
 
     /// While the guard lives, the tasks of tokio's own blocking pool, which `tokio::fs` uses, run

@@ -5,8 +5,9 @@ use clap::ValueEnum;
 use crate::{
     bucket::StoreFault,
     disk::DiskFault,
-    faults::{Fault, Stop, draw_fault_kinds},
+    faults::{Fault, draw_fault_kinds},
     random::{choose, draw_chance},
+    restart::Stop,
     transaction::Style,
 };
 
@@ -14,26 +15,41 @@ use crate::{
 pub enum Profile {
     /// A few kinds of fault, drawn from all
     Mixed,
+    /// Replicated tenants lose the power and the disks of some or all of their servers
+    PowerFailures,
     /// Page reads fail on incomplete tenants, and clients go on after errors
     MissingPages,
     /// Cursors that write, while their servers stop
     Cursors,
+    /// Tenants are deleted and created again while their requests are being retried
+    Recreation,
     /// Forks of deleted sources, while a proxy answers 404
     StrayNotFound,
+    /// Restores by timestamp, while wall clocks are wrong
+    SkewedClocks,
+    /// Hosts are suspended, which stops their monotonic clocks
+    Suspends,
     /// Disks fill up, fail syncs and fail altogether
     FailingDisks,
     /// One disk stays full or failed under large writes, and memory must stay bounded
     DiskOutage,
+    /// One server has no access to the store, and the tenant must stay available
+    StoreCutoff,
 }
 
-/// Each profile's share of the seeds.
-const WEIGHTS: [(Profile, usize); 6] = [
-    (Profile::Mixed, 596),
+/// Each profile's share of 1,000 seeds.
+const WEIGHTS: [(Profile, usize); 11] = [
+    (Profile::Mixed, 518),
+    (Profile::PowerFailures, 80),
     (Profile::MissingPages, 60),
     (Profile::Cursors, 20),
+    (Profile::Recreation, 70),
     (Profile::StrayNotFound, 60),
+    (Profile::SkewedClocks, 50),
+    (Profile::Suspends, 60),
     (Profile::FailingDisks, 50),
     (Profile::DiskOutage, 2),
+    (Profile::StoreCutoff, 30),
 ];
 
 /// What runs beside a round's clients and faults.
@@ -42,9 +58,12 @@ pub enum SideOperation {
     Nothing,
     IntegrityCheck,
     Restore,
+    TimestampRestore,
     Fork,
     /// Deletes the tenant, and imports other data under its name.
     Replacement,
+    /// The same, while the router of a write is paused and its owner has been killed.
+    ReplacementDuringRetry,
     /// Forks the tenant, and then deletes it.
     ForkAndDeletion,
 }
@@ -76,12 +95,13 @@ impl Profile {
         side_operations.extend([Restore, IntegrityCheck]);
         let kill = Fault::Restart(choose(&[Stop::Kill, Stop::PowerLoss]));
         let mut faults = match self {
-            Self::Mixed | Self::DiskOutage => {
+            Self::Mixed | Self::DiskOutage | Self::StoreCutoff => {
                 if draw_chance(0.2) {
                     side_operations.extend([Fork, Fork, Replacement, Replacement, ForkAndDeletion]);
                 }
                 draw_fault_kinds()
             }
+            Self::PowerFailures => vec![Fault::PowerFailure, Fault::PowerFailure, kill],
             Self::MissingPages => {
                 styles = vec![Style::Unconditional, choose(&styles)];
                 side_operations = vec![Nothing, IntegrityCheck];
@@ -91,11 +111,21 @@ impl Profile {
                 styles = vec![Style::LargeCursor, Style::Cursor, Style::Cursor];
                 vec![kill, Fault::Restart(Stop::Shutdown), Fault::Isolation]
             }
+            Self::Recreation => {
+                side_operations = vec![Replacement, ReplacementDuringRetry, Nothing];
+                let store_fault = choose(&[StoreFault::Down, StoreFault::LostReply]);
+                vec![Fault::Pause, Fault::Pause, kill, Fault::Store(store_fault)]
+            }
             Self::StrayNotFound => {
                 side_operations = vec![ForkAndDeletion, ForkAndDeletion, Restore, Fork];
                 let stray_reply = Fault::Store(StoreFault::StrayNotFound);
                 vec![stray_reply, stray_reply, Fault::Maintenance, kill]
             }
+            Self::SkewedClocks => {
+                side_operations = vec![TimestampRestore];
+                vec![Fault::ClockJump, Fault::Maintenance, kill]
+            }
+            Self::Suspends => vec![Fault::Suspend, choose(&[Fault::Suspend, Fault::Isolation])],
             Self::FailingDisks => {
                 let mut faults = DiskFault::ALL.map(Fault::Disk).to_vec();
                 faults.extend([kill, Fault::Maintenance]);

@@ -4,6 +4,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, future::BoxFuture};
+use pagefill_format::Durability;
 use pagefill_storage::install_blocking_executor;
 use tokio::{
     task::JoinSet,
@@ -92,8 +93,12 @@ fn start_round(tasks: &mut JoinSet<()>, cluster: &Arc<Cluster>, mix: &Mix) {
         }
         .boxed(),
         SideOperation::Restore => cluster.run_restore(tenant).boxed(),
+        SideOperation::TimestampRestore => cluster.run_timestamp_restore(tenant).boxed(),
         SideOperation::Fork => cluster.run_fork(tenant).boxed(),
         SideOperation::Replacement => cluster.run_replacement(tenant).boxed(),
+        SideOperation::ReplacementDuringRetry => {
+            cluster.run_replacement_during_retry(tenant).boxed()
+        }
         SideOperation::ForkAndDeletion => cluster.run_fork_and_deletion(tenant).boxed(),
     };
     start_task(4 * max_think_time, operation);
@@ -110,7 +115,8 @@ async fn run_rounds(cluster: &Arc<Cluster>, mix: Mix) -> Result<()> {
     completion
         .ok()
         .context("no progress: a request, shutdown or restart never ended")?;
-    if mix.faults == [Fault::Maintenance] && cluster.deleted_tenants.lock().is_empty() {
+    let is_harmless = |fault: &Fault| matches!(fault, Fault::Maintenance | Fault::LevelChange);
+    if mix.faults.iter().all(is_harmless) && cluster.deleted_tenants.lock().is_empty() {
         for tenant in cluster.tenants.lock().iter() {
             let history = tenant.history.lock();
             let failure = history
@@ -130,9 +136,22 @@ async fn run_scenario(directory: PathBuf, profile: Profile) -> Result<()> {
             .await?;
     }
     cluster.start_servers().await;
+    let tenants = cluster.tenants.lock().clone();
+    for tenant in tenants.iter().filter(|_| cluster.is_replicated) {
+        cluster
+            .set_level(tenant.name.clone(), Durability::Replicated)
+            .await;
+    }
     match profile {
+        Profile::StoreCutoff => cluster.run_store_cutoff().await?,
         Profile::DiskOutage => cluster.run_disk_outage().await?,
-        _ => run_rounds(&cluster, profile.draw_mix()).await?,
+        _ => {
+            let mut mix = profile.draw_mix();
+            if cluster.is_replicated && draw_chance(0.4) {
+                mix.faults.push(Fault::LevelChange);
+            }
+            run_rounds(&cluster, mix).await?
+        }
     }
     record_event("audit", format_args!("faults have ended"));
     let checks_resources = draw_chance(RESOURCE_CHECK_PROBABILITY);

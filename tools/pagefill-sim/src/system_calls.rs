@@ -100,11 +100,9 @@ fn set_errno(code: c_int) -> c_int {
     -1
 }
 
-/// Returns whether the calling server's disk has `fault`. The simulation's own I/O, under the
-/// disk's lock, never has.
 fn has_disk_fault(fault: DiskFault) -> bool {
-    let disk = Process::find_current().and_then(|process| process.disk.as_ref()?.try_lock());
-    disk.is_some_and(|disk| disk.has_fault(fault))
+    let disk = Process::find_current().and_then(|process| process.disk.as_ref());
+    disk.is_some_and(|disk| disk.lock().has_fault(fault))
 }
 
 #[unsafe(no_mangle)]
@@ -151,7 +149,7 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     match process
         .disk
         .as_ref()
-        .map(|disk| disk.lock().observe_sync(descriptor))
+        .map(|disk| process::run_outside_processes(|| disk.lock().observe_sync(descriptor)))
     {
         Some(SyncOutcome::Failed { errno }) => return set_errno(errno),
         Some(SyncOutcome::PowerLoss) => process.kill(),

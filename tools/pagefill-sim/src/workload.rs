@@ -6,18 +6,23 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
 use pagefill_format::TenantName;
 use pagefill_hrana::{Stmt, StreamRequest, Value};
 use parking_lot::Mutex;
-use tokio::sync::{RwLock, RwLockReadGuard};
+use tokio::{
+    sync::{RwLock, RwLockReadGuard},
+    time::sleep,
+};
 
 use crate::{
     checker::{Contents, Observation, Operation, Outcome, Write, WriteId},
     client::{Failure, Rows, Stream, collect_rows},
     cluster::Server,
+    process::get_time,
     random::{choose, draw_chance},
     trace::{has_recorded, record_event},
     transaction::{Style, Transaction},
@@ -25,6 +30,7 @@ use crate::{
 
 /// Half of the transactions start in this many keys, so that they conflict.
 const HOT_KEY_COUNT: i64 = 4;
+const MAX_READ_ATTEMPT_COUNT: usize = 5;
 const TRANSIENT_ERROR_PREFIXES: [&str; 9] = [
     "CONNECTION_LOST",
     "OUTCOME_UNKNOWN",
@@ -47,6 +53,7 @@ pub struct Tenant {
     pub name: TenantName,
     pub initial_contents: Contents,
     pub is_large: bool,
+    pub created_at: Duration,
     /// An operation in flight is here with an unknown outcome and no end.
     pub history: Mutex<Vec<Operation>>,
     /// The counter value from which a deletion may take effect.
@@ -61,6 +68,7 @@ impl Tenant {
             name,
             initial_contents,
             is_large,
+            created_at: get_time(),
             history: Mutex::default(),
             deletion_start: OnceLock::new(),
             backup_lock: RwLock::default(),
@@ -127,6 +135,23 @@ impl Tenant {
             self.name
         );
         Ok(())
+    }
+
+    /// Returns whether a read ends in the error that asks an operator to accept a loss.
+    pub async fn is_tail_missing(&self, server: &Server) -> bool {
+        for _ in 0..MAX_READ_ATTEMPT_COUNT {
+            match self
+                .execute_statement(server, "SELECT 1 FROM writes LIMIT 1")
+                .await
+            {
+                Ok(_) => return false,
+                Err(Failure::Request(error)) if error.message.contains("accept-data-loss") => {
+                    return true;
+                }
+                Err(_) => sleep(Duration::from_secs(1)).await,
+            }
+        }
+        false
     }
 
     /// Rewrites every page and changes no row, so its outcome does not matter.
