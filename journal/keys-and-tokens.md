@@ -36,11 +36,11 @@ A token named a tenant and nothing else. So it opened the next tenant of that na
 
 The server that executes the request makes the comparison, after the lookup of a retried write. Only it knows which tenant of the name it serves, so no race with a re-creation exists. A token without `iat` counts as time 0: existing tokens work until the tenant's first revocation or deletion.
 
-The next tenant takes the time of the *deletion*, not of its creation, so that "issue a token, then create" keeps working. A failed import changes nothing, and a tenant that is brought back keeps its own value. `iat` has milliseconds, because a script deletes, creates and issues within one second.
+The next tenant takes the time of the *deletion*, not of its creation, so that "issue a token, then create" keeps working. A failed import changes nothing, and a tenant that is brought back keeps its own value, unless another has had the name meanwhile, whose tokens would then open it. `iat` has milliseconds, because a script deletes, creates and issues within one second.
 
 The price is a dependence on the issuer's clock. A token dated ahead would survive a revocation, so one that is over 2 s ahead of the store's clock is refused. One that was ever accepted is then covered by any revocation 2 s later.
 
-A revocation swaps the manifest and tells every member to read it again. It fails, and asks to be repeated, if the owner or standby does not confirm.
+A revocation swaps the manifest and tells every member to read it again. It fails, and asks to be repeated, if a member of the tenant's group does not confirm.
 
 ## Rotation
 

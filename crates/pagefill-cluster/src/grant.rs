@@ -6,13 +6,13 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::join_all;
-use pagefill_format::{NodeIdentity, TenantName};
+use pagefill_format::{NodeIdentity, Ownership, TenantName};
 use pagefill_hrana::Access;
 use pagefill_storage::{Log, TenantBucket};
 use pagefill_store::Priority;
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorKind, Node, RequestError, message::Route, replica::Replica, wire::Message};
+use crate::{ErrorKind, Node, RequestError, replica::Replica, wire::Message};
 
 /// A token from further in the future is refused, since a revocation would not cover it.
 const MAX_ISSUER_CLOCK_SKEW: Duration = Duration::from_secs(2);
@@ -70,7 +70,7 @@ impl Node {
     }
 
     /// Revokes the tenant's tokens that were issued before `issued_before_ms`, by default now.
-    /// Returns that time once the tenant's owner and standby enforce it.
+    /// Returns that time once the tenant's group enforces it.
     pub async fn revoke_tokens(
         &self,
         tenant: &TenantName,
@@ -94,11 +94,14 @@ impl Node {
         // Any other server reads the manifest before it answers.
         if failures.peek().is_some() {
             let log = Log::open_current(TenantBucket::new(&self.store, tenant), Priority::Commit);
-            let route = Route::from(&log.await?.lock_head().state);
-            let serving = [route.get_owner(), route.get_standby()];
-            if let Some((member, error)) =
-                failures.find(|(member, _)| serving.contains(&Some(member)))
-            {
+            let group = log.await?.lock_head().state.ownership.clone();
+            let is_in_group = |member: &NodeIdentity| {
+                group
+                    .iter()
+                    .flat_map(Ownership::iter_members)
+                    .any(|other| other == member)
+            };
+            if let Some((member, error)) = failures.find(|(member, _)| is_in_group(member)) {
                 return Err(ErrorKind::Unavailable.with_message(format!(
                     "the revocation is stored, but server {} has not confirmed it ({error}); repeat the request",
                     member.id

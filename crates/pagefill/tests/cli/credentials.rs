@@ -134,6 +134,9 @@ async fn token_of_a_deleted_tenant_does_not_open_the_next_one() {
         cluster.check_token("app", token, None).await;
     }
     expect_success(cluster.build_admin_command("delete app --yes")).await;
+    expect_success(cluster.build_admin_command("undelete app")).await;
+    cluster.check_token("app", &old_tokens[0], None).await;
+    expect_success(cluster.build_admin_command("delete app --yes")).await;
     let early_token = cluster.create_token("app").await;
     expect_success(cluster.build_admin_command("create app")).await;
 
