@@ -10,8 +10,11 @@ use std::time::Duration;
 const MAXIMUM_BYTES: f64 = 256e6;
 /// A round is one window of bytes, and at least this many samples.
 const ROUND_SAMPLE_COUNT: f64 = 8.0;
-/// The ramp stops this far above the target, and reverses beyond that.
-const RAMP_HEADROOM: f64 = 0.13;
+const TARGET_INFLATION: f64 = 0.09;
+/// The ramp stops at this inflation and reverses above it.
+const RAMP_INFLATION: f64 = 0.22;
+/// The growth of the window's logarithm in a round, while there is no delay.
+const RAMP_RATE: f64 = 0.4;
 /// A round whose mean inflation is this far below the target shows spare capacity.
 const RAMP_RESUME_MARGIN: f64 = 0.05;
 const MINIMUM_RAMP_SHARE: f64 = 1.0 / 64.0;
@@ -22,24 +25,19 @@ const MAXIMUM_PAUSE_S: f64 = 2.0;
 /// The parameters that distinguish the kinds of window.
 pub(crate) struct Profile {
     minimum_bytes: f64,
-    target_inflation: f64,
     /// A window of this size has a target that is higher by 0.1, and a smaller one more so, which
     /// makes the windows of the servers on one link converge.
     convergence_bytes: f64,
     /// The share of the distance to the target that one round corrects.
     gain: f64,
-    /// The growth of the window's logarithm in a round trip, while there is no delay.
-    ramp_rate: f64,
     /// A round whose mean inflation is this far above the target slows the ramp.
     ramp_end_margin: f64,
 }
 
 pub(crate) const BACKGROUND: Profile = Profile {
     minimum_bytes: 16e3,
-    target_inflation: 0.09,
     convergence_bytes: 16e3,
     gain: 0.2,
-    ramp_rate: 0.4,
     ramp_end_margin: 0.0,
 };
 /// A tenant's window has few samples and must act before the server's, so its gain is higher.
@@ -49,20 +47,17 @@ pub(crate) const TENANT: Profile = Profile {
     convergence_bytes: 0.0,
     gain: 0.8,
     ramp_end_margin: 0.05,
-    ..BACKGROUND
 };
-/// With its higher target, a scan takes a shared link from the fills of other servers.
+/// Its minimum lets a scan take a shared link from the fills of other servers.
 pub(crate) const PREFETCH: Profile = Profile {
     minimum_bytes: 8e6,
-    target_inflation: 0.15,
-    ramp_rate: 0.7,
     ..BACKGROUND
 };
 
 pub(crate) struct Window {
     profile: &'static Profile,
     bytes: f64,
-    /// The share of `ramp_rate` in effect.
+    /// The share of `RAMP_RATE` in effect.
     ramp_share: f64,
     round_weight: f64,
     round_inflation: f64,
@@ -98,14 +93,10 @@ impl Window {
     /// Applies the sample of a request of `size` bytes.
     pub fn record_inflation(&mut self, size: u64, inflation: f64, bytes_in_flight: u64) {
         let profile = self.profile;
-        let target =
-            profile.target_inflation + 0.1 * (profile.convergence_bytes / self.bytes).sqrt();
-        let share = size as f64 / self.bytes;
-        let weight = share.min(1.0 / ROUND_SAMPLE_COUNT);
-        let ramp = self.ramp_share * profile.ramp_rate * share.min(0.25);
-        let ramp_limit = profile.target_inflation + RAMP_HEADROOM;
-        let step =
-            profile.gain * weight * (target - inflation) + ramp * (1.0 - inflation / ramp_limit);
+        let target = TARGET_INFLATION + 0.1 * (profile.convergence_bytes / self.bytes).sqrt();
+        let weight = (size as f64 / self.bytes).min(1.0 / ROUND_SAMPLE_COUNT);
+        let ramp = self.ramp_share * RAMP_RATE * (1.0 - inflation / RAMP_INFLATION);
+        let step = weight * (profile.gain * (target - inflation) + ramp);
         if step < 0.0 || bytes_in_flight as f64 >= IN_USE_SHARE * self.bytes {
             self.bytes = (self.bytes * step.exp()).clamp(profile.minimum_bytes, MAXIMUM_BYTES);
         }
