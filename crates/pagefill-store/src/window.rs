@@ -13,9 +13,11 @@ const ROUND_SAMPLE_COUNT: f64 = 8.0;
 const TARGET_INFLATION: f64 = 0.09;
 /// The ramp stops at this inflation and reverses above it.
 const RAMP_INFLATION: f64 = 0.22;
-/// The growth of the window's logarithm in a round, while there is no delay.
+/// The growth of the window's logarithm in a round trip, while there is no delay.
 const RAMP_RATE: f64 = 0.4;
-/// A round whose mean inflation is this far below the target shows spare capacity.
+/// One sample stands for at most this share of a round trip in the ramp.
+const MAXIMUM_RAMP_WEIGHT: f64 = 0.25;
+/// A round whose mean inflation is this far below the ramp's end shows spare capacity.
 const RAMP_RESUME_MARGIN: f64 = 0.05;
 const MINIMUM_RAMP_SHARE: f64 = 1.0 / 64.0;
 /// A window that is emptier than this does not grow.
@@ -94,9 +96,11 @@ impl Window {
     pub fn record_inflation(&mut self, size: u64, inflation: f64, bytes_in_flight: u64) {
         let profile = self.profile;
         let target = TARGET_INFLATION + 0.1 * (profile.convergence_bytes / self.bytes).sqrt();
-        let weight = (size as f64 / self.bytes).min(1.0 / ROUND_SAMPLE_COUNT);
-        let ramp = self.ramp_share * RAMP_RATE * (1.0 - inflation / RAMP_INFLATION);
-        let step = weight * (profile.gain * (target - inflation) + ramp);
+        let share = size as f64 / self.bytes;
+        let weight = share.min(1.0 / ROUND_SAMPLE_COUNT);
+        let ramp = self.ramp_share * RAMP_RATE * share.min(MAXIMUM_RAMP_WEIGHT);
+        let step = weight * profile.gain * (target - inflation)
+            + ramp * (1.0 - inflation / RAMP_INFLATION);
         if step < 0.0 || bytes_in_flight as f64 >= IN_USE_SHARE * self.bytes {
             self.bytes = (self.bytes * step.exp()).clamp(profile.minimum_bytes, MAXIMUM_BYTES);
         }
@@ -108,7 +112,7 @@ impl Window {
             (self.round_inflation, self.round_weight) = (0.0, 0.0);
             if excess > profile.ramp_end_margin {
                 self.ramp_share = (self.ramp_share / 4.0).max(MINIMUM_RAMP_SHARE);
-            } else if excess < -RAMP_RESUME_MARGIN {
+            } else if excess < profile.ramp_end_margin - RAMP_RESUME_MARGIN {
                 self.ramp_share = (self.ramp_share * 2.0).min(1.0);
             }
         }
