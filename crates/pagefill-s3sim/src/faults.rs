@@ -39,7 +39,8 @@ pub enum FaultKind {
     NoBulkDelete,
     /// Checks the condition of a write on arrival, and writes unconditionally at least 5 ms later.
     CheckThenWrite,
-    /// Adds `offset_s` to the `Date` header of a successful response.
+    /// Adds `offset_s` to the `Date` header of a successful response, and to the modification time
+    /// of a written object.
     ShiftDate { offset_s: i32 },
     /// Answers a conditional write with 409 `ConditionalRequestConflict` without executing it.
     Conflict,

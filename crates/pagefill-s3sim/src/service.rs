@@ -295,6 +295,7 @@ impl Service {
                     rejection = Some(S3Error::new(501, "NotImplemented", "injected fault"))
                 }
                 FaultKind::BareStatus { status } => bare_status = StatusCode::from_u16(status).ok(),
+                FaultKind::ShiftDate { offset_s } => request.clock_offset_s = offset_s,
                 FaultKind::CheckThenWrite => is_check_separate = true,
                 FaultKind::LoseReply => is_reply_lost = true,
                 FaultKind::ApplyLate { delay_ms } => {

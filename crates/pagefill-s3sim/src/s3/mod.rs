@@ -187,7 +187,15 @@ impl Api {
         Ok(())
     }
 
-    async fn replace_object(&self, request: &S3Request, object: Option<Object>) -> S3Result<()> {
+    async fn replace_object(
+        &self,
+        request: &S3Request,
+        mut object: Option<Object>,
+    ) -> S3Result<()> {
+        if let Some(object) = &mut object {
+            let offset_ms = i64::from(request.clock_offset_s) * 1000;
+            object.modified_ms = object.modified_ms.saturating_add_signed(offset_ms);
+        }
         let storage = self.shards.get_storage()?;
         storage
             .replace_object(&request.path, object, |current| {

@@ -90,6 +90,8 @@ pub struct S3Request {
     pub path: String,
     pub query: HashMap<String, String>,
     pub headers: HeaderMap,
+    /// Added to the modification time of the object that the request writes.
+    pub clock_offset_s: i32,
 }
 
 /// Decodes `/BUCKET/KEY` to `BUCKET/KEY`.
@@ -171,6 +173,7 @@ impl S3Request {
             path,
             query,
             headers: parts.headers,
+            clock_offset_s: 0,
         })
     }
 

@@ -74,6 +74,10 @@ async fn clock_follows_the_date_of_the_store() {
         let tolerance_ms = 1001 + get_wall_time_ms() - started_ms;
         assert!((actual_ms - started_ms).abs() <= tolerance_ms, "{offset_s}");
         assert_eq!(stand_in.get_stats().list_count, 1);
+        store.put(KEY, "x".into(), Commit).await.unwrap();
+        let modified = store.get(KEY, Commit).await.unwrap().unwrap().modified;
+        let modified_ms = modified.duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+        assert!(store.get_unix_time_ms().abs_diff(modified_ms) < 60_000);
     }
 }
 
