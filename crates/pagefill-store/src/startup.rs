@@ -38,16 +38,16 @@ impl Store {
 
     async fn check_operations(&self, prefix: &str, keys: &[String; 2]) -> Result<(), StoreError> {
         // No check is cancelled by the failure of another, or its writes could follow the deletion.
-        let creations = futures::join!(
+        let (version, second_write) = futures::join!(
             self.race_writes(&keys[0], None),
-            self.race_writes(&keys[1], None)
+            self.put(&keys[1], Bytes::new(), Priority::Commit)
         );
-        let results = futures::join!(
-            self.race_writes(&keys[0], Some(creations.0?)),
-            self.race_writes(&keys[1], Some(creations.1?)),
-            self.check_reads(prefix, keys),
+        second_write?;
+        let (replacement, reads) = futures::join!(
+            self.race_writes(&keys[0], Some(version?)),
+            self.check_reads(prefix, keys)
         );
-        results.0.and(results.1).and(results.2)
+        replacement.and(reads)
     }
 
     /// Sends concurrent writes with one true condition, and returns the version that results.
