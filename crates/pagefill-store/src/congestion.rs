@@ -23,6 +23,8 @@ const INITIAL_PREFETCH_BYTES: f64 = 32e6;
 /// and yield more latency samples; large ones cost fewer requests.
 const MINIMUM_PART_BYTES: f64 = 8e3;
 const PARTS_PER_TENANT_WINDOW: f64 = 2.5;
+/// Of an equal share. Another server with a higher baseline would otherwise take all of a slow path.
+const MINIMUM_TENANT_SHARE: f64 = 1.0 / 48.0;
 const MINIMUM_PREFETCH_PART_BYTES: f64 = 1e6;
 const PARTS_PER_PREFETCH_WINDOW: f64 = 16.0;
 /// Fewer bytes than this in flight build no lasting queue on a link of 1 Gbit/s or more.
@@ -108,12 +110,16 @@ impl CongestionControl {
         }
     }
 
-    /// Returns an equal share of the background window.
-    pub fn create_tenant_window(&self, tenant_count: usize) -> Window {
-        Window::new(
-            &window::TENANT,
-            self.background.get_bytes() / tenant_count as f64,
-        )
+    /// Starts a tenant's window at an equal share of the server's, and keeps it from starving.
+    pub fn prepare_tenant_window<'a>(
+        &self,
+        window: &'a mut Option<Window>,
+        tenant_count: usize,
+    ) -> &'a Window {
+        let equal_share_bytes = self.background.get_bytes() / tenant_count as f64;
+        let window = window.get_or_insert_with(|| Window::new(&window::TENANT, equal_share_bytes));
+        window.raise_to(MINIMUM_TENANT_SHARE * equal_share_bytes);
+        window
     }
 
     fn get_unthrottled_part_bytes(&self) -> f64 {

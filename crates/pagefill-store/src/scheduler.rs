@@ -290,8 +290,7 @@ impl Waiter {
             + state.get_queue(Lane::Fill).get_flow_count();
         let (size, charge) = state.queues[lane as usize].update_flow(flow_id, |flow| {
             let congestion = &mut state.congestion;
-            let window =
-                (flow.window).get_or_insert_with(|| congestion.create_tenant_window(tenant_count));
+            let window = congestion.prepare_tenant_window(&mut flow.window, tenant_count);
             let size = match is_divisible {
                 true => divide_read(size, congestion.get_background_part_bytes(window)),
                 false => size,

@@ -80,6 +80,10 @@ impl Window {
         self.bytes
     }
 
+    pub fn raise_to(&mut self, bytes: f64) {
+        self.bytes = self.bytes.max(bytes);
+    }
+
     /// Returns whether the window has settled at the link's capacity.
     pub fn is_saturated(&self) -> bool {
         self.ramp_share < 0.25
