@@ -97,6 +97,9 @@ impl Volume {
         is_written: bool,
     ) {
         (self.state.write()).finish_checkpoint(checkpoint, pages, is_written);
+        if !checkpoint.is_empty() {
+            self.hot_set.lock().resume_deferred_pages();
+        }
         if is_written {
             self.pages_arrived.notify_waiters();
         } else {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use pagefill_format::{PageSource, btree::DatabaseHeader, get_standby_budget};
+use pagefill_format::{PageSource, Txid, btree::DatabaseHeader, get_standby_budget};
 use pagefill_storage::{Layer, LayerStack, plan_reads, run_blocking};
 use pagefill_store::Priority;
 use roaring::{MultiOps, RoaringBitmap};
@@ -199,10 +199,19 @@ impl Volume {
         self.download_indexes().await?;
         self.copy_pages(stack, self.list_essential_pages(stack))
             .await?;
-        // Most hot pages come from the owner, and may still be on their way to the disk.
-        let mut hot_pages = self.hot_set.lock().list_pages();
-        hot_pages -=
-            RoaringBitmap::from_iter(self.state.read().staged.iter_from(0).map(|(page, _)| page));
+        // Most hot pages come from the owner, in a batch or a commit, and may not be on the disk yet.
+        let hot_pages = self.hot_set.lock().list_pages();
+        let hot_pages = {
+            let state = self.state.read();
+            let is_in_memory = |page| {
+                state.staged.get_page(page).is_some()
+                    || state.find_version(page, Txid::MAX).is_some()
+            };
+            (hot_pages - &state.present)
+                .iter()
+                .filter(|page| !is_in_memory(*page))
+                .collect()
+        };
         self.copy_pages(stack, hot_pages).await?;
         let (directory, reads) = (
             self.file.get_parent_directory(),

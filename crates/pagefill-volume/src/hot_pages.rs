@@ -41,14 +41,10 @@ impl Volume {
 
     /// Returns some of the hot pages that no earlier batch held. It reads the disk.
     pub fn take_hot_page_batch(&self) -> HotPageBatch {
-        let page_numbers: Vec<_> = {
-            let unreported = &mut self.hot_set.lock().unreported;
-            let page_numbers: Vec<_> = unreported
-                .iter()
-                .take(MAX_BATCH_BYTES / self.page_size.get())
-                .collect();
-            unreported.remove_smallest(page_numbers.len() as u64);
-            page_numbers
+        let page_numbers = {
+            let (state, max_count) = (self.state.read(), MAX_BATCH_BYTES / self.page_size.get());
+            let is_changed = |page| state.find_version(page, Txid::MAX).is_some();
+            self.hot_set.lock().take_unreported(max_count, is_changed)
         };
         // The lock keeps checkpoints out, so every page is read at the same base.
         let _file = self.file_lock.lock();

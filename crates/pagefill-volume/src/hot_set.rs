@@ -14,6 +14,10 @@ pub(crate) struct HotSet {
     older: VecDeque<RoaringBitmap>,
     /// Pages that entered the current generation and were not yet reported to the standby.
     pub unreported: RoaringBitmap,
+    /// Unreported pages that wait for a checkpoint, as a commit has changed them.
+    deferred: RoaringBitmap,
+    /// Unreported pages that have waited once.
+    resumed: RoaringBitmap,
 }
 
 impl HotSet {
@@ -30,6 +34,29 @@ impl HotSet {
                 self.current_length = 0;
             }
         }
+    }
+
+    /// Removes up to `max_count` unreported pages, and returns those that need not wait for a checkpoint.
+    ///
+    /// A changed page reaches the standby with its commit. Until then it would fetch the old version.
+    pub fn take_unreported(
+        &mut self,
+        max_count: usize,
+        is_changed: impl Fn(PageNumber) -> bool,
+    ) -> Vec<PageNumber> {
+        let mut pages = Vec::from_iter(self.unreported.iter().take(max_count));
+        self.unreported.remove_smallest(pages.len() as u64);
+        pages.retain(|page| {
+            let is_ready = self.resumed.remove(*page) || !is_changed(*page);
+            self.deferred.extend((!is_ready).then_some(*page));
+            is_ready
+        });
+        pages
+    }
+
+    pub fn resume_deferred_pages(&mut self) {
+        self.unreported |= &self.deferred;
+        self.resumed |= std::mem::take(&mut self.deferred);
     }
 
     /// Returns the size that the set has once its current generation is full. It never falls.

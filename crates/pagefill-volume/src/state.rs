@@ -46,6 +46,10 @@ pub(crate) struct Checkpoint {
 }
 
 impl Checkpoint {
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
     /// Returns the newest version of each changed page, ascending.
     pub fn list_pages(&self) -> Vec<(PageNumber, Bytes)> {
         let mut pages = BTreeMap::new();

@@ -156,3 +156,31 @@ async fn eviction_wakes_a_finished_fill() {
     let wakeup = tokio::time::timeout(LATENCY, server.volume.wait_for_page_loss());
     assert!(wakeup.await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn standby_fetches_no_hot_page_that_a_commit_will_bring() {
+    let mut owner = create_owner(3000).await;
+    let server = Server::start_owner(&mut owner, &Disk::new()).await;
+    let standby = Server::start_follower(&owner, &Disk::new()).await;
+    server.check_filled_file(&owner).await;
+    standby.volume.maintain_working_set().await.unwrap();
+    let present_count = standby.volume.count_present_pages();
+    let report_hot_pages = async || {
+        assert!(server.volume.has_unreported_hot_pages());
+        (standby.volume).accept_hot_pages(server.volume.take_hot_page_batch());
+        standby.volume.maintain_working_set().await.unwrap();
+    };
+
+    let write = (owner.get_pages()).generate_write(20, owner.get_pages().count_pages());
+    server.submit(&write);
+    server.volume.record_hot_pages(write.pages.keys().copied());
+    report_hot_pages().await;
+    assert_eq!(standby.volume.count_present_pages(), present_count);
+    assert!(!server.volume.has_unreported_hot_pages());
+
+    owner.commit(&write, 1).await;
+    server.volume.checkpoint_and_sync().await.unwrap();
+    standby.log.catch_up(4, PRIORITY).await.unwrap();
+    report_hot_pages().await;
+    assert_eq!(standby.volume.count_present_pages(), present_count);
+}
