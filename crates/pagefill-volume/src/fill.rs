@@ -16,8 +16,6 @@ use roaring::{MultiOps, RoaringBitmap};
 use crate::{BackgroundLimits, Volume, VolumeError, fetch::check_unassigned_pages};
 
 const READS_PER_VOLUME: usize = 128;
-/// Smaller maintenance reads hold too little memory to need a permit.
-const MIN_LIMITED_READ_BYTES: u64 = 64 << 10;
 const SPARSE_GAP_BYTES: u64 = 16 << 10;
 const SPARSE_READ_BYTES: u64 = 1 << 20;
 const PAGES_PER_SCRUB: usize = 4096;
@@ -135,10 +133,9 @@ impl Volume {
             .boxed();
         reads
             .try_for_each_concurrent(READS_PER_VOLUME / 4, |(layer, pages, range)| async move {
-                let _read = match range.end - range.start {
-                    MIN_LIMITED_READ_BYTES.. => self.limits.maintenance_reads.acquire().await.ok(),
-                    _ => None,
-                };
+                let _bytes = (self.limits.maintenance_reads)
+                    .acquire_many((range.end - range.start) as u32)
+                    .await;
                 self.copy_range(layer, pages, range, Priority::Upkeep).await
             })
             .await?;

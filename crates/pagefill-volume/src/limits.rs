@@ -15,7 +15,7 @@ use crate::{
 };
 
 const FILL_READ_COUNT: usize = 192;
-const MAINTENANCE_READ_COUNT: usize = 64;
+const MAINTENANCE_READ_BYTES: usize = 16 << 20;
 const WRITEBACK_COUNT: usize = 4;
 /// Threads for background writes, and as many for syncs. Queries need the rest of the blocking pool.
 const DISK_THREAD_COUNT: usize = 16;
@@ -43,7 +43,7 @@ pub struct BackgroundLimits {
     pub(crate) files: Arc<FileCache>,
     volumes: Mutex<Vec<Weak<Volume>>>,
     pub(crate) fill_reads: Semaphore,
-    /// Separate, or a standby's maintenance would queue behind every fill.
+    /// Counts bytes. Separate, or a standby's maintenance would queue behind every fill.
     pub(crate) maintenance_reads: Semaphore,
     pub(crate) installs: Semaphore,
     /// Starting a writeback blocks its thread while the disk's queue is full.
@@ -77,7 +77,7 @@ impl BackgroundLimits {
             files: FileCache::new(budget.open_volume_count).into(),
             volumes: Mutex::default(),
             fill_reads: Semaphore::new(FILL_READ_COUNT),
-            maintenance_reads: Semaphore::new(MAINTENANCE_READ_COUNT),
+            maintenance_reads: Semaphore::new(MAINTENANCE_READ_BYTES),
             installs: Semaphore::new(core_count.div_ceil(2).min(8)),
             writebacks: Semaphore::new(WRITEBACK_COUNT),
             writes: Semaphore::new(DISK_THREAD_COUNT),

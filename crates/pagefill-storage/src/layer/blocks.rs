@@ -109,7 +109,7 @@ impl Layer {
         Ok(())
     }
 
-    /// Copies `section` to an unlinked file in `directory`. Each read in flight holds a permit of `read_limit`.
+    /// Copies `section` to an unlinked file in `directory`. Each byte in flight holds a permit of `read_limit`.
     pub(super) async fn download_section(
         &self,
         section: &BlockSection,
@@ -123,7 +123,9 @@ impl Layer {
         let file = Arc::new(create_unlinked_file(directory).await?);
         let copy_blocks = async |range: Range<u64>| {
             let (_read, offset) = (
-                read_limit.acquire().await,
+                read_limit
+                    .acquire_many((range.end - range.start) as u32)
+                    .await,
                 range.start - section.range.start,
             );
             let (bytes, file) = (

@@ -22,7 +22,7 @@ impl Layer {
         self.hints.is_downloaded()
     }
 
-    /// Copies the hints to an unlinked file in `directory`. Each read in flight holds a permit of `read_limit`.
+    /// Copies the hints to an unlinked file in `directory`. Each byte in flight holds a permit of `read_limit`.
     pub async fn download_hints(
         &self,
         directory: &Path,

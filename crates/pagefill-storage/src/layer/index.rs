@@ -45,7 +45,7 @@ impl Layer {
     }
 
     /// Copies the index to an unlinked file in `directory`, so that later lookups need no request.
-    /// Each read in flight holds a permit of `read_limit`.
+    /// Each byte in flight holds a permit of `read_limit`.
     pub async fn download_index(
         &self,
         directory: &Path,
