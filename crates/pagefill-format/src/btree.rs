@@ -5,6 +5,8 @@
 use crate::{FormatError, PageNumber, PageSize};
 
 pub const DATABASE_HEADER_BYTES: usize = 100;
+/// SQLite's own limit.
+pub const MAX_TREE_HEIGHT: usize = 20;
 const MAGIC: &[u8; 16] = b"SQLite format 3\0";
 const INDEX_INTERIOR: u8 = 2;
 const TABLE_INTERIOR: u8 = 5;
@@ -281,4 +283,19 @@ pub fn iter_columns(payload: &[u8]) -> impl Iterator<Item = Column<'_>> {
             bytes: body.split_off(..usize::try_from(length).ok()?)?,
         })
     })
+}
+
+/// Returns a record of the first 64 columns of `payload`, with each string cut to 4 bytes.
+pub fn shorten_record(payload: &[u8]) -> Vec<u8> {
+    let (mut header, mut body) = (vec![0], Vec::new());
+    for Column { serial_type, bytes } in iter_columns(payload).take(64) {
+        let (serial_type, bytes) = match serial_type {
+            ..20 => (serial_type, bytes),
+            _ => (20 + serial_type % 2, &bytes[..4]),
+        };
+        header.push(serial_type as u8);
+        body.extend(bytes);
+    }
+    header[0] = header.len() as u8;
+    [header, body].concat()
 }

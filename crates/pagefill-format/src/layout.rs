@@ -9,11 +9,10 @@ use roaring::RoaringBitmap;
 
 use crate::{
     PageNumber, PointerMaps,
-    btree::{BtreePage, DatabaseHeader, read_u32},
+    btree::{BtreePage, DatabaseHeader, MAX_TREE_HEIGHT, read_u32},
     schema::{SchemaEntry, list_schema_entries},
 };
 
-const MAX_TREE_HEIGHT: usize = 20;
 const LEVEL_SAMPLE_PAGE_COUNT: usize = 256;
 const MAX_BOOT_BYTES: usize = 8 << 20;
 /// An upper level of a tree holds boot pages if it is no larger than this, and than

@@ -110,7 +110,7 @@ fn estimate_limit(sql: &str, stmt: &Stmt) -> Option<usize> {
 }
 
 /// Returns the last column of each row, or nothing after an error.
-fn query_texts(session: &mut Session, stmt: Stmt) -> Vec<String> {
+pub(crate) fn query_texts(session: &mut Session, stmt: Stmt) -> Vec<String> {
     let results = session.execute(&[StreamRequest::Execute { stmt }], Access::ReadOnly);
     let Some(StreamResult::Ok {
         response: StreamResponse::Execute { result },

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use pagefill_format::{
-    PageNumber,
-    btree::{INDEX_LEAF, TABLE_LEAF},
+    PageNumber, PageSource,
+    btree::{BtreePage, INDEX_LEAF, MAX_TREE_HEIGHT, TABLE_LEAF, shorten_record},
 };
 
 use crate::tree_tracker::{Location, TreeTracker};
@@ -79,17 +79,39 @@ fn choose_rowids(location: &Location, tracker: &TreeTracker, capacity: usize) ->
     rowids
 }
 
+/// Returns a shortened record from the last leaf of a table, if that is local.
+pub(crate) fn read_last_record(
+    source: &dyn PageSource,
+    root: PageNumber,
+    usable_size: usize,
+) -> Option<Vec<u8>> {
+    let mut page_number = root;
+    for _ in 0..MAX_TREE_HEIGHT {
+        let bytes = source.read_page(page_number).ok()?;
+        let page = BtreePage::parse(page_number, &bytes, usable_size)?;
+        let Some(child) = page.list_children().pop() else {
+            let record = shorten_record(page.get_cell(0)?.local_payload);
+            return Some(record)
+                .filter(|record| (NULL_RECORD.len()..usable_size / 4).contains(&record.len()));
+        };
+        page_number = child;
+    }
+    None
+}
+
 /// Writes a leaf that fits at `location` into `page`, the zeroed usable part of a page.
+/// The rows of a table are copies of `true_record`, or else NULL.
 pub(crate) fn write_tree_placeholder(
     page: &mut [u8],
     location: &Location,
     tracker: &TreeTracker,
+    true_record: Option<&[u8]>,
 ) -> Option<()> {
     let parent = location.parent.parse()?;
     if parent.is_table() {
         // A virtual table fails on a NULL in its storage, but accepts a copy of another row.
         let sample = tracker.get_sample_record(location);
-        let record = sample.unwrap_or(&NULL_RECORD);
+        let record = sample.or(true_record).unwrap_or(&NULL_RECORD);
         let capacity = (page.len() / 2 / (record.len() + MAX_CELL_OVERHEAD_BYTES)).max(1);
         let length = encode_varint(record.len() as u64);
         let encode_cell = |rowid: i64| [&length, &encode_varint(rowid as u64), record].concat();

@@ -27,7 +27,9 @@ async fn fetch_misses(volume: Arc<Volume>, misses: PredictedMisses) -> bool {
     volume.start_part_reads(&misses.edges);
     let missed_pages = misses.list_missed_pages();
     let add_siblings = |page_number: &PageNumber| {
-        let siblings = misses.siblings.get(page_number);
+        // A read that is in flight was chosen with the siblings that it needs.
+        let siblings =
+            (misses.siblings.get(page_number)).filter(|_| !volume.is_being_read(*page_number));
         [vec![*page_number], siblings.cloned().unwrap_or_default()].concat()
     };
     let mut groups: Vec<_> = misses.tree_pages.iter().map(add_siblings).collect();

@@ -5,13 +5,13 @@
 
 use std::{sync::Arc, time::Instant};
 
-use pagefill_hrana::{Intent, Session, StoredSql, StreamRequest};
+use pagefill_hrana::{Intent, Session, Stmt, StoredSql, StreamRequest};
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
 
 use crate::{
     DatabaseOptions, FileError,
-    lookup_hint::add_hinted_pages,
+    lookup_hint::{add_hinted_pages, query_texts},
     trace::{Budget, PredictedMisses, Trace},
     transaction::{Transaction, require_transaction},
     vfs::{DatabaseFile, open_connection},
@@ -139,6 +139,11 @@ impl RunAhead {
             Session::new(connection, self.options.limits.clone(), Box::new(|| None)).ok()
         });
         if let Some(session) = &mut session {
+            if workload.intent != Intent::ReadOnly {
+                let sql = "SELECT name FROM main.sqlite_schema WHERE type = 'trigger' LIMIT 1";
+                let has_triggers = !query_texts(session, Stmt::new(sql, Vec::new())).is_empty();
+                file.lock().trace.copies_rows = has_triggers;
+            }
             let file = file.clone();
             let should_stop = move || file.lock().trace.take_step();
             session.speculate(

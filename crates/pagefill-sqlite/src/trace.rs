@@ -11,7 +11,10 @@ use crate::{
     chain::ChainTracker,
     index_search::IndexSearchDetector,
     lookup_hint::LeafMiss,
-    placeholder::{write_index_placeholder, write_overflow_placeholder, write_tree_placeholder},
+    placeholder::{
+        read_last_record, write_index_placeholder, write_overflow_placeholder,
+        write_tree_placeholder,
+    },
     tree_tracker::{Location, TreeTracker},
 };
 
@@ -139,6 +142,9 @@ pub(crate) struct Trace {
     remaining_cost: usize,
     remaining_step_count: usize,
     is_write: bool,
+    /// Whether a table's placeholder repeats a true row. That passes most conditions and so fires
+    /// the triggers, but makes the pass fetch the index leaves of the wrong row too.
+    pub copies_rows: bool,
     usable_size: usize,
     tracker: TreeTracker,
     chains: ChainTracker,
@@ -331,8 +337,16 @@ impl Trace {
                         join_keys: is_index.then(|| self.tracker.list_join_keys(&location)),
                     });
                 }
-                write_tree_placeholder(&mut page[..self.usable_size], &location, &self.tracker)
-                    .ok_or(FileError::SpeculationEnded)?;
+                let record = (self.copies_rows && !is_index)
+                    .then(|| read_last_record(volume, location.get_root(), self.usable_size))
+                    .flatten();
+                write_tree_placeholder(
+                    &mut page[..self.usable_size],
+                    &location,
+                    &self.tracker,
+                    record.as_deref(),
+                )
+                .ok_or(FileError::SpeculationEnded)?;
             }
             None => write_overflow_placeholder(page, page_number),
         }

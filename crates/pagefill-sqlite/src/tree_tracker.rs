@@ -7,7 +7,7 @@ use std::{
 
 use pagefill_format::{
     PageNumber,
-    btree::{BtreePage, Cell, iter_columns, list_siblings},
+    btree::{BtreePage, Cell, MAX_TREE_HEIGHT, iter_columns, list_siblings},
     hint::Fingerprint,
 };
 
@@ -149,7 +149,7 @@ impl TreeTracker {
         if parsed.is_interior()
             && location
                 .as_ref()
-                .is_none_or(|location| location.iter_ancestry().count() < 20)
+                .is_none_or(|location| location.iter_ancestry().count() < MAX_TREE_HEIGHT)
         {
             self.nodes.truncate(MAX_NODE_COUNT - 1);
             self.nodes.push_front(Arc::new(Node {

@@ -473,3 +473,21 @@ async fn writer_that_waits_for_a_page_lets_another_commit_and_then_commits_nothi
     let rerun = run_writer(&[COLD_UPDATE, HOT_UPDATE]);
     assert_eq!(rerun.await.unwrap(), (2, false));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_conditional_update_fetches_the_pages_of_its_trigger_with_its_row() {
+    let schema = "CREATE TABLE notes (id INTEGER PRIMARY KEY, version INTEGER, body BLOB);
+        CREATE TABLE sizes (id INTEGER PRIMARY KEY, size INTEGER, padding BLOB);
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 5000)
+        INSERT INTO notes SELECT n, 1, randomblob(200) FROM series;
+        INSERT INTO sizes SELECT * FROM notes;
+        CREATE TRIGGER measure AFTER UPDATE ON notes BEGIN
+            UPDATE sizes SET size = length(new.body) WHERE id = new.id;
+        END;";
+    let fixture = Fixture::new(schema).await;
+    let stmt = Stmt::new(
+        "UPDATE notes SET version = 2 WHERE id = 2500 AND version < 2",
+        Vec::new(),
+    );
+    assert_eq!(fixture.count_prefetch_reads(stmt, 2).await, 2);
+}

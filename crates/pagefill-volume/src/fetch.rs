@@ -189,11 +189,10 @@ impl Volume {
         }
     }
 
-    /// Returns whether a read in flight holds the indexed copy of an interior page.
-    fn is_being_read(&self, stack: &LayerStack, page_number: PageNumber) -> bool {
-        let layer = stack
-            .find_layer(page_number)
-            .filter(|layer| layer.skeleton_pages.contains(page_number));
+    /// Returns whether a read in flight holds the indexed copy of a page.
+    pub fn is_being_read(&self, page_number: PageNumber) -> bool {
+        let stack = self.get_base_stack();
+        let layer = stack.find_layer(page_number);
         let find_read = |layer: &Arc<Layer>| {
             (self.pending_reads).find(layer.get_id(), &layer.locate_page(page_number)?)
         };
@@ -215,7 +214,8 @@ impl Volume {
         let mut descents = Vec::new();
         let mut indexed_pages = RoaringBitmap::new();
         for &page_number in pages {
-            let descends = !options.skips_descents && !self.is_being_read(stack, page_number);
+            let is_requested = self.is_subtree_root(page_number) && self.is_being_read(page_number);
+            let descends = !options.skips_descents && !is_requested;
             match descends
                 .then(|| self.start_descent(stack, page_number))
                 .flatten()
