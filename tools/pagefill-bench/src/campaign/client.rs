@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures::future::{join_all, try_join_all};
 use pagefill_testkit::{StoreClient, StoreLocation, build_http_client, wait_until};
 use parking_lot::Mutex;
@@ -200,12 +200,6 @@ impl Client<'_> {
         fastrand::shuffle(&mut requests);
         self.servers.send_untimed(&requests).await?;
         log_step("loaded the popular keys");
-        let first_start = self.arguments.losses[0].start;
-        ensure!(
-            origin.elapsed() + LEAD_TIME < first_start,
-            "the setup ended at {:.0?}, less than {LEAD_TIME:?} before the first of --losses",
-            origin.elapsed()
-        );
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use pagefill_testkit::{StoreStats, TenantStatus};
 use serde::Deserialize;
@@ -57,6 +57,11 @@ fn is_among(node_id: Option<&str>, node_ids: &HashSet<&str>) -> bool {
 
 pub async fn measure_loss(client: &Client<'_>, loss: &Loss) -> Result<Report> {
     let fault_time = client.clock.locate_offset(loss.start).await?;
+    ensure!(
+        Instant::now() + LEAD_TIME < fault_time,
+        "the setup ended less than {LEAD_TIME:?} before its START, {:?}",
+        loss.start
+    );
     sleep_until(fault_time - LEAD_TIME).await;
     let servers = client.select_live_servers(loss.start - LEAD_TIME + SECOND);
     let listing = timeout_at(fault_time - SYNCHRONIZATION_LEAD, servers.list_statuses());

@@ -56,7 +56,7 @@ pub struct Arguments {
     /// Receives the processes' logs [default: the work directory]
     #[arg(long)]
     log_directory: Option<PathBuf>,
-    /// Second 0 of the timetable; the setup must end 15 s before the first loss
+    /// Second 0 of the timetable; a loss is measured only if the setup ends 12 s before it
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: u64,
     /// Losses as FAULT:START-END[:KIND+KIND...], in seconds, such as crash:60-80,silent:110-130
