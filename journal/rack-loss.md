@@ -1,6 +1,6 @@
 # Losing a rack on real machines
 
-The problem: do the mechanisms that work on one machine hold with 600 servers, 42,000 tenants and over 2,000 of them lost at once? [docs/fleet.md](../docs/fleet.md) has the method and the current figures. This file has what went wrong on the way. No run returned a wrong answer. Before the scheduler changes, the large fleet refused one write with 503 and had two false failovers in its first run.
+The problem: do the mechanisms that work on one machine hold with 600 servers, 42,000 tenants and over 2,000 of them lost at once? [docs/fleet.md](../docs/fleet.md) has the method and the current figures. This file has what went wrong on the way, over three campaigns; [the third](#the-third-campaign) measures the replica groups. No run returned a wrong answer. Before the scheduler changes, the large fleet refused one write with 503 and had two false failovers in its first run.
 
 ## The promise under power loss and partitions
 
@@ -111,7 +111,7 @@ The lost tenants spread over 530 to 536 of 570 survivors, 4 to 6 each and at mos
 
 ## The second campaign
 
-`routing.md` has the changes. Idle CPU fell from 9.4 to 2.9%, and the medians by 40 to 70 ms. The silent p99 fell from 541 to 425 ms, and the crash p99 **rose** from 340 to 427.
+Its figures, for 42,000 tenants of 20 MB to 1 GB, were a cold read of 170 / 427 ms by crash and 186 / 425 silently, and a hot read of 108 / 242 and 118 / 255. `routing.md` has the changes. Idle CPU fell from 9.4 to 2.9%, and the medians by 40 to 70 ms. The silent p99 fell from 541 to 425 ms, and the crash p99 **rose** from 340 to 427.
 
 **The test machines decide much of the result.** Three servers on each of 20 machines of 2 cores, 5.5 lost tenants a core, gave cold medians of 220 to 300 ms, with the CPU at 90 to 100% for 300 ms. A profile of that burst was flat: 60% in the servers, and the rest in tunnels, gateways and the kernel. At 2.9 tenants a core on machines of 4 cores, and after the change to one timer tick, the median was 140 and the maximum 196. The large fleet had 3.7 to 4.7.
 
@@ -138,7 +138,14 @@ Mistakes in the method:
 
 ## The collapse on one machine
 
-The stand-in's `--link-shares` and the `failover` benchmark reproduce the overloaded link with 60 servers on one machine, in about two minutes. [docs/performance.md](../docs/performance.md#a-rack-on-one-machine) has the command. One link of six has 7 MB/s.
+The stand-in's `--link-shares` and the `failover` benchmark reproduce the overloaded link with 60 servers on one machine, in about two minutes. One link of six has 7 MB/s:
+
+```sh
+pagefill-bench failover --templates 20MB,50MB --aging-writes 300 --lost-servers 6 --survivors 54 --racks 9 \
+    --tenants 240 --other-tenants 900 --total-mb-per-s 127 --store-arg=--link-shares=24,24,24,24,24,7 \
+    --kinds cold-read,hot-read --rate-scale 0.3 --miss-rate 100 --warm-up 12s --duration 25s --samples 1 \
+    --serve-arg=--retention=0s --serve-arg=--worker-threads=2
+```
 
 | Build, one run each unless stated | Longest queue | Failed misses, of 2,500 | Miss p50 / p99, ms |
 |---|---|---|---|
@@ -159,3 +166,77 @@ I expected the first two to suffice, and they changed nothing at the tail. My fi
 **The first answer is bound by CPU and bytes.** With 2,000 MB/s of egress, 315 lost tenants kept 22 cores at 95% for 200 ms, or 13 ms each, stand-in and client included. The profile is flat: 45% kernel, 15% the ping thread, 13% the stand-in, and no function of the product above 4%. In the fleet, 2,400 first requests of 0.1 MB were also 150 ms of the whole egress. Neither was reduced. Smaller frames would cut the bytes, at a cost in compression.
 
 None of this has run on real machines. The four false failovers of the second campaign did not recur; `leases-and-detection.md` has a probable cause.
+
+## The third campaign
+
+The first two were driven by hand: an operator started the processes and injected each fault, and one run never started. `pagefill-bench campaign` is now one command that every host runs with the same timetable. Figures below are median / p99 in ms. Unless stated, they are of 24 servers of 8 cores and 6 shards with 1,200 MB/s, holding 1,680 tenants of 200 MB in six schemas.
+
+### The design of the campaign
+
+| Question | Options | Choice |
+|---|---|---|
+| How hosts agree on a step | A coordinator that sends commands; barriers in the store; a fixed timetable | The timetable. It wastes 20 to 70 s of slack in each run, and nothing can wait for a host that never reports |
+| Whose clock | Each host's; a reference that is probed before each fault | The reference. One host's clock was 7 ms off, a quarter of a hot read. A host sent its last signal 0.3 to 5 ms after the scheduled instant |
+| Complete owners | Fill all tenants first; pause the fill | Paused. Filling 336 GB takes 150 s of the whole egress before each run, and 8 TB fit on no test fleet |
+| Cold keys in the background | For every tenant; only for lost ones | Only for lost ones. On paused owners, a tenth of cold lists and joins would be thousands of store requests a second that complete owners never send |
+| The hottest tenant | Pooled with the others; apart | Apart. It sends 500 of 1,380 requests a second, so the row of "tenants that lost a peer" had a median of 60 ms whenever it was among them, and 13 otherwise |
+| False failovers | A new epoch; a new owner; the servers' own list of takeovers | The list. An owner now seals to replace a peer, and the rebalancing moves 50 tenants in 12 s, so the first two counted healthy events |
+
+The old held-out schema had been timed and read, so it became the ordinary schema `orm`, and a new one was written.
+
+### The roofline of the first 300 ms
+
+The conditions are 0.7 MB/s of egress and a quarter of a core for each lost tenant. All first requests arrive at once, so each 7 kB for a tenant queue for 10 ms, and each 1 ms of CPU for 4 ms. Requests do not bind: one tenant's prefix takes 350 at once, and the shards were 30% busy.
+
+| `5647c01`, above the rate before the fault | Requests | kB | CPU, ms | Egress at the roofline | CPU at the roofline |
+|---|---|---|---|---|---|
+| Hot read | 11 | 52 | 7.6 | 74 ms | 30 ms |
+| Cold indexed read | 18 | 126 | 12.4 | 180 ms | 50 ms |
+| The ordinary mix | 17 to 21 | 129 to 207 | 13 to 19 | 185 to 295 ms | 50 to 75 ms |
+
+So bytes alone ruled out 200 ms for a rack, before any round trip. The request logs divide the medians as follows.
+
+| Step, in ms | Hot read, `5647c01` | Hot read, `0d2f97a` | Cold read, `5647c01` | Cold read, `0d2f97a` |
+|---|---|---|---|---|
+| From the fault to the standby | 24 | 19 | 23 | 22 |
+| Proof that the standby is current | 62 | 5 | 64, beside the first page | 7 |
+| Pages | 0 | 0 | 55 | 65 |
+| SQL, and the reply's two hops | 4 | 4 | 3 | 3 |
+| The whole request | 93 | 30 | 147 | 100 |
+
+Of the first step, 3 ms are the benchmark's allowance for clock error, about 5 the client and its hop, 10 the router's detection, and 3 the next hop. A crash is detected no sooner than a freeze, because Linux frees a killed process's memory before it closes the sockets.
+
+### Each change by itself
+
+One run of four losses for each commit, on the same machines: the ordinary mix twice (about 600 samples), cold reads (400) and hot reads (490). A p99 of so few samples moves by 100 ms between runs; the share within 200 ms is steadier.
+
+| Commit | Change | Ordinary | Within 200 ms | Hot read | Cold read | Hot write | Requests; kB for the mix, first loss |
+|---|---|---|---|---|---|---|---|
+| `5647c01` | | 99 / 367 | 80.0% | 99 / 181 | 147 / 256 | 226 | 22; 219 |
+| `7f6b9b1` | Fixes, and gating by read set | 107 / 314 | 80.1% | 103 / 209 | 162 / 244 | 217 | 22; 179 |
+| `d29abb9` | Replica groups | 39 / 387 | 83.5% | 41 / 174 | 143 / 220 | 229 | 8; 151 |
+| `6659255` | Lookup hints and frames of 4 KiB | 35 / 411 | 92.4% | 40 / 104 | 105 / 207 | 178 | 9; 92 |
+| `7718eeb` | The store client's rewrite | 39 / 294 | 91.0% | 37 / 80 | 106 / 204 | 179 | 7; 49 |
+| `0d2f97a` | A shorter takeover timeout; row hints | 36 / 328 | 97.1% | 30 / 45 | 101 / 208 | 125 | 7; 79 |
+
+The hot write is a median. Its result was my wrong guess: I expected the commit inside the seal to save it a round trip, and `d29abb9` gained nothing. The logs showed the seal with its commit taking one PUT, as designed, but the decision to take over coming 64 to 350 ms after the fault. The timeout was 45 ms plus three times the longest recent silence of any peer, and on virtual machines that is tens of milliseconds. With 30 ms for a silent rack, the write reaches SQL at 48 ms.
+
+The groups left the hot read's p99 at 174 ms, because standbys of `wide-rows` were at their 8 MiB and missed. `6659255` made room for four times as many hot pages there.
+
+The store client's mechanisms, turned off in `7718eeb`, with two losses each:
+
+| Off | Ordinary | Cold read | Its requests | Misses before the fault | Under the fill | Throttled requests |
+|---|---|---|---|---|---|---|
+| Nothing | 34 / 269 | 100 / 183 | 8.7 | 62 / 91 | 76 / 141 | 62 |
+| Immediate hedging, and the background's yield | 38 / 252 | 107 / 207 | 5.3 | 74 / 103 | 87 / 143 | 0 |
+| Each tenant's window, and the limit on hedging in a failover | 34 / 301 | 97 / 185 | 9.0 | 62 / 92 | 72 / 134 | 925 |
+
+### What stalled the rehearsals
+
+600 servers on 24 hosts, and then 576 on 48, failed repeatedly before any measurement, for reasons that a small cluster does not show.
+
+1. **A shard ran out of descriptors.** Each server's start-up probe sends about 40 requests at once to one prefix, and the gateways kept every connection: 24,000 on one shard, against a limit of 20,000. The last host's servers then exited. I first blamed a burst of handshakes and staggered the starts, and then restarted the servers that exited; neither helped.
+2. **A bound of 128 idle connections made it worse.** Between shards, bursts of copies opened and closed connections until no local port was left. Limited to gateways, it cost each of them a core, and opens timed out. An idle timeout of 8 s replaced it (`044b507`, then `ec12855`).
+3. **2,048 concurrent opens** were too many for those hosts. The setup now keeps one in flight for each server, and at least 512.
+4. **The setup of 40,000 tenants of 200 MB moves 340 GB**, 8.4 MB for each tenant's owner and standby, so it needs 7 minutes at 2,000 MB/s. A late setup now skips only the losses that it overlaps.
+5. **Deleting sparse files took over a minute** on ext4 with online discard. It held back the servers' reports, so CPU figures of the first runs lack some hosts, and a killed server kept its port for seconds. Reports are now written first.
