@@ -27,3 +27,11 @@ Measured on a 1.0 GB database, release build, stand-in store at its defaults, on
 - In rollback mode the application's writers wait for the whole upload, which on a slow link is far longer than a local copy. `--copy` exists for that.
 
 The mirror image applies to `restore`: a stale `FILE-wal` or `FILE-journal` would be applied to the restored file on its first open, so it refuses those as well as `FILE`.
+
+## Refusing what a server cannot use
+
+`import` copied bytes and `verify` checked that copy, so a zeroed page or a custom collation passed both. All test databases came from the SQLite that the servers link.
+
+- Pages are checked by `PRAGMA quick_check`, which is linear; `integrity_check` also searches every index. Leaked pages and violated constraints are accepted, since SQLite works normally with them. A zeroed last page of an overflow chain is indistinguishable from data.
+- The first schema check prepared an insert, an update and a delete for each table on a read-only connection to the file. It missed functions in CHECK constraints and in triggers, because the bundled SQLite parses neither for a read-only database. The schema is now created again in an empty database, through the same session type that a server uses, so the functions that servers add count as present.
+- A view that uses an unknown function is accepted: it blocks no write and can be dropped.

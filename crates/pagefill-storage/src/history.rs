@@ -27,20 +27,23 @@ pub(crate) async fn read_to_listed_end(log: &Log) -> Result<(), StorageError> {
     let bucket = &log.bucket;
     let listing = bucket.list_records(log.get_position()..END_OF_LOG, Priority::Commit);
     let (listed, _): (Vec<_>, Vec<_>) = listing.try_concat().await?.into_iter().unzip();
-    log.read_to_end(Priority::Commit).await?;
+    log.catch_up(listed.len() as u64 + 2, Priority::Commit)
+        .await?;
     let (end, txid) = match log.lock_head() {
         head if head.state.is_deleted => return Ok(()),
         head => (head.state.position, head.state.txid),
     };
-    let is_record_lost = match listed.last() {
-        Some(last) if last.epoch > end.epoch || listed.contains(&end) => true,
-        // An owner that fails with records in flight leaves a gap too, but does not count it as durable.
-        Some(&last) if last > end => matches!(
-            Log::read_record(bucket, last, Priority::Commit).await?,
-            Some(LogRecord::Commit(commit)) if commit.durable_slot_count > end.slot.get()
-        ),
-        _ => false,
-    };
+    let mut is_record_lost =
+        (listed.iter()).any(|position| *position == end || position.epoch > end.epoch);
+    // An owner that fails with records in flight leaves a gap too, but does not count it as durable.
+    for position in listed.iter().rev().take_while(|position| **position > end) {
+        if let Some(LogRecord::Commit(last)) =
+            Log::read_record(bucket, *position, Priority::Commit).await?
+        {
+            is_record_lost |= last.durable_slot_count > end.slot.get();
+            break;
+        }
+    }
     let key = bucket.format_record_key(end);
     match is_record_lost {
         true => Err(StorageError::LogGap { key, txid }),

@@ -23,7 +23,7 @@ use crate::{
     update_cluster_settings,
 };
 
-const TENANT_CONCURRENCY: usize = 64;
+const TENANT_CONCURRENCY: usize = 256;
 /// The write version, which `pagefill-cluster` defines.
 const VERSION_KEY: &str = "cluster/version";
 

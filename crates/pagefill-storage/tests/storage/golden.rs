@@ -4,11 +4,15 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
-use pagefill_format::{LogRecord, Receipt, RequestId, Seal, Successor, Txid, compute_checksum};
+use pagefill_format::{
+    Durability, LogRecord, Receipt, RequestId, Seal, Successor, Txid, compute_checksum,
+};
 use pagefill_storage::{
-    CompactionGoal, RestoreTarget, create_empty_tenant, list_registered_tenants,
+    CompactionGoal, RestoreTarget, StorageError, TenantBucket, collect_closed_tenant,
+    create_empty_tenant, list_registered_tenants, raise_retention, undelete_tenant,
 };
 use pagefill_store::Store;
 
@@ -51,6 +55,15 @@ async fn load_bucket(root: &Path) -> Store {
 
 async fn check_fixture(directory: &Path) {
     let store = load_bucket(&directory.join("bucket")).await;
+    // Since version 2 of the manifest, a deleted tenant is retained.
+    let deleted = TenantBucket::new(&store, &parse_name("deleted"));
+    match undelete_tenant(&deleted, None).await {
+        Ok(_) => {}
+        Err(StorageError::DeletedTenantNotFound { .. }) => {
+            create_empty_tenant(&store, &deleted.tenant).await.unwrap();
+        }
+        Err(error) => panic!("{error}"),
+    }
     for line in fs::read_to_string(directory.join("expected.txt"))
         .unwrap()
         .lines()
@@ -78,9 +91,6 @@ async fn check_fixture(directory: &Path) {
         owner.rewrite_backup().await;
         owner.check_backup().await;
     }
-    create_empty_tenant(&store, &parse_name("deleted"))
-        .await
-        .unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -95,7 +105,7 @@ async fn every_fixture_opens() {
     }
 }
 
-/// Commits the pages that `sql` changes, with a receipt and a change of standby.
+/// Commits the pages that `sql` changes, with a receipt.
 async fn commit_sql(owner: &mut Owner, sql: &str) {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(file.path(), owner.get_pages().0.concat()).unwrap();
@@ -116,6 +126,25 @@ async fn commit_sql(owner: &mut Owner, sql: &str) {
             .append_record((position, LogRecord::Commit(commit)))
             .await
     );
+}
+
+/// Begins a replicated epoch, and ends it with a seal that carries its unshipped commit.
+async fn seal_replicated_tail(owner: &mut Owner) {
+    let mut seal = generate_seal();
+    if let Successor::Owned(ownership) = &mut seal.successor {
+        ownership.standby = Some(ownership.owner.clone());
+        (ownership.witness, ownership.is_replicated) = (ownership.standby.clone(), true);
+    }
+    seal.durability = Some(Durability::Replicated);
+    assert!(owner.log.seal(owner.position.epoch, seal, 1).await.unwrap());
+    owner.position = owner.log.get_position();
+    let (position, record) = owner.prepare_small_record().await;
+    let seal = Seal {
+        commits: record.get_commits().to_vec(),
+        ..generate_seal()
+    };
+    assert!(owner.log.seal(position.epoch, seal, 1).await.unwrap());
+    owner.position = owner.log.get_position();
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,10 +181,20 @@ async fn write_fixture() {
     );
     app = app.start_successor().await;
     commit_sql(&mut app, "CREATE TABLE note (body)").await;
-    let deleted = Owner::import(&store, "deleted", Pages::generate(4096, 10), DAY).await;
+    app.restore_in_place(RestoreTarget::Txid(Txid::new(2)))
+        .await
+        .unwrap();
+    seal_replicated_tail(&mut app).await;
+    // A restore that was staged and never committed.
+    app.clone()
+        .stage_restore(RestoreTarget::Txid(Txid::FIRST))
+        .await
+        .unwrap();
+    let mut deleted = Owner::import(&store, "deleted", Pages::generate(4096, 10), DAY).await;
+    deleted.commit_small_writes(1).await;
     deleted.delete().await;
 
-    let states = [&app, &fork].into_iter().flat_map(|owner| {
+    let states = [&app, &fork, &deleted].into_iter().flat_map(|owner| {
         owner
             .states
             .iter()
@@ -172,4 +211,14 @@ async fn write_fixture() {
         .unwrap();
     }
     check_fixture(&directory).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgraded_bucket_loses_no_restore_point_to_its_first_server() {
+    let store = load_bucket(&get_fixtures_directory().join("v2/bucket")).await;
+    raise_retention(&store, Some(Duration::ZERO)).await.unwrap();
+    let bucket = TenantBucket::new(&store, &parse_name("app"));
+    assert_eq!(collect_closed_tenant(&bucket).await.unwrap(), 0);
+    tokio::time::sleep(DAY / 24).await;
+    assert!(collect_closed_tenant(&bucket).await.unwrap() > 0);
 }
