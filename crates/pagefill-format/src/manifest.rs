@@ -61,6 +61,7 @@ impl Timeline {
 pub struct DeletedTenant {
     pub deleted_at_ms: u64,
     pub tokens_valid_from_ms: u64,
+    pub size_quota_bytes: Option<u64>,
     pub durability: Durability,
     pub timeline: Timeline,
 }
@@ -109,6 +110,8 @@ pub struct Manifest {
     /// Tokens that were issued before this Unix time are refused. `u64::MAX` in a tombstone of
     /// version 1, which does not record when its tenant was deleted.
     pub tokens_valid_from_ms: u64,
+    /// No transaction may grow the database past this size.
+    pub size_quota_bytes: Option<u64>,
 }
 
 impl Manifest {
@@ -128,6 +131,7 @@ impl Manifest {
             pending_restore: None,
             deleted_tenants: Vec::new(),
             tokens_valid_from_ms: 0,
+            size_quota_bytes: None,
         }
     }
 

@@ -164,14 +164,30 @@ impl TenantBucket {
 
     /// Refuses the tenant's tokens that were issued before `issued_before_ms`.
     pub async fn revoke_tokens(&self, issued_before_ms: u64) -> Result<(), StorageError> {
-        let raise_minimum = |manifest: &mut Manifest| {
+        self.update_active_manifest(|manifest| {
+            manifest.tokens_valid_from_ms = manifest.tokens_valid_from_ms.max(issued_before_ms);
+        })
+        .await
+    }
+
+    /// Sets the size past which no transaction may grow the database, or removes it.
+    pub async fn set_size_quota(&self, size_quota_bytes: Option<u64>) -> Result<(), StorageError> {
+        self.update_active_manifest(|manifest| manifest.size_quota_bytes = size_quota_bytes)
+            .await
+    }
+
+    async fn update_active_manifest(
+        &self,
+        change: impl Fn(&mut Manifest),
+    ) -> Result<(), StorageError> {
+        let change_if_active = |manifest: &mut Manifest| {
             if manifest.lifecycle != TenantLifecycle::Active {
                 return Err(StorageError::TenantNotFound(self.tenant.clone()));
             }
-            manifest.tokens_valid_from_ms = manifest.tokens_valid_from_ms.max(issued_before_ms);
+            change(manifest);
             Ok(())
         };
-        self.update_manifest(raise_minimum).await.map(drop)
+        self.update_manifest(change_if_active).await.map(drop)
     }
 
     /// Adds the tenant to the listing of tenants.

@@ -61,6 +61,7 @@ fn retain_deleted_tenant(manifest: &mut Manifest, end: &LogState, now_ms: u64) {
     let deleted = DeletedTenant {
         deleted_at_ms: now_ms,
         tokens_valid_from_ms: manifest.tokens_valid_from_ms,
+        size_quota_bytes: manifest.size_quota_bytes.take(),
         durability: end.durability,
         timeline: manifest.get_timeline(end),
     };

@@ -54,6 +54,7 @@ pub async fn undelete_tenant(
         state.durability = deleted.durability;
         state.timestamp_ms = correct_timestamp(deleted.timeline.timestamp_ms, state.timestamp_ms);
         manifest.tokens_valid_from_ms = deleted.tokens_valid_from_ms;
+        manifest.size_quota_bytes = deleted.size_quota_bytes;
         manifest.restore_points = deleted.timeline.restore_points;
         let discontinuity = Discontinuity {
             source_txid: deleted.timeline.txid,
