@@ -32,11 +32,12 @@ struct Call {
     progress: (u64, Txid),
 }
 
-/// The calls to one peer, one at a time.
+/// The calls to one peer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Link {
     peer: MemberId,
-    call: Option<Call>,
+    /// One with entries and one without, so that leases and commits do not wait for each other.
+    calls: [Option<Call>; 2],
     /// Set while the last call has failed or was refused.
     retry_at: Option<Duration>,
     is_refusing: bool,
@@ -76,7 +77,7 @@ impl Owner {
     pub fn new(group: Group, txid: Txid) -> Self {
         let create_link = |peer| Link {
             peer,
-            call: None,
+            calls: [None, None],
             retry_at: None,
             is_refusing: false,
             entry_count: 0,
@@ -157,7 +158,8 @@ impl Owner {
 
     pub fn record_reply<P>(&mut self, token: u64, reply: Option<&Reply<P>>, now: Duration) {
         for link in &mut self.links {
-            let Some(call) = link.call.take_if(|call| call.token == token) else {
+            let mut calls = link.calls.iter_mut();
+            let Some(call) = calls.find_map(|call| call.take_if(|call| call.token == token)) else {
                 continue;
             };
             let Some(&Reply::Appended {
@@ -170,11 +172,14 @@ impl Owner {
                 link.is_refusing |= reply.is_some();
                 continue;
             };
-            (link.entry_count, link.persisted_count) = (entry_count, persisted_count);
-            (link.progress, link.answered_round) = (call.progress, call.round);
+            // The two calls may be answered in either order.
+            link.entry_count = link.entry_count.max(entry_count);
+            link.persisted_count = link.persisted_count.max(persisted_count);
+            link.progress = link.progress.max(call.progress);
+            link.answered_round = link.answered_round.max(call.round);
             link.retry_at = None;
             if is_granted {
-                link.granted_round = call.round;
+                link.granted_round = link.granted_round.max(call.round);
                 self.lease_end = self.lease_end.max(call.sent_at + READ_LEASE);
             }
         }
@@ -254,15 +259,15 @@ impl Owner {
             (member.stored_count, member.durable_txid),
             self.group.has_witness(),
         );
-        for link in self
-            .links
-            .iter_mut()
-            .filter(|link| link.call.is_none() && !link.is_refusing)
-        {
-            let first_index = match is_announcing {
+        for link in self.links.iter_mut().filter(|link| !link.is_refusing) {
+            let first_index = match is_announcing && link.calls[1].is_none() {
                 true => link.entry_count.max(member.stored_count),
                 false => member.entry_count,
             };
+            let call_index = usize::from(first_index < member.entry_count);
+            if link.calls[call_index].is_some() {
+                continue;
+            }
             let mut is_notice_due = || {
                 let delay = match self.group.is_replicated && link.progress.1 < progress.1 {
                     true => DURABLE_NOTICE_DELAY,
@@ -284,7 +289,7 @@ impl Owner {
                 tail: member.get_tail(first_index, MAX_BATCH_BYTES),
             };
             (link.sent_round, link.notify_at) = (last_round, None);
-            link.call = Some(Call {
+            link.calls[call_index] = Some(Call {
                 token: step.call(link.peer, request),
                 sent_at: step.now.time,
                 round: last_round,
