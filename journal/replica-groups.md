@@ -63,5 +63,6 @@ Only a stalled commit used to reveal it, so under reads it kept its tenants for 
 | A candidate adopted an entry that only the owner had, and wrote it to the slot where another candidate had executed its own commit | Model check | At the `bucket` level the owner's tail is ignored |
 | A peer that had sent a deleting seal still confirmed reads on its promise to itself | Model check | That promise becomes a promise to an unknown successor |
 | After owner and standby were lost, reads took 2.3 s like the writes. A write had executed at once, and held back the reads of its pages while it waited for the revocations | Fault harness | Writes fetch their pages, and execute only once earlier groups are fenced |
+| A shipped batch was one merged layer, so `restore --timestamp` could succeed with a state 10 s before the requested time | Fault harness | A batch holds one commit for each 250 ms. Not merging at all would put thousands of layers into a busy tenant's tail |
 | Four corrupt replies for a log's mark made a server start a new log and orphan the intact one | Review | The start fails |
 | The volume discarded announced entries by itself when the epoch changed, which would have dropped a successor's first commit as its seal won | Reading | Only the machine discards |

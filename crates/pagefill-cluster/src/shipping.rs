@@ -19,6 +19,8 @@ use crate::{group::LogEntry, replica::Replica};
 
 /// A tenant that writes less than about 10 times a second rarely has this many records in flight.
 const MIN_EARLIER_COUNT_FOR_HEDGING: u64 = 2;
+/// Entries that are shipped together stay separate restore points unless they are this close in time.
+const RESTORE_POINT_INTERVAL_MS: u64 = 250;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The newest version of each page that consecutive transactions wrote.
@@ -134,20 +136,35 @@ impl Replica {
         }
     }
 
+    /// Merges the entries of each `RESTORE_POINT_INTERVAL_MS`.
+    async fn merge_intervals(self: &Arc<Self>, epoch: Epoch, entries: &[LogEntry]) -> Vec<Commit> {
+        let get_interval =
+            |entry: &LogEntry| entry.payload.timestamp_ms / RESTORE_POINT_INTERVAL_MS;
+        let can_merge = |first: &LogEntry, second: &LogEntry| {
+            first.is_resident && second.is_resident && get_interval(first) == get_interval(second)
+        };
+        let mut commits = Vec::new();
+        for run in entries.chunk_by(can_merge) {
+            commits.push(self.retry_forever(|| self.merge_entries(epoch, run)).await);
+        }
+        commits
+    }
+
     pub async fn put_commit(self: Arc<Self>, position: Position, entries: Vec<LogEntry>) {
-        let commit = self
-            .retry_forever(|| self.merge_entries(position.epoch, &entries))
-            .await;
+        let mut commits = self.merge_intervals(position.epoch, &entries).await;
         let durable_slot_count = self.log.count_durable_slots(position.epoch);
+        for commit in &mut commits {
+            commit.durable_slot_count = durable_slot_count;
+        }
         // A commit waits for the slowest record before it. See `journal/commit-latency.md`.
         let priority = match position.slot.get().saturating_sub(durable_slot_count) {
             MIN_EARLIER_COUNT_FOR_HEDGING.. => Priority::Urgent,
             _ => Priority::Commit,
         };
-        let record = LogRecord::Commit(Commit {
-            durable_slot_count,
-            ..commit
-        });
+        let record = match <[Commit; 1]>::try_from(commits) {
+            Ok([commit]) => LogRecord::Commit(commit),
+            Err(commits) => LogRecord::Batch(commits),
+        };
         self.put_record(position, record, priority).await;
     }
 
@@ -157,12 +174,7 @@ impl Replica {
         mut seal: Seal,
         entries: Vec<LogEntry>,
     ) {
-        for run in entries.chunk_by(|first, second| first.is_resident && second.is_resident) {
-            seal.commits.push(
-                self.retry_forever(|| self.merge_entries(position.epoch, run))
-                    .await,
-            );
-        }
+        seal.commits = self.merge_intervals(position.epoch, &entries).await;
         self.put_record(position, LogRecord::Seal(seal), Priority::Urgent)
             .await;
     }

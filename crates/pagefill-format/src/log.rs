@@ -185,13 +185,24 @@ impl Seal {
 pub enum LogRecord {
     Commit(Commit),
     Seal(Seal),
+    /// Consecutive commits that a replicated epoch ships together. Each is a restore point.
+    Batch(Vec<Commit>),
 }
 
 impl LogRecord {
+    /// Returns how many slots the owner knew to be durable when it sent this record, unless it is a seal.
+    pub fn get_durable_slot_count(&self) -> Option<u64> {
+        match self {
+            Self::Seal(_) => None,
+            _ => Some(self.get_commits().last()?.durable_slot_count),
+        }
+    }
+
     pub fn get_commits(&self) -> &[Commit] {
         match self {
             Self::Commit(commit) => std::slice::from_ref(commit),
             Self::Seal(seal) => &seal.commits,
+            Self::Batch(commits) => commits,
         }
     }
 }
@@ -266,8 +277,9 @@ impl LogState {
             .iter()
             .try_for_each(|commit| self.apply_transactions(commit))?;
         match record {
-            LogRecord::Commit(commit) => {
-                self.entry_count = self.entry_count.saturating_add(commit.entry_count);
+            LogRecord::Commit(_) | LogRecord::Batch(_) => {
+                let entry_counts = commits.iter().map(|commit| commit.entry_count);
+                self.entry_count = entry_counts.fold(self.entry_count, u64::saturating_add);
                 self.unsettled.clear();
                 self.position = self.position.add_slots(1);
             }

@@ -37,10 +37,9 @@ pub(crate) async fn read_to_listed_end(log: &Log) -> Result<(), StorageError> {
         (listed.iter()).any(|position| *position == end || position.epoch > end.epoch);
     // An owner that fails with records in flight leaves a gap too, but does not count it as durable.
     for position in listed.iter().rev().take_while(|position| **position > end) {
-        if let Some(LogRecord::Commit(last)) =
-            Log::read_record(bucket, *position, Priority::Commit).await?
-        {
-            is_record_lost |= last.durable_slot_count > end.slot.get();
+        let record = Log::read_record(bucket, *position, Priority::Commit).await?;
+        if let Some(slot_count) = record.as_ref().and_then(LogRecord::get_durable_slot_count) {
+            is_record_lost |= slot_count > end.slot.get();
             break;
         }
     }

@@ -327,7 +327,7 @@ impl Log {
     ) -> Result<Option<SlotRead>, StorageError> {
         let end = loop {
             match slots.try_next().await? {
-                Some((position, Some(commit @ LogRecord::Commit(_)))) => {
+                Some((position, Some(commit @ (LogRecord::Commit(_) | LogRecord::Batch(_))))) => {
                     self.apply(position, commit)?
                 }
                 Some(end) => break end,
@@ -338,8 +338,10 @@ impl Log {
             true => slots.next().await,
             false => slots.next().now_or_never().flatten(),
         } {
-            if let Ok((position, Some(LogRecord::Commit(commit)))) = slot {
-                let slot = Slot::new(commit.durable_slot_count);
+            if let Ok((position, Some(record))) = slot
+                && let Some(slot_count) = record.get_durable_slot_count()
+            {
+                let slot = Slot::new(slot_count);
                 self.record_proof(Position { slot, ..position });
             }
         }
@@ -457,7 +459,7 @@ impl Log {
         let renew_manifest = async {
             match record {
                 LogRecord::Seal(_) => self.renew_manifest(priority).await,
-                LogRecord::Commit(_) => Ok(()),
+                _ => Ok(()),
             }
         };
         let (other, ()) = tokio::try_join!(biased; self.create_record(position, bytes, priority), renew_manifest)?;

@@ -49,6 +49,7 @@ pub(crate) async fn read_corrected_record(
         let commits = match &mut record {
             LogRecord::Commit(commit) => std::slice::from_mut(commit),
             LogRecord::Seal(seal) => &mut seal.commits,
+            LogRecord::Batch(commits) => commits,
         };
         // The time is 0 if the store sent no `Last-Modified`.
         let modified_ms = to_unix_time_ms(object.modified);
@@ -131,7 +132,7 @@ impl Replay {
                 }));
             }
             self.state.position = match record {
-                LogRecord::Commit(_) => self.state.position.add_slots(1),
+                LogRecord::Commit(_) | LogRecord::Batch(_) => self.state.position.add_slots(1),
                 LogRecord::Seal(_) => {
                     self.records = None;
                     self.state.position.get_next_epoch()
