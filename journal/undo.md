@@ -22,6 +22,8 @@ Txids never go back. The restored stack is the old restore point's layers and on
 
 A fork used to copy every commit between the restore point and its target, so one bulk load made it as slow as the load. Commits that have their own segments are now listed in the manifest as they are, by forks and restores alike.
 
+That left bulk loads of smaller commits, whose pages are in their log records. Restore points were at least 256 txids apart, so after 200 commits of 1 MB a restore to txid 160 to 190 copied nearly the whole database, in 1.4 to 1.7 s. A floor now also becomes a restore point once 2 MiB have been stored since the last, and the same restores take 0.52 to 0.62 s. The cost is that more intermediate layers are retained, within the same limit of 32 points. The first measurements missed this because their database was imported.
+
 ## Round trips
 
 Serial store requests from the call to the new head, counted under a paused clock (`restore_in_place_takes_a_fixed_number_of_round_trips`), each change added to the one before:

@@ -8,15 +8,22 @@ use crate::{StorageError, read_cluster_settings, replay::correct_timestamp};
 const MAX_POINT_COUNT: usize = 32;
 /// Replaying this many transactions is cheaper than retaining one more set of layers.
 const MIN_TXID_DISTANCE: u64 = 256;
+/// The same for stored bytes, which a fork or a restore in place would copy.
+const MIN_BYTE_DISTANCE: u64 = 2 << 20;
 
 /// Keeps the floor as a restore point, before the floor advances.
 pub(crate) fn add_restore_point(manifest: &mut Manifest) {
     let floor = manifest.get_floor_point();
     let (floor_txid, points) = (floor.txid, &mut manifest.restore_points);
-    if points
-        .last()
-        .is_none_or(|last| floor_txid >= last.txid + MIN_TXID_DISTANCE)
-    {
+    let is_distant = |last: &RestorePoint| {
+        let newer_layers = floor
+            .layers
+            .iter()
+            .filter(|layer| layer.id.last_txid > last.txid);
+        floor_txid >= last.txid + MIN_TXID_DISTANCE
+            || newer_layers.map(|layer| layer.length).sum::<u64>() >= MIN_BYTE_DISTANCE
+    };
+    if points.last().is_none_or(is_distant) {
         points.push(floor);
     }
     // Points thin out with age: the one to go leaves the smallest gap relative to its age.

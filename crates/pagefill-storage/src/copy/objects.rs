@@ -19,7 +19,7 @@ use crate::{
 const RECORD_CONCURRENCY: usize = 128;
 const SEGMENT_CONCURRENCY: usize = 32;
 
-/// Limits the memory of all tenants together to about 1 GiB.
+/// Bounds the memory of all tenants together.
 pub(super) struct Permits {
     segments: Semaphore,
     verifications: Semaphore,

@@ -253,3 +253,22 @@ async fn restore_in_place_takes_a_fixed_number_of_round_trips() {
         assert!(start.elapsed().as_millis() / LATENCY.as_millis() <= 9);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_in_place_after_a_bulk_load_copies_only_its_last_commits() {
+    let store = pagefill_store::Store::new_in_memory();
+    let mut owner = Owner::import(&store, "app", Pages::generate(4096, 10), DAY).await;
+    for _ in 0..20 {
+        let mut growth =
+            (owner.get_pages()).generate_write(0, owner.get_pages().count_pages() + 128);
+        for page in growth.pages.values_mut() {
+            *page = (0..page.len()).map(|_| fastrand::u8(..)).collect();
+        }
+        owner.commit(&growth, 1).await;
+        owner.compact(CompactionGoal::Tail).await;
+    }
+    owner.restore_in_place(at_txid(20)).await.unwrap();
+    owner.check_backup().await;
+    let stack = owner.log.lock_head().stack.clone();
+    assert!(stack.layers.last().unwrap().descriptor.length < 3 << 20);
+}
