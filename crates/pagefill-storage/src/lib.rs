@@ -53,9 +53,7 @@ pub use settings::{
     update_cluster_settings,
 };
 pub use stack::LayerStack;
-pub use task::{
-    BlockingExecutor, Progress, block_on, get_unix_time_ms, install_blocking_executor, run_blocking,
-};
+pub use task::{BlockingExecutor, Progress, block_on, install_blocking_executor, run_blocking};
 pub use undeletion::undelete_tenant;
 pub use verification::{verify_shipped_state, verify_tenant};
 pub use writeback::Writeback;

@@ -53,11 +53,6 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     output.expect("the executor polls the future until it is ready")
 }
 
-/// Returns the wall clock. What is stored or expires uses `Store::get_unix_time_ms` instead.
-pub fn get_unix_time_ms() -> u64 {
-    to_unix_time_ms(SystemTime::now())
-}
-
 pub(crate) fn to_unix_time_ms(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH)
         .map_or(0, |elapsed| elapsed.as_millis() as u64)
