@@ -32,6 +32,9 @@ use crate::{
 /// Closes unused connections to shards. The start-up probes of 600 servers open 24,000 to the
 /// shard of their prefix, which exceeds a common descriptor limit if all stay open.
 const IDLE_CONNECTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(8);
+/// Idle connections from a gateway to one shard. One cold join opens over 100, so that those of 100
+/// gateways would exceed the same limit within the timeout.
+const MAX_GATEWAY_IDLE_COUNT: usize = 96;
 
 pub const CALL_PATH: &str = "/_shard";
 
@@ -91,6 +94,7 @@ impl Shards {
             http_client: Client::builder(TokioExecutor::new())
                 .pool_timer(TokioTimer::new())
                 .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+                .pool_max_idle_per_host(config.shard.map_or(MAX_GATEWAY_IDLE_COUNT, |_| usize::MAX))
                 .build(connector),
         })
     }
