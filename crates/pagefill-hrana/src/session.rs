@@ -124,6 +124,10 @@ impl Session {
                 }
             }
         }
+        if has_written && !executor.connection.is_autocommit() && !should_stop() {
+            // A full-text index writes its pending terms at a commit, and at a savepoint too.
+            let _ = executor.run_internal_sql("SAVEPOINT flush");
+        }
         let is_restored = !has_written
             || executor
                 .roll_back()

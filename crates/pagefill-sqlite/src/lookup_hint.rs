@@ -183,7 +183,9 @@ pub(crate) fn add_hinted_pages(
     workload: &Workload,
     misses: &mut PredictedMisses,
 ) {
-    let leaf_misses = std::mem::take(&mut misses.leaf_misses);
+    let mut leaf_misses = std::mem::take(&mut misses.leaf_misses);
+    // An earlier pass has followed the hints of a leaf that is in flight.
+    leaf_misses.retain(|miss| !volume.is_being_read(miss.leaf));
     if leaf_misses.is_empty() {
         return;
     }

@@ -19,7 +19,7 @@ use crate::{
 /// Up to this many pages are fetched separately, so that the store duplicates each request.
 const MAX_SEPARATE_FETCH_COUNT: usize = 6;
 /// Pages that arrive within this time share a pass. It doubles after a pass that finds nothing new.
-const MIN_PASS_DELAY: Duration = Duration::from_millis(4);
+const MIN_PASS_DELAY: Duration = Duration::from_millis(12);
 
 /// Returns whether the missed pages are readable; their siblings and hinted pages may still be in flight.
 /// Failures are left to the connection that really needs the page.
@@ -92,7 +92,7 @@ impl RunAhead {
         let mut delay = MIN_PASS_DELAY;
         while !missed_pages.is_empty() {
             self.volume.wait_for_any_page(&missed_pages).await;
-            tokio::time::sleep(delay).await;
+            _ = tokio::time::timeout(delay, self.volume.wait_for_pages(&missed_pages)).await;
             let mut misses =
                 Some(self.run_pass(workload).await).filter(PredictedMisses::is_complete)?;
             missed_pages = misses.list_missed_pages();

@@ -14,13 +14,11 @@ use crate::{
     lookup_hint::{add_hinted_pages, query_texts},
     trace::{Budget, PredictedMisses, Trace},
     transaction::{Transaction, require_transaction},
-    vfs::{DatabaseFile, open_connection},
+    vfs::{DatabaseFile, invalidate_page_cache, open_connection},
 };
 
 const MAX_IDLE_SPECULATOR_COUNT: usize = 2;
 const MAX_WRITTEN_BYTES: u64 = 16 << 20;
-/// Where SQLite reads the change counter to validate its page cache.
-const CHANGE_COUNTER_OFFSET: u64 = 24;
 
 /// The statements of one request.
 pub struct Workload {
@@ -46,9 +44,8 @@ impl DatabaseFile for SpeculativeFile {
     }
 
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
-        if offset == CHANGE_COUNTER_OFFSET {
-            // No header matches this, so SQLite drops its cached placeholders and reads every page anew.
-            buffer.fill(0xff);
+        // SQLite must drop its cached placeholders and read every page anew.
+        if invalidate_page_cache(offset, buffer) {
             return Ok(true);
         }
         let mut unlocked = None;

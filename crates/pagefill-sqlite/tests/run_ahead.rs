@@ -255,7 +255,7 @@ async fn a_stalled_page_delays_only_its_own_dependents() {
 async fn a_full_text_lookup_fetches_its_segments_together() {
     let mut schema = "PRAGMA synchronous = OFF;
         CREATE VIRTUAL TABLE search USING fts5(word, content = '');
-        INSERT INTO search (search, rank) VALUES ('automerge', 0);"
+        INSERT INTO search (search, rank) VALUES ('automerge', 0), ('crisismerge', 13);"
         .to_owned();
     for segment_index in 0..12 {
         schema += &format!(
@@ -277,6 +277,10 @@ async fn a_full_text_lookup_fetches_its_segments_together() {
             "{sql}: {wait_counts:?}"
         );
     }
+    // The thirteenth segment makes the commit merge them all.
+    let merge = "INSERT INTO search (rowid, word) VALUES (1 << 30, 'new')";
+    let (execution, _) = fixture.execute(&[merge], false).await;
+    assert!(execution.misses.wait_count <= 4, "{:?}", execution.misses);
 }
 
 impl Fixture {

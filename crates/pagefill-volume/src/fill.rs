@@ -18,6 +18,7 @@ use crate::{BackgroundLimits, Volume, VolumeError, fetch::check_unassigned_pages
 const READS_PER_VOLUME: usize = 128;
 const SPARSE_GAP_BYTES: u64 = 16 << 10;
 const SPARSE_READ_BYTES: u64 = 1 << 20;
+const MAX_SMALL_SUBTREE_BYTES: u64 = 64 << 10;
 const PAGES_PER_SCRUB: usize = 4096;
 
 fn list_all_skeleton_pages(stack: &LayerStack) -> RoaringBitmap {
@@ -59,14 +60,16 @@ impl Volume {
         pages
     }
 
-    /// Gives the hot set what the skeleton leaves. It may displace part of a skeleton that exceeds
-    /// half of the budget, as the interior pages of such a tree save bytes and no round trip.
+    /// Gives the hot set what the skeleton leaves. It may displace the roots of small subtrees,
+    /// which save few bytes and no round trip.
     pub(crate) fn resize_hot_set(&self) {
         let stack = self.get_base_stack();
         let budget = self.get_working_set_budget(&stack);
-        let skeleton_length =
-            Some(list_all_skeleton_pages(&stack).len()).filter(|length| *length <= budget / 2);
-        self.hot_set.lock().capacity = budget - skeleton_length.unwrap_or(budget / 4);
+        let small_count = stack.layers[0].count_small_subtrees(MAX_SMALL_SUBTREE_BYTES);
+        let pinned_count = list_all_skeleton_pages(&stack)
+            .len()
+            .saturating_sub(small_count);
+        self.hot_set.lock().capacity = budget - pinned_count.min(budget * 3 / 4);
     }
 
     /// Assigns the absent pages among `pages` to the layers that hold them, newest first.

@@ -15,7 +15,7 @@ use crate::{
 };
 
 const FILL_READ_COUNT: usize = 192;
-const MAINTENANCE_READ_BYTES: usize = 16 << 20;
+const MAINTENANCE_READ_BYTES: usize = 8 << 20;
 const WRITEBACK_COUNT: usize = 4;
 /// Threads for background writes, and as many for syncs. Queries need the rest of the blocking pool.
 const DISK_THREAD_COUNT: usize = 16;

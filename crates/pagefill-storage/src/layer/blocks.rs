@@ -21,6 +21,7 @@ use super::Layer;
 use crate::{StorageError, image::create_unlinked_file, run_blocking};
 
 pub(super) const BLOCK_READ_BYTES: u64 = 256 * BLOCK_BYTES;
+const SECTION_READ_BYTES: u64 = 64 * BLOCK_BYTES;
 pub(super) const BLOCK_READ_CONCURRENCY: usize = 16;
 
 pub(super) struct BlockSection {
@@ -76,10 +77,10 @@ impl BlockSection {
 
     fn split_range(&self) -> impl Iterator<Item = Range<u64>> + use<> {
         let (starts, end) = (
-            self.range.clone().step_by(BLOCK_READ_BYTES as usize),
+            self.range.clone().step_by(SECTION_READ_BYTES as usize),
             self.range.end,
         );
-        starts.map(move |start| start..(start + BLOCK_READ_BYTES).min(end))
+        starts.map(move |start| start..(start + SECTION_READ_BYTES).min(end))
     }
 }
 

@@ -305,6 +305,14 @@ impl Layer {
         !self.subtrees.is_empty()
     }
 
+    /// Returns how many subtrees store their root and leaves in at most `max_bytes`.
+    pub fn count_small_subtrees(&self, max_bytes: u64) -> u64 {
+        let subtrees = self.subtrees.iter();
+        subtrees
+            .filter(|subtree| subtree.leaf_end - subtree.start <= max_bytes)
+            .count() as u64
+    }
+
     /// Returns the roots of the subtrees, those that are cheapest to read with their leaves first.
     pub fn list_subtree_roots_by_size(&self) -> Vec<PageNumber> {
         let mut subtrees = self.subtrees.clone();
