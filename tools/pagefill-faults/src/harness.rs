@@ -125,6 +125,7 @@ async fn load_and_check(
         let path = deployment.build_path(&format!("{}-concurrent.db", recorder.tenant));
         let restores = record_restores(
             recorder.clone(),
+            options.durability,
             deployment.location.clone(),
             path,
             report.clone(),

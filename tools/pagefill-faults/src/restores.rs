@@ -13,6 +13,7 @@ use crate::{
     audit,
     checker::{Violation, ViolationKind},
     history::{Operation, Outcome},
+    maintenance::Durability,
     report::{SharedReport, summarize_command_error},
     schema::AccessPath,
     transaction::decode_read,
@@ -23,15 +24,22 @@ const RESTORE_INTERVAL: Duration = Duration::from_secs(5);
 /// How much later than the true time a commit may be labelled. The store's `Date` header, which is
 /// the servers' common clock, has a resolution of one second.
 const TIMESTAMP_TOLERANCE: Duration = Duration::from_secs(2);
+/// A replicated tenant has a restore point only at the end of each shipped batch.
+const MAX_BATCH_DURATION: Duration = Duration::from_secs(10);
 
 /// Restores the latest state, and the state at the current time, in turn and forever. A restore may
 /// fail, but one that succeeds must be as current and as right as any other read.
 pub async fn record_restores(
     recorder: Arc<Recorder>,
+    durability: Durability,
     location: StoreLocation,
     path: PathBuf,
     report: Arc<SharedReport>,
 ) {
+    let timestamp_tolerance = match durability {
+        Durability::Bucket => TIMESTAMP_TOLERANCE,
+        Durability::Replicated | Durability::Switched => TIMESTAMP_TOLERANCE + MAX_BATCH_DURATION,
+    };
     for target in ["latest", "timestamp"].into_iter().cycle() {
         tokio::time::sleep(RESTORE_INTERVAL).await;
         let mut invoked_at = recorder.read_clock();
@@ -44,7 +52,7 @@ pub async fn record_restores(
         let mut arguments = vec![recorder.tenant.as_str(), &path_text];
         if target == "timestamp" {
             arguments.extend(["--timestamp", &timestamp]);
-            invoked_at = invoked_at.saturating_sub(TIMESTAMP_TOLERANCE);
+            invoked_at = invoked_at.saturating_sub(timestamp_tolerance);
         }
         if let Err(error) = location.run_command("restore", &arguments).await {
             if format!("{error:#}").contains(&format!("tenant {} does not exist", recorder.tenant))
