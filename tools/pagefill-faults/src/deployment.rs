@@ -13,6 +13,7 @@ use pagefill_testkit::{
     AdminClient, HranaClient, Server, Store, StoreLocation, TenantStatus, build_http_client,
     wait_until,
 };
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 
 use crate::{
@@ -51,6 +52,7 @@ pub struct Deployment {
 impl Deployment {
     /// Starts the store and prepares the servers, each in its own rack, without starting them.
     pub async fn create(options: &DeploymentOptions) -> Result<Self> {
+        raise_descriptor_limit()?;
         let directory = TempDir::with_prefix("pagefill-faults-")?;
         let (location, stand_in) = match &options.external_store {
             Some(location) => {
@@ -288,6 +290,18 @@ impl Deployment {
             .iter()
             .try_for_each(|server| check_log(&server.log_path))
     }
+}
+
+/// Lets this process have as many connections as the hard limit allows.
+pub fn raise_descriptor_limit() -> Result<()> {
+    let limit = getrlimit(Resource::Nofile);
+    Ok(setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: limit.maximum,
+            ..limit
+        },
+    )?)
 }
 
 /// Fails if the log at `path` contains a panic.

@@ -1,13 +1,24 @@
 //! The servers as clients see them.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use anyhow::Result;
 use fastrand::Rng;
-use pagefill_testkit::{AdminClient, HranaClient, build_authorized_client};
+use pagefill_testkit::{AdminClient, HranaClient, build_authorized_client, build_http_client};
 
-const HEALTH_TIMEOUT: Duration = Duration::from_millis(200);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// Returns a client with a short timeout and no token. All share one HTTP client, because building
+/// one reads the system's certificates.
+pub fn build_probe_client(url: &str) -> AdminClient {
+    static HTTP: LazyLock<reqwest::Client> = LazyLock::new(|| build_http_client(PROBE_TIMEOUT));
+    AdminClient::with_http_client(HTTP.clone(), url)
+}
 
 /// URLs, and the tokens that they require, if any.
 #[derive(Clone, Debug, Default)]
@@ -39,12 +50,15 @@ impl Endpoints {
     }
 
     /// Waits until a random server passes a health check, as a load balancer does, and returns its index.
-    pub async fn choose_healthy_server(&self, rng: &mut Rng) -> Result<usize> {
-        let clients = self.build_admin_clients(HEALTH_TIMEOUT)?;
+    pub async fn choose_healthy_server(&self, rng: &mut Rng) -> usize {
         loop {
-            let index = rng.usize(..clients.len());
-            if clients[index].check_health().await.is_ok() {
-                return Ok(index);
+            let index = rng.usize(..self.urls.len());
+            if build_probe_client(&self.urls[index])
+                .check_health()
+                .await
+                .is_ok()
+            {
+                return index;
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }

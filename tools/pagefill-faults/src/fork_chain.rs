@@ -69,7 +69,7 @@ impl ForkChain {
                 continue;
             }
             let source = std::mem::replace(&mut self.tenant, fork);
-            let server_index = self.endpoints.choose_healthy_server(&mut rng).await?;
+            let server_index = self.endpoints.choose_healthy_server(&mut rng).await;
             let (sql_client, admin_client) =
                 (&sql_clients[server_index], &admin_clients[server_index]);
             if admin_client.delete_tenant(&source).await.is_ok() {

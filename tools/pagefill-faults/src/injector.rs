@@ -5,19 +5,18 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use pagefill_s3sim::FaultKind;
-use pagefill_testkit::{AdminClient, build_http_client};
 
 use crate::{
     deployment::Deployment,
     disk,
     disk_images::DiskImages,
+    endpoints::build_probe_client,
     fault::Fault,
     interposer::DiskState,
     network::{Endpoint, Link, list_links_across},
     workload::RECOVERY_TIMEOUT,
 };
 
-const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 const CLOCK_OFFSETS_SECONDS: [i64; 6] = [3, -3, 600, -600, 200_000, -200_000];
 
 /// The disk with which a killed server restarts.
@@ -269,7 +268,7 @@ impl<'a> Injector<'a> {
         let mut indexes: Vec<_> = (0..self.deployment.servers.len()).collect();
         self.rng.shuffle(&mut indexes);
         let url = self.deployment.servers[indexes[0]].url();
-        let admin = AdminClient::with_http_client(build_http_client(STATUS_TIMEOUT), &url);
+        let admin = build_probe_client(&url);
         let status = admin.get_tenant(tenant).await;
         let members = status.map_or([None; 3], |status| {
             self.deployment.find_member_indexes(&status)

@@ -8,14 +8,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use pagefill_testkit::{Cluster, HranaClient, Server, Statement, Store};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use tempfile::TempDir;
 use tokio::time::sleep;
 
 use crate::{
     audit,
-    deployment::check_log,
+    deployment::{check_log, raise_descriptor_limit},
     endpoints::Endpoints,
     history::Outcome,
     liveness::Usage,
@@ -67,14 +66,7 @@ pub async fn run_open_burst(
     options: &BurstOptions,
     mut report_phase: impl FnMut(PhaseReport),
 ) -> Result<()> {
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: limit.maximum,
-            ..limit
-        },
-    )?;
+    raise_descriptor_limit()?;
     let mut directory = TempDir::with_prefix("pagefill-burst-")?;
     let store = Store::start(
         &options.binary,

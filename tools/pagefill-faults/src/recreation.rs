@@ -216,7 +216,7 @@ impl Name<'_> {
         rng: &mut Rng,
     ) -> Result<Option<(Duration, Vec<i64>)>> {
         loop {
-            let client = &clients[self.endpoints.choose_healthy_server(rng).await?];
+            let client = &clients[self.endpoints.choose_healthy_server(rng).await];
             let invoked_at = self.started_at.elapsed();
             match client
                 .execute(&self.tenant, "SELECT write_id FROM entry")
@@ -252,7 +252,7 @@ impl Name<'_> {
             Vec::new(),
         );
         loop {
-            let client = &clients[self.endpoints.choose_healthy_server(rng).await?];
+            let client = &clients[self.endpoints.choose_healthy_server(rng).await];
             let result = match is_creation {
                 true => client.create_tenant(&self.tenant).await,
                 false => client.delete_tenant(&self.tenant).await,

@@ -134,7 +134,7 @@ impl Driver<'_> {
     }
 
     async fn run_step(&mut self, step: Step) -> Result<()> {
-        let index = self.endpoints.choose_healthy_server(&mut self.rng).await?;
+        let index = self.endpoints.choose_healthy_server(&mut self.rng).await;
         let (tenant, client, admin) = (
             &self.tenant,
             &self.sql_clients[index],
@@ -191,7 +191,7 @@ impl Driver<'_> {
         let expected_rows = values.map(|value| vec![Value::Integer(value)]);
         for _ in 0..2 {
             let client =
-                &self.sql_clients[self.endpoints.choose_healthy_server(&mut self.rng).await?];
+                &self.sql_clients[self.endpoints.choose_healthy_server(&mut self.rng).await];
             match client
                 .execute(&self.tenant, "SELECT value FROM cell ORDER BY id")
                 .await
