@@ -22,7 +22,7 @@ use crate::{
     workload::LONG_REQUEST_TIMEOUT,
 };
 
-const CREATION_CONCURRENCY: usize = 256;
+const CREATION_CONCURRENCY: usize = 1024;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
