@@ -56,6 +56,8 @@ A retry also carries the epoch of its first attempt. If the tenant's `first_epoc
 
 Only a stalled commit used to reveal it, so under reads it kept its tenants for good, and a standby in that state blocked failovers. The bucket lease is a probe that every server runs anyway. A server whose lease has lapsed while sampled peers report live ones, three times in a row, is cut off: it refuses what others can do, asks a peer to succeed it, and fails `/health`. The comparison with peers matters. Without it, an outage of the whole store would make every server refuse and fail its health check, although replicated tenants can go on.
 
+The first rule was "my lease has lapsed and *any* of three peers has one". In a rehearsal with 576 servers, one store shard ran out of descriptors and failed the leases' prefix for some servers at a time. They gave up their tenants 4,002 times, which caused 139,066 takeovers and did not end in three minutes. Now half of six peers must have access, and a read under a random other prefix must fail as well. A server whose lease alone fails keeps its tenants: its two peers' votes, or the bucket's log, confirm its reads.
+
 ## What I got wrong
 
 | Mistake | Found by | Fix |

@@ -22,10 +22,10 @@ const NOTICE_POLL_INTERVAL: Duration = Duration::from_millis(800);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The other clocks may gain this much on the monotonic one, which a read lease's margin covers.
 const MAX_CLOCK_GAIN: Duration = Duration::from_millis(2);
-/// A server is cut off from the store once peers have had access in this many checks in a row, and it has not.
+/// A server is cut off from the store once this many checks in a row have found it alone without access.
 const CUT_OFF_CHECK_COUNT: u32 = 3;
 const CUT_OFF_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const SAMPLED_PEER_COUNT: usize = 3;
+const SAMPLED_PEER_COUNT: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct BucketLease {
@@ -117,24 +117,33 @@ impl Node {
         Ok(())
     }
 
-    async fn has_peer_with_store_access(&self) -> bool {
+    /// Returns whether the store fails this server and not most others. A lapsed lease alone may
+    /// mean that one prefix fails for everybody, and moving tenants would then only add load.
+    async fn is_alone_without_store(&self) -> bool {
         let mut peers = self.sample_peers(usize::MAX);
         peers.sort_by_cached_key(|peer| self.peers.get_liveness(peer) == Liveness::Dead);
         let probes = (peers.iter().take(SAMPLED_PEER_COUNT))
             .map(|peer| self.peers.probe(peer, FAILURE_TIMEOUT));
-        join_all(probes)
-            .await
-            .iter()
-            .flatten()
-            .any(|load| load.has_store_access)
+        let loads: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
+        let access_count = loads.iter().filter(|load| load.has_store_access).count();
+        if access_count == 0 || 2 * access_count < loads.len() {
+            return false;
+        }
+        let key = format!("{:02x}/access-check", fastrand::u8(..));
+        let read = timeout(
+            CUT_OFF_CHECK_INTERVAL,
+            self.store.get(&key, Priority::Urgent),
+        );
+        !matches!(read.await, Ok(Ok(_)))
     }
 
     async fn detect_cut_off(&self) {
-        let mut check_count = 0;
+        let (mut check_count, mut next_check) = (0, Instant::now());
         loop {
-            sleep_until(self.get_next_tick(CUT_OFF_CHECK_INTERVAL)).await;
+            sleep_until(next_check).await;
+            next_check = self.get_next_tick(CUT_OFF_CHECK_INTERVAL);
             let is_alone = !self.bucket_lease.is_live()
-                && self.has_peer_with_store_access().await
+                && self.is_alone_without_store().await
                 && !self.bucket_lease.is_live();
             check_count = if is_alone { check_count + 1 } else { 0 };
             let is_cut_off = check_count >= CUT_OFF_CHECK_COUNT;

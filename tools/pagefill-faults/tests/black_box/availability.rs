@@ -60,6 +60,29 @@ async fn owner_without_the_store_is_replaced_under_each_kind_of_traffic() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn owner_whose_lease_alone_fails_keeps_its_tenant() -> Result<()> {
+    let cluster = LoadedCluster::start(3, Durability::Bucket).await?;
+    let deployment = &cluster.deployment;
+    let (owner, _) = deployment.wait_for_owner_and_standby(TENANT).await?;
+    let server = &deployment.servers[owner];
+    let rule = Fault::new(FaultKind::AccessDenied).with_client(&server.node_id);
+    deployment
+        .set_store_faults(&[rule.with_method("LIST")])
+        .await?;
+    // A server that is cut off gives up after its lease and three checks.
+    sleep(2 * LEASE_EXPIRY_DELAY).await;
+    cluster.recorder.wait_until_available(&[]).await?;
+    let log = std::fs::read_to_string(&server.log_path)?;
+    ensure!(
+        log.contains("cannot renew the bucket lease"),
+        "the lease was renewed"
+    );
+    ensure!(!log.contains("giving up its tenants"), "the owner gave up");
+    deployment.set_store_faults(&[]).await?;
+    cluster.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn standby_without_the_store_does_not_block_a_failover() -> Result<()> {
     let check_failover = async |kind| {
         let cluster = LoadedCluster::start(3, Durability::Bucket).await?;
