@@ -62,4 +62,4 @@ Two things were found while writing this:
 - Tokens. If tenant A is deleted, B is created and deleted, and A is undeleted with its own cut-off time, B's tokens open A. Each deletion therefore raises the cut-off of all earlier entries.
 - Seals. The first seal of an epoch is never deleted, and seals now carry commits, so a purge would have left pages of the purged tenant for good. Collection overwrites such a seal with an empty one. It costs a read and a write once for each epoch.
 
-A `replicated` tenant ships merged batches, so only the end of a batch is a restore point. The first version of the CLI test restored a txid inside one, and passed or failed by timing.
+A `replicated` tenant at first shipped each batch as one merged commit, so a time selected a state up to 10 s earlier. The first version of the CLI test restored a txid inside a batch, and passed or failed by timing. A batch now keeps a restore point for every 250 ms.

@@ -128,7 +128,7 @@ async fn commit_sql(owner: &mut Owner, sql: &str) {
     );
 }
 
-/// Begins a replicated epoch, and ends it with a seal that carries its unshipped commit.
+/// Begins a replicated epoch, ships a batch, and ends the epoch with a seal that carries its unshipped commit.
 async fn seal_replicated_tail(owner: &mut Owner) {
     let mut seal = generate_seal();
     if let Successor::Owned(ownership) = &mut seal.successor {
@@ -138,6 +138,10 @@ async fn seal_replicated_tail(owner: &mut Owner) {
     seal.durability = Some(Durability::Replicated);
     assert!(owner.log.seal(owner.position.epoch, seal, 1).await.unwrap());
     owner.position = owner.log.get_position();
+    let (position, first) = owner.prepare_small_record().await;
+    let (_, second) = owner.prepare_small_record().await;
+    let batch = LogRecord::Batch([first.get_commits(), second.get_commits()].concat());
+    assert!(owner.append_record((position, batch)).await);
     let (position, record) = owner.prepare_small_record().await;
     let seal = Seal {
         commits: record.get_commits().to_vec(),
