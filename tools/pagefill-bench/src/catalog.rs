@@ -12,7 +12,7 @@ use pagefill_testkit::{HranaClient, Server, StoreLocation};
 
 use crate::bucket::{Bucket, format_tenant_prefix};
 use crate::dataset::{Template, TemplateSpec};
-use crate::operations::run_concurrently;
+use crate::operations::run_with_limit;
 use crate::tenant::Tenant;
 
 const DESCRIPTION_BUCKET: &str = "template-descriptions";
@@ -25,6 +25,8 @@ const COMPACTION_POINTS: [f64; 4] = [0.6, 0.85, 0.95, 1.0];
 /// The number of last aging writes that each get a log record and are not compacted on request.
 const TAIL_WRITE_COUNT: usize = 12;
 const AGING_CONCURRENCY: usize = 32;
+/// Copies in flight, over all templates.
+const COPY_CONCURRENCY: usize = 768;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct CatalogOptions {
@@ -158,15 +160,16 @@ impl Catalog {
         let mut sources: Vec<_> = tenants.iter().map(|tenant| get_source(tenant)).collect();
         sources.sort();
         sources.dedup();
+        let concurrency = COPY_CONCURRENCY.div_ceil(sources.len().max(1));
         try_join_all(sources.iter().map(async |source| {
             let clones = tenants
                 .iter()
                 .filter(|tenant| get_source(tenant) == *source);
             let names: Vec<_> = clones.map(|tenant| tenant.name.as_str()).collect();
             if !self.options.fork {
-                return self.copy_template(source, &names).await;
+                return self.copy_template(source, &names, concurrency).await;
             }
-            self.copy_template(source, &[source]).await?;
+            self.copy_template(source, &[source], concurrency).await?;
             for name in names {
                 self.location.fork_tenant(source, name).await?;
             }
@@ -176,7 +179,7 @@ impl Catalog {
         .map(drop)
     }
 
-    async fn copy_template(&self, source: &str, names: &[&str]) -> Result<()> {
+    async fn copy_template(&self, source: &str, names: &[&str], concurrency: usize) -> Result<()> {
         let source_prefix = format_tenant_prefix(source);
         let source_bucket = self.open_template_bucket(source);
         let objects = source_bucket.list_objects(&source_prefix).await?;
@@ -184,7 +187,7 @@ impl Catalog {
         let copies = objects
             .iter()
             .flat_map(|object| names.iter().map(move |name| (object, name)));
-        let copies = run_concurrently(copies, async |(object, name)| {
+        let copies = run_with_limit(concurrency, copies, async |(object, name)| {
             let key = format_tenant_prefix(name) + &object.key[source_prefix.len()..];
             self.tenants
                 .copy_object(&source_bucket, &object.key, &key)
