@@ -1,17 +1,11 @@
 //! Executes a pipeline on this server, and holds its response at the output gate.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use bytes::Bytes;
 use futures::future::OptionFuture;
-use pagefill_format::{RequestId, TenantName, Txid};
+use pagefill_format::{RequestId, Txid};
 use pagefill_hrana::{Intent, StreamRequest, classify_requests};
 use pagefill_sqlite::{Connection, Workload};
-use pagefill_storage::{ReceiptLookup, StorageError};
-use pagefill_store::Priority;
 use tokio::{
     sync::OwnedSemaphorePermit,
     time::{Instant, timeout},
@@ -21,22 +15,17 @@ use crate::{
     ErrorKind, Node, RequestError,
     commit::get_upload_allowance,
     group::ConfirmationError,
-    idempotency::AttemptGuard,
     job::Job,
-    message::{Attempt, Pipeline, Reply, Route},
+    message::{Pipeline, Reply},
     owner::{DURABILITY_TIMEOUT, Owner, SteppedDown},
     replica::Replica,
     request_log::log_slow_request,
     streams::{Baton, report_expired_stream},
-    takeover::TakeoverCause,
 };
 
-/// A read is run again when the volume or its owner changes under it.
-const MAX_READ_ATTEMPT_COUNT: usize = 4;
-const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(100);
 const BYTES_PER_ADMISSION: usize = 256 << 10;
 
-enum GateError {
+pub(crate) enum GateError {
     SteppedDown,
     Failed(RequestError),
 }
@@ -50,7 +39,7 @@ impl From<ConfirmationError> for GateError {
     }
 }
 
-fn parse_workload(
+pub(crate) fn parse_workload(
     requests: &[u8],
     connection: Option<&Connection>,
 ) -> Result<Arc<Workload>, RequestError> {
@@ -94,7 +83,11 @@ async fn create_owner_job(
 
 /// Fails if a request that did not commit may have read discarded commits. Stepping down discards
 /// those that are not known to be durable. The request can then run again, unless it is in a stream.
-fn check_expiry(owner: &Owner, baton: &Baton, is_expired: bool) -> Result<(), GateError> {
+pub(crate) fn check_expiry(
+    owner: &Owner,
+    baton: &Baton,
+    is_expired: bool,
+) -> Result<(), GateError> {
     match (
         is_expired || owner.stepped_down.is_cancelled(),
         baton.stream,
@@ -106,7 +99,7 @@ fn check_expiry(owner: &Owner, baton: &Baton, is_expired: bool) -> Result<(), Ga
 }
 
 /// Waits until `txid` is durable. `has_committed` says whether the request itself committed.
-async fn wait_for_dependency(
+pub(crate) async fn wait_for_dependency(
     replica: &Replica,
     owner: &Owner,
     txid: Txid,
@@ -129,7 +122,7 @@ async fn wait_for_dependency(
 impl Node {
     /// Refuses at once when too many requests are waiting, in the tenant or on the server.
     /// A large request counts as several, which bounds the memory of those that wait.
-    fn admit_request(
+    pub(crate) fn admit_request(
         &self,
         replica: &Replica,
         byte_count: usize,
@@ -154,7 +147,7 @@ impl Node {
     }
 
     /// Returns `None` if nothing was executed because `owner` has stepped down.
-    async fn execute_as_owner(
+    pub(crate) async fn execute_as_owner(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         owner: &Arc<Owner>,
@@ -220,7 +213,7 @@ impl Node {
     }
 
     /// Answers from a state that holds every commit that was revealed before the request arrived. No ownership is needed.
-    async fn execute_as_follower(
+    pub(crate) async fn execute_as_follower(
         &self,
         replica: &Arc<Replica>,
         pipeline: &Pipeline,
@@ -278,7 +271,7 @@ impl Node {
     }
 
     /// Runs `step`, a round trip to the group or the log, and meanwhile fetches the pages that `workload` needs.
-    async fn overlap_prefetch<T>(
+    pub(crate) async fn overlap_prefetch<T>(
         &self,
         replica: &Replica,
         workload: Option<&Arc<Workload>>,
@@ -292,228 +285,5 @@ impl Node {
         };
         // Reads that the prefetch has started go on, and the request joins them.
         tokio::select! { biased; output = step => output, never = prefetch => never }
-    }
-
-    /// Returns a redirect or a refusal if this server is not the owner and should not open the tenant.
-    fn find_redirect(&self, tenant: &TenantName, known_route: Option<&Route>) -> Option<Reply> {
-        if self.find_owner(tenant).is_some() {
-            return None;
-        }
-        self.get_route(tenant)
-            .filter(|route| route.supersedes(known_route))
-            .filter(|route| {
-                route
-                    .get_owner()
-                    .is_some_and(|owner| *owner != self.identity)
-            })
-            .map(Reply::Route)
-            .or_else(|| {
-                let is_yielding = self
-                    .find_replica(tenant)
-                    .is_some_and(|replica| replica.driver.is_yielding());
-                (is_yielding || !self.is_ready()).then_some(Reply::Refused)
-            })
-    }
-
-    /// Runs a request that any server may answer, and refuses it if this one turns out to be cut off from the store.
-    pub(crate) async fn run_with_store(
-        &self,
-        request: impl Future<Output = Result<Reply, RequestError>>,
-    ) -> Result<Reply, RequestError> {
-        let mut is_cut_off = self.bucket_lease.is_cut_off.subscribe();
-        let refuse = async {
-            _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off).await;
-            // An owner's group can still confirm a read of local pages.
-            tokio::time::sleep(CUT_OFF_TIMEOUT).await;
-        };
-        tokio::select! { biased; result = request => result, () = refuse => Ok(Reply::Refused) }
-    }
-
-    pub(crate) async fn handle_read(
-        self: &Arc<Self>,
-        tenant: &TenantName,
-        pipeline: Pipeline,
-        known_route: Option<Route>,
-    ) -> Result<Reply, RequestError> {
-        let arrived_at = Instant::now();
-        for _ in 0..MAX_READ_ATTEMPT_COUNT {
-            if let Some(reply) = self.find_redirect(tenant, known_route.as_ref()) {
-                return Ok(reply);
-            }
-            let replica = self.open_replica(tenant, Priority::Urgent).await?;
-            let _permits = self.admit_request(&replica, pipeline.requests.len())?;
-            let reply = match replica.get_owner() {
-                Some(owner) => {
-                    self.execute_as_owner(
-                        &replica,
-                        &owner,
-                        &pipeline,
-                        RequestId::generate(),
-                        arrived_at,
-                    )
-                    .await?
-                }
-                None => {
-                    self.execute_as_follower(&replica, &pipeline, arrived_at)
-                        .await?
-                }
-            };
-            if let Some(reply) = reply {
-                return Ok(reply);
-            }
-        }
-        match self
-            .find_replica(tenant)
-            .is_some_and(|replica| replica.is_deleted())
-        {
-            true => Err(StorageError::TenantNotFound(tenant.clone()).into()),
-            false => Ok(Reply::Refused),
-        }
-    }
-
-    /// Returns the response of an earlier attempt, or `None` if there was none that had an effect.
-    async fn replay_response(
-        &self,
-        replica: &Replica,
-        owner: &Owner,
-        attempt: &Attempt,
-        guard: &AttemptGuard,
-    ) -> Result<Option<Bytes>, GateError> {
-        let Some(retry) = &attempt.retry else {
-            return Ok(None);
-        };
-        let report_unknown =
-            |cause| GateError::Failed(ErrorKind::OutcomeUnknown.with_message(cause));
-        if let Some(previous) = &guard.previous {
-            let wait = timeout(
-                2 * DURABILITY_TIMEOUT,
-                owner.stepped_down.run_until_cancelled(previous.cancelled()),
-            );
-            wait.await.map_err(|_| {
-                report_unknown("an earlier attempt of the request is still running")
-            })?;
-        }
-        if let Some(body) = owner.streams.find_response(attempt.request_id) {
-            return Ok(Some(body));
-        }
-        let (lookup, txid) = replica
-            .find_receipt(attempt.request_id, retry)
-            .map_err(GateError::Failed)?;
-        // The owner held every earlier epoch's commits when it looked only if it is still the owner.
-        check_expiry(owner, &Baton::default(), false)?;
-        wait_for_dependency(replica, owner, txid, true).await?;
-        match lookup {
-            ReceiptLookup::NotApplied => Ok(None),
-            ReceiptLookup::Applied(Some(body)) => Ok(Some(body)),
-            ReceiptLookup::Applied(None) => Err(report_unknown(
-                "the write was applied, but its response was lost",
-            )),
-            ReceiptLookup::Unknown => Err(report_unknown(
-                "the write's server failed, and it may or may not have been applied",
-            )),
-        }
-    }
-
-    pub(crate) async fn handle_execute(
-        self: &Arc<Self>,
-        tenant: &TenantName,
-        pipeline: Pipeline,
-        attempt: Attempt,
-    ) -> Result<Reply, RequestError> {
-        let arrived_at = Instant::now();
-        let redirect = || {
-            self.get_route(tenant)
-                .filter(|route| route.position.epoch > attempt.epoch)
-                .map_or(Reply::Refused, Reply::Route)
-        };
-        let Some((replica, owner)) = self.find_owner(tenant) else {
-            return Ok(redirect());
-        };
-        let Some(guard) = owner.begin_attempt(&attempt) else {
-            return Ok(redirect());
-        };
-        let execute = async {
-            match self
-                .replay_response(&replica, &owner, &attempt, &guard)
-                .await
-            {
-                Ok(None) => {}
-                Ok(Some(body)) => {
-                    return Ok(Some(Reply::Response {
-                        body,
-                        route: replica.get_route(),
-                    }));
-                }
-                Err(GateError::SteppedDown) => return Ok(None),
-                Err(GateError::Failed(error)) => return Err(error),
-            }
-            // An open stream may hold the write lock for which all admitted requests are waiting.
-            // Streams have a limit of their own, and one request each.
-            let _permits = if pipeline.baton.stream.is_some() {
-                replica.request_count.fetch_add(1, Relaxed);
-                None
-            } else {
-                Some(self.admit_request(&replica, pipeline.requests.len())?)
-            };
-            self.execute_as_owner(&replica, &owner, &pipeline, attempt.request_id, arrived_at)
-                .await
-        };
-        let result = execute.await;
-        if result
-            .as_ref()
-            .is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown)
-        {
-            // A later attempt must find this one's receipt, if it has one.
-            let (txid, owner) = (owner.commits.lock().last_txid, owner.clone());
-            owner
-                .clone()
-                .spawn(async move { drop((owner.wait_until_durable(txid).await, guard)) });
-        } else if attempt.retry.is_some() {
-            // Until this owner's seal has won, another successor's may, with an earlier attempt in it.
-            let seal = timeout(
-                DURABILITY_TIMEOUT,
-                owner.wait_until_stored(&replica, Txid::ZERO),
-            );
-            if !matches!(seal.await, Ok(Ok(()))) {
-                return Ok(Reply::Interrupted);
-            }
-        }
-        Ok(result?.unwrap_or_else(redirect))
-    }
-
-    pub(crate) async fn handle_acquire(
-        self: &Arc<Self>,
-        tenant: &TenantName,
-        prefetch: Option<Bytes>,
-        known_route: Option<Route>,
-    ) -> Result<Reply, RequestError> {
-        // A lookup may precede the commit that the admitted requests wait for, so it needs no admission.
-        if let Some((replica, _)) = self.find_owner(tenant) {
-            return Ok(Reply::Route(replica.get_route()));
-        }
-        if let Some(reply) = self.find_redirect(tenant, known_route.as_ref()) {
-            return Ok(reply);
-        }
-        let open = || self.open_replica(tenant, Priority::Urgent);
-        let acquire = async |replica: Arc<Replica>| {
-            replica.follower.lock().last_use = Instant::now();
-            let workload = prefetch
-                .as_ref()
-                .map(|requests| parse_workload(requests, None))
-                .transpose()?;
-            let _permits = self.admit_request(&replica, 0)?;
-            let has_request = workload
-                .as_ref()
-                .is_some_and(|workload| workload.intent != Intent::ReadOnly);
-            let takeover = self.acquire_ownership(&replica, TakeoverCause::Demand { has_request });
-            self.overlap_prefetch(&replica, workload.as_ref(), takeover)
-                .await
-        };
-        match acquire(open().await?).await {
-            // The replica may have been that of a deleted tenant, whose name is in use again.
-            Err(error) if error.kind == ErrorKind::TenantNotFound => acquire(open().await?).await,
-            result => result,
-        }
-        .map(Reply::Route)
     }
 }

@@ -35,6 +35,7 @@ mod registration;
 mod registry;
 mod replica;
 mod replication;
+mod request_handlers;
 mod request_log;
 mod router;
 mod routes;

@@ -8,6 +8,7 @@ mod file;
 
 use std::{
     collections::{BTreeMap, btree_map},
+    path::Path,
     sync::Arc,
     time::Duration,
 };
@@ -87,6 +88,48 @@ pub(crate) struct WriteAheadLog {
 }
 
 impl WriteAheadLog {
+    /// Loads what earlier processes logged, unless the files fall short of `mark`.
+    fn recover_entries(
+        &self,
+        directory: &Path,
+        byte_count: u64,
+        log_id: u64,
+        mark: Option<Mark>,
+        incarnation: u64,
+    ) -> LogFiles {
+        let (mut files, batches) = LogFiles::open(directory, log_id, byte_count);
+        let mut recovered = State::default();
+        for batch in batches.into_iter().flatten() {
+            recovered
+                .incarnations
+                .extend(batch.incarnations.into_iter().flatten());
+            batch
+                .runs
+                .into_iter()
+                .for_each(|run| recovered.add_run(run));
+        }
+        if let Some(mark) = mark
+            && (files.sequence < mark.sequence
+                || !recovered.incarnations.contains(&mark.incarnation))
+        {
+            tracing::warn!(
+                directory = %directory.display(),
+                expected_sequence = mark.sequence,
+                actual_sequence = files.sequence,
+                "the write-ahead log is missing, old or damaged; other members must supply its commits"
+            );
+            (recovered, files.sequence) = (State::default(), files.sequence.max(mark.sequence));
+        }
+        recovered.incarnations.push(incarnation);
+        let excess_count = recovered
+            .incarnations
+            .len()
+            .saturating_sub(MAX_INCARNATION_COUNT);
+        recovered.incarnations.drain(..excess_count);
+        *self.state.lock() = recovered;
+        files
+    }
+
     /// `driver` gets an `Event::Persisted` afterwards.
     pub fn append_entries(
         &self,
@@ -177,7 +220,14 @@ impl Node {
             old_mark.map_or_else(|| fastrand::u64(..), |mark| mark.log_id),
         );
         let (files, result) = run_blocking(move || {
-            let mut files = node.recover_write_ahead_log(log_id, old_mark);
+            let (directory, byte_count) = (
+                node.options.get_wal_directory(),
+                node.options.wal_size.as_u64(),
+            );
+            let incarnation = node.identity.incarnation;
+            let mut files =
+                node.wal
+                    .recover_entries(&directory, byte_count, log_id, old_mark, incarnation);
             let (incarnations, runs) = node.wal.state.lock().copy_snapshot();
             let result = files.write_batch(incarnations, runs);
             (files, result)
@@ -202,42 +252,6 @@ impl Node {
             .collect();
         self.spawn(self.clone().ship_recovered_entries(tenants));
         Ok(())
-    }
-
-    fn recover_write_ahead_log(&self, log_id: u64, mark: Option<Mark>) -> LogFiles {
-        let directory = self.options.get_wal_directory();
-        let (mut files, batches) =
-            LogFiles::open(&directory, log_id, self.options.wal_size.as_u64());
-        let mut recovered = State::default();
-        for batch in batches.into_iter().flatten() {
-            recovered
-                .incarnations
-                .extend(batch.incarnations.into_iter().flatten());
-            batch
-                .runs
-                .into_iter()
-                .for_each(|run| recovered.add_run(run));
-        }
-        if let Some(mark) = mark
-            && (files.sequence < mark.sequence
-                || !recovered.incarnations.contains(&mark.incarnation))
-        {
-            tracing::warn!(
-                directory = %directory.display(),
-                expected_sequence = mark.sequence,
-                actual_sequence = files.sequence,
-                "the write-ahead log is missing, old or damaged; other members must supply its commits"
-            );
-            (recovered, files.sequence) = (State::default(), files.sequence.max(mark.sequence));
-        }
-        recovered.incarnations.push(self.identity.incarnation);
-        let excess_count = recovered
-            .incarnations
-            .len()
-            .saturating_sub(MAX_INCARNATION_COUNT);
-        recovered.incarnations.drain(..excess_count);
-        *self.wal.state.lock() = recovered;
-        files
     }
 
     async fn run_log_writer(self: Arc<Self>, mut files: LogFiles, marks: watch::Sender<Mark>) {
@@ -282,6 +296,114 @@ impl Node {
                 tracing::warn!(%error, "cannot record the write-ahead log's position in the bucket");
                 marks.mark_changed();
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::PathBuf;
+
+    use pagefill_format::{Commit, LayerId, LayerKind, PageSize, Receipt, encode_resident_layer};
+    use pagefill_protocol::Entry;
+
+    use super::*;
+
+    const LOG_ID: u64 = 7;
+    const INCARNATION: u64 = 11;
+    const EPOCH: Epoch = Epoch::new(3);
+
+    fn get_fixture_directory() -> PathBuf {
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/wal-v1")
+    }
+
+    /// Returns the entry with `index`, whose txid is 100 more.
+    fn create_run(index: u64) -> Run {
+        let txid = Txid::new(100 + index);
+        let id = LayerId::generate(LayerKind::Commit, EPOCH, txid);
+        let pages = [(2, &[index as u8; 4096][..])];
+        let payload = Arc::new(Commit {
+            timestamp_ms: 1_700_000_000_000 + index,
+            durable_slot_count: 0,
+            entry_count: 1,
+            layer: Some(encode_resident_layer(id, txid, 2, PageSize::DEFAULT, pages)),
+            receipts: vec![Receipt {
+                request_id: pagefill_format::RequestId::generate(),
+                response: Some("{}".into()),
+            }],
+        });
+        Run {
+            tenant: "app".parse().unwrap(),
+            epoch: EPOCH,
+            first_index: index,
+            entries: vec![Entry {
+                txid,
+                byte_count: 4098,
+                is_resident: true,
+                payload,
+            }],
+        }
+    }
+
+    #[test]
+    #[ignore = "writes tests/fixtures/wal-v1"]
+    fn write_fixture() {
+        let directory = get_fixture_directory();
+        assert!(!directory.exists(), "a fixture is never replaced");
+        let (mut files, _) = LogFiles::open(&directory, LOG_ID, 1 << 14);
+        files
+            .write_batch(Some(vec![INCARNATION]), vec![create_run(5)])
+            .unwrap();
+        files.write_batch(None, vec![create_run(6)]).unwrap();
+        let mark = Mark {
+            log_id: LOG_ID,
+            incarnation: INCARNATION,
+            sequence: 2,
+        };
+        std::fs::write(directory.join("mark"), mark.encode()).unwrap();
+    }
+
+    fn recover_fixture(change_mark: impl FnOnce(&mut Mark)) -> WriteAheadLog {
+        let directory = get_fixture_directory();
+        let mut mark = Mark::decode(&std::fs::read(directory.join("mark")).unwrap()).unwrap();
+        change_mark(&mut mark);
+        let wal = WriteAheadLog::default();
+        wal.recover_entries(&directory, 0, mark.log_id, Some(mark), INCARNATION + 1);
+        wal
+    }
+
+    #[test]
+    fn golden_log_donates_the_entries_of_its_own_process_and_epoch() {
+        let (wal, tenant) = (recover_fixture(|_| {}), "app".parse().unwrap());
+        let tail = wal.donate_entries(&tenant, EPOCH, INCARNATION).unwrap();
+        assert_eq!((tail.first_index, tail.get_end_index()), (5, 7));
+        for (entry, index) in tail.entries.iter().zip(5..) {
+            let layer = entry.payload.layer.as_ref().unwrap();
+            assert_eq!(
+                [entry.txid, layer.descriptor.first_txid],
+                [Txid::new(100 + index); 2]
+            );
+            assert_eq!(entry.payload.timestamp_ms, 1_700_000_000_000 + index);
+            assert_eq!(entry.payload.receipts[0].response, Some("{}".into()));
+        }
+        assert_eq!(
+            wal.donate_entries(&tenant, EPOCH.next(), INCARNATION)
+                .unwrap()
+                .entries,
+            []
+        );
+        assert_eq!(wal.donate_entries(&tenant, EPOCH, INCARNATION - 1), None);
+    }
+
+    #[test]
+    fn log_that_is_behind_its_mark_donates_nothing() {
+        let changes: [fn(&mut Mark); 2] = [|mark| mark.sequence += 1, |mark| mark.incarnation = 99];
+        for change_mark in changes {
+            let wal = recover_fixture(change_mark);
+            assert_eq!(
+                wal.donate_entries(&"app".parse().unwrap(), EPOCH, INCARNATION),
+                None
+            );
         }
     }
 }
