@@ -21,13 +21,16 @@ use crate::environment::Options;
 use crate::operations::Servers;
 use crate::report::Report;
 use crate::scenario::commit::run_phases;
-use crate::tenant::Tenant;
+use crate::tenant::{RequestKind, Tenant};
 use crate::tokens::Tokens;
 use crate::traffic::{PlannedRequest, Sample, run_schedule};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Untimed requests in flight over all clients, or one for each server if that is more.
 const MIN_SETUP_CONCURRENCY: usize = 512;
+/// Cold joins in flight over all clients. Each is about 100 store requests, and in a closed loop
+/// all of them collect at the slowest shard, which needs a descriptor for each.
+const JOIN_CONCURRENCY: usize = 128;
 const DEFAULT_TEMPLATES: [&str; 6] = [
     "orders:200MB",
     "text-keys:200MB",
@@ -198,7 +201,16 @@ impl Client<'_> {
             .flat_map(|tenant| traffic.plan_hot_key_requests(tenant))
             .collect();
         fastrand::shuffle(&mut requests);
-        self.servers.send_untimed(&requests).await?;
+        let (joins, others): (Vec<_>, Vec<_>) = requests
+            .into_iter()
+            .partition(|request| request.kind == RequestKind::Join);
+        self.servers.send_untimed(&others).await?;
+        let concurrency = JOIN_CONCURRENCY.div_ceil(self.arguments.client_hosts.len());
+        self.servers
+            .clone()
+            .with_max_concurrency(concurrency)
+            .send_untimed(&joins)
+            .await?;
         log_step("loaded the popular keys");
         Ok(())
     }
