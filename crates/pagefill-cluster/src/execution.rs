@@ -182,6 +182,7 @@ impl Node {
             Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
             outcome => outcome?,
         };
+        self.meter.record_cost(&replica.tenant, outcome.cost);
         let has_committed = outcome.has_committed;
         let gate = async {
             // A commit proves ownership by becoming durable. Anything else needs a confirmation.
@@ -249,6 +250,7 @@ impl Node {
             Err(_) if generation != replica.volume.get_generation() => return Ok(None),
             outcome => outcome?,
         };
+        self.meter.record_cost(&replica.tenant, outcome.cost);
         let executed_at = Instant::now();
         let is_durable = outcome.dependency_txid <= replica.driver.get_durable_txid();
         if outcome.is_expired || generation != replica.volume.get_generation() {

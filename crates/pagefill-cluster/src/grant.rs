@@ -5,14 +5,12 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use futures::future::join_all;
-use pagefill_format::{NodeIdentity, Ownership, TenantName};
+use pagefill_format::TenantName;
 use pagefill_hrana::Access;
-use pagefill_storage::{Log, TenantBucket};
-use pagefill_store::Priority;
+use pagefill_storage::TenantBucket;
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorKind, Node, RequestError, replica::Replica, wire::Message};
+use crate::{ErrorKind, Node, RequestError, replica::Replica};
 
 /// A token from further in the future is refused, since a revocation would not cover it.
 const MAX_ISSUER_CLOCK_SKEW: Duration = Duration::from_secs(2);
@@ -60,15 +58,6 @@ impl Node {
         Ok(())
     }
 
-    pub(crate) async fn refresh_manifest(&self, tenant: &TenantName) -> Result<(), RequestError> {
-        // An open that is in progress may have read the previous manifest.
-        drop(self.lock_directory(tenant).await);
-        match self.find_replica(tenant) {
-            Some(replica) => Ok(replica.log.refresh_manifest(Priority::Commit).await?),
-            None => Ok(()),
-        }
-    }
-
     /// Revokes the tenant's tokens that were issued before `issued_before_ms`, by default now.
     /// Returns that time once the tenant's group enforces it.
     pub async fn revoke_tokens(
@@ -84,30 +73,7 @@ impl Node {
             )));
         }
         (TenantBucket::new(&self.store, tenant).revoke_tokens(issued_before_ms)).await?;
-        let notify = async |member: &NodeIdentity| {
-            let message = Message::RefreshManifest(tenant.clone());
-            let error = self.peers.send_live(member, message).await.err()?;
-            Some((member.clone(), error))
-        };
-        let failures = join_all(self.get_members().iter().map(notify)).await;
-        let mut failures = failures.into_iter().flatten().peekable();
-        // Any other server reads the manifest before it answers.
-        if failures.peek().is_some() {
-            let log = Log::open_current(TenantBucket::new(&self.store, tenant), Priority::Commit);
-            let group = log.await?.lock_head().state.ownership.clone();
-            let is_in_group = |member: &NodeIdentity| {
-                group
-                    .iter()
-                    .flat_map(Ownership::iter_members)
-                    .any(|other| other == member)
-            };
-            if let Some((member, error)) = failures.find(|(member, _)| is_in_group(member)) {
-                return Err(ErrorKind::Unavailable.with_message(format!(
-                    "the revocation is stored, but server {} has not confirmed it ({error}); repeat the request",
-                    member.id
-                )));
-            }
-        }
+        self.announce_manifest(tenant, "the revocation").await?;
         Ok(issued_before_ms)
     }
 }

@@ -3,14 +3,17 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use pagefill_format::{Receipt, RequestId, Txid};
+use pagefill_format::{ExecutionCost, Receipt, RequestId, Txid};
 use pagefill_hrana::{Access, Intent, PipelineResponse, StreamRequest};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::run_blocking;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{ErrorKind, Node, RequestError, owner::Owner, replica::Replica, streams::Baton};
+use crate::{
+    ErrorKind, Node, RequestError, metering::read_thread_cpu_time, owner::Owner, replica::Replica,
+    streams::Baton,
+};
 
 pub(crate) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
 /// After this many writers the write lock is released, for those that wait for it elsewhere.
@@ -35,6 +38,7 @@ pub(crate) struct Outcome {
     pub has_committed: bool,
     pub is_expired: bool,
     pub misses: MissStatistics,
+    pub cost: ExecutionCost,
 }
 
 /// A job and where its outcome goes, until a thread takes it or its request withdraws it.
@@ -57,11 +61,15 @@ impl Job {
     /// Takes `write_guard` if there is one, and puts back any guard that the request has finished with.
     fn run(mut self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
         let database = &self.replica.database;
-        let write_access = (self.owner.as_ref()).map(|(owner, _)| owner.write_access.clone());
+        let initial_cpu_time = read_thread_cpu_time();
+        let write_access = self.owner.as_ref().map(|(owner, _)| {
+            let size_quota_bytes = self.replica.log.lock_head().manifest.size_quota_bytes;
+            owner.write_access.with_size_quota(size_quota_bytes)
+        });
         let mut may_yield = write_guard.is_some()
             && self.connection.is_none()
             && matches!(self.workload.requests.last(), Some(StreamRequest::Close));
-        let (connection, execution) = loop {
+        let (connection, execution, row_counts) = loop {
             let mut connection = match self.connection.take() {
                 Some(connection) => connection,
                 None => database.acquire_connection()?,
@@ -73,8 +81,9 @@ impl Job {
             let (access, guard) = (write_access.clone(), write_guard.take());
             let execution =
                 database.execute(&mut connection, &self.workload, self.access, access, guard);
+            let row_counts = connection.session.take_row_counts();
             if !execution.is_overtaken {
-                break (connection, execution);
+                break (connection, execution, row_counts);
             }
             database.release_connection(connection);
             *write_guard = execution.write_guard;
@@ -121,6 +130,11 @@ impl Job {
             has_committed,
             is_expired: execution.is_expired,
             misses: execution.misses,
+            cost: ExecutionCost {
+                cpu_time_us: (read_thread_cpu_time() - initial_cpu_time).as_micros() as u64,
+                read_row_count: row_counts.read_row_count,
+                written_row_count: row_counts.written_row_count,
+            },
         })
     }
 }

@@ -28,6 +28,7 @@ use crate::{
     keys::KeyRing,
     leases::BucketLease,
     message::{Reply, Request, TenantRequest},
+    metering::UsageMeter,
     owner::Owner,
     peers::Peers,
     placement::Load,
@@ -101,6 +102,7 @@ pub struct Node {
     pub(crate) eviction: SetOnce<Arc<StartError>>,
     /// The number of failovers to this server, and the latest of them.
     pub(crate) failovers: Mutex<(u64, VecDeque<Failover>)>,
+    pub(crate) meter: UsageMeter,
     pub(crate) admission: Arc<Semaphore>,
     pub(crate) threads: Semaphore,
     pub(crate) large_compactions: Semaphore,
@@ -190,6 +192,7 @@ impl Node {
         }));
         let registry = Arc::new(Registry::new(store.clone(), identity.clone()));
         Ok(Arc::new_cyclic(|node| Self {
+            meter: UsageMeter::new(&store, identity.incarnation),
             members: registry.members.clone(),
             peers: Peers::new(
                 identity.clone(),
@@ -255,6 +258,7 @@ impl Node {
         self.spawn(self.clone().run_sweeps());
         self.spawn(self.clone().run_closed_tenant_collection());
         self.spawn(self.clone().run_settings_refresh());
+        self.spawn(self.clone().run_metering());
         self.notify_members(Message::Join).await;
         Ok(())
     }
@@ -266,6 +270,9 @@ impl Node {
         }
         self.deregister().await;
         tokio::time::sleep(SHUTDOWN_DELAY).await;
+        if let Err(error) = self.flush_usage().await {
+            tracing::warn!(%error, "the last minute of usage is lost");
+        }
         join_all(
             self.list_replicas()
                 .iter()
@@ -375,16 +382,18 @@ impl Node {
         tenant: &TenantName,
         request: TenantRequest,
     ) -> Result<Reply, RequestError> {
+        let arrived_at = Instant::now();
         Ok(match request {
             TenantRequest::Read {
                 pipeline,
                 known_route,
             } => {
-                self.run_with_store(self.handle_read(tenant, pipeline, known_route))
-                    .await?
+                let read = self.run_with_store(self.handle_read(tenant, pipeline, known_route));
+                self.record_request(tenant, arrived_at, read.await)?
             }
             TenantRequest::Execute { pipeline, attempt } => {
-                self.handle_execute(tenant, pipeline, attempt).await?
+                let result = self.handle_execute(tenant, pipeline, attempt).await;
+                self.record_request(tenant, arrived_at, result)?
             }
             TenantRequest::Acquire {
                 prefetch,

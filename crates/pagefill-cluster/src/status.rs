@@ -64,6 +64,7 @@ pub struct TenantStatus {
     pub layer_count: usize,
     /// The size in the bucket of the current layers.
     pub stored_bytes: u64,
+    pub size_quota_bytes: Option<u64>,
     /// The percentage present of each of 128 equal page ranges.
     pub presence_map: Vec<u8>,
 }
@@ -92,6 +93,7 @@ impl TenantStatus {
             standby_bytes: 0,
             layer_count: 0,
             stored_bytes: 0,
+            size_quota_bytes: None,
             presence_map: Vec::new(),
         }
     }
@@ -109,6 +111,7 @@ impl TenantStatus {
             missing_page_count: head.stack.get_page_count(),
             layer_count: head.stack.layers.len(),
             stored_bytes: head.stack.get_stored_bytes(),
+            size_quota_bytes: head.manifest.size_quota_bytes,
             ..Self::new_unopened(name)
         }
     }

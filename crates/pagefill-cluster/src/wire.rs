@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagefill_format::{NodeIdentity, TenantName};
+use pagefill_storage::TenantSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -57,8 +58,10 @@ pub(crate) enum Message {
     },
     ListKeys,
     ReloadKeys,
-    /// The tenant's tokens were revoked.
+    /// The tenant's tokens were revoked, or its quota has changed.
     RefreshManifest(TenantName),
+    /// Asks the receiver to store its usage, and for the size of this tenant, or of all that it owns.
+    ReportUsage(Option<TenantName>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +75,7 @@ pub(crate) enum Response {
     Reply(Reply),
     MovePlanned(TenantName, Load),
     Keys(Vec<KeyId>),
+    TenantSizes(Vec<(TenantName, TenantSize)>),
 }
 
 impl Response {
@@ -172,6 +176,8 @@ impl Node {
             },
             Message::RefreshManifest(tenant) => (self.refresh_manifest(&tenant).await)
                 .map_or_else(Response::from_error, |()| Response::Done),
+            Message::ReportUsage(tenant) => (self.report_usage(tenant.as_ref()).await)
+                .map_or_else(Response::from_error, Response::TenantSizes),
             Message::RequestTenant {
                 target,
                 load,

@@ -23,6 +23,7 @@ mod schema;
 mod settings;
 mod standby;
 mod types;
+mod usage;
 mod version1;
 
 pub use counter::{Epoch, Slot, Txid};
@@ -47,3 +48,4 @@ pub use resident::encode_resident_layer;
 pub use settings::{ClusterSettings, CopyState};
 pub use standby::get_standby_budget;
 pub use types::{PageNumber, PageSize, TenantName, compute_checksum};
+pub use usage::{ExecutionCost, Usage, UsageRecord};

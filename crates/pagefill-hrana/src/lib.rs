@@ -39,6 +39,7 @@ pub use limits::Limits;
 pub use protocol::*;
 pub use sandbox::Access;
 pub use session::Session;
+pub use statement::RowCounts;
 pub use stored_sql::StoredSql;
 pub use temporary_file::{
     TemporaryFile, TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit,

@@ -8,7 +8,7 @@ use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 
 use crate::cursor::{SpoolReader, SpoolWriter};
 use crate::lexer::{StatementKind, classify_statement, split_statements};
-use crate::statement::{Executor, RowSink, get_single_statement};
+use crate::statement::{Executor, RowCounts, RowSink, get_single_statement};
 use crate::{
     Access, Batch, BatchCond, BatchResult, Changes, Col, CommitState, Counters, CursorEntry, Error,
     FileFailure, Limits, Stmt, StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult,
@@ -138,6 +138,11 @@ impl Session {
         sandbox.is_connection_modified |= !is_restored;
         drop(sandbox);
         self.set_counters(counters);
+    }
+
+    /// Returns the rows that statements have read and written since the previous call.
+    pub fn take_row_counts(&mut self) -> RowCounts {
+        self.executor.row_counts.take()
     }
 
     pub fn get_stored_sql(&self) -> StoredSql {

@@ -8,7 +8,7 @@ use std::time::Instant;
 use bytesize::ByteSize;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_DEFENSIVE, SQLITE_DBCONFIG_ENABLE_FKEY};
-use rusqlite::{Connection, Row, Statement};
+use rusqlite::{Connection, Row, Statement, StatementStatus};
 
 use crate::alter_column::AlterColumn;
 use crate::arguments::bind_arguments;
@@ -34,6 +34,16 @@ pub(crate) trait RowSink {
     fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error>;
 }
 
+/// The work that statements have done, also those whose transaction is rolled back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RowCounts {
+    /// For each statement, the rows that it returned or that its full scans visited, whichever are
+    /// more. SQLite does not count the rows that an index search visits.
+    pub read_row_count: u64,
+    /// Includes the rows that triggers and foreign key actions changed.
+    pub written_row_count: u64,
+}
+
 pub(crate) struct Executor {
     pub connection: Connection,
     pub sandbox: Arc<Mutex<Sandbox>>,
@@ -43,6 +53,7 @@ pub(crate) struct Executor {
     pub get_data_version: Option<Box<dyn Fn() -> u64 + Send>>,
     pub transaction: TransactionState,
     pub request: RequestState,
+    pub row_counts: Cell<RowCounts>,
     /// Whether the last statement failed with [`FileFailure::StaleSnapshot`].
     pub is_snapshot_stale: Cell<bool>,
     /// The failure that the running statement has met.
@@ -68,6 +79,7 @@ impl Executor {
             get_data_version: None,
             transaction: TransactionState::default(),
             request: RequestState::default(),
+            row_counts: Cell::default(),
             is_snapshot_stale: Cell::new(false),
             file_failure: Cell::new(None),
             take_file_failure,
@@ -214,6 +226,26 @@ impl Executor {
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<(), Error> {
+        let (mut returned_row_count, change_count) = (0, self.connection.total_changes());
+        let result = self.step_rows(statement, sql, stmt, sink, &mut returned_row_count);
+        // A scan takes no step to reach its first row.
+        let step_count = statement.reset_status(StatementStatus::FullscanStep) as u32;
+        let scanned_row_count = u64::from(step_count) + u64::from(step_count > 0);
+        let mut counts = self.row_counts.get();
+        counts.read_row_count += scanned_row_count.max(returned_row_count);
+        counts.written_row_count += self.connection.total_changes().saturating_sub(change_count);
+        self.row_counts.set(counts);
+        result
+    }
+
+    fn step_rows(
+        &self,
+        statement: &mut Statement<'_>,
+        sql: &str,
+        stmt: &Stmt,
+        sink: Option<&mut (dyn RowSink + '_)>,
+        returned_row_count: &mut u64,
+    ) -> Result<(), Error> {
         let is_write = !statement.readonly() && statement.is_explain() == 0;
         if is_write {
             self.check_write_access()?;
@@ -221,13 +253,16 @@ impl Executor {
         bind_arguments(statement, stmt)?;
         let mut rows = statement.raw_query();
         let Some(sink) = sink else {
-            while rows.next()?.is_some() {}
+            while rows.next()?.is_some() {
+                *returned_row_count += 1;
+            }
             return Ok(());
         };
         // The first step prepares the statement again if the schema has changed, so the columns
         // are read after it.
         let mut has_columns = false;
         while let Some(row) = rows.next()? {
+            *returned_row_count += 1;
             let mut emit_row = || {
                 self.check_page_reads()?;
                 if !std::mem::replace(&mut has_columns, true) {

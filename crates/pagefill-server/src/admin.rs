@@ -13,9 +13,10 @@ use axum::{Json, Router};
 use metrics_exporter_prometheus::PrometheusHandle;
 use pagefill_cluster::{Node, NodeStatus, Operation, TenantStatus};
 use pagefill_format::{Durability, TenantName};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::admin_settings::build_settings_route;
+use crate::admin_usage::deserialize_size_quota;
 use crate::{ApiError, Authenticator, Permission, get_bearer_token};
 
 const OPERATIONS: [(&str, Operation); 6] = [
@@ -61,6 +62,7 @@ pub fn build_admin_router(
         .route("/admin/v1/nodes", get(list_nodes))
         .route("/admin/v1/nodes/{node_id}/drain", post(drain_node))
         .merge(crate::admin_undo::build_router())
+        .merge(crate::admin_usage::build_router())
         .merge(crate::credentials::build_router())
         .route("/metrics", get(async move || metrics.render()))
         .route_layer(from_fn_with_state(authenticator, require_admin_token))
@@ -95,11 +97,14 @@ impl<S: Send + Sync> FromRequestParts<S> for TenantPath {
     }
 }
 
+/// A fleet's list is tens of megabytes of JSON, too much to encode on an async worker thread.
+pub(crate) async fn encode_large_json(value: impl Serialize + Send + 'static) -> Response {
+    let encoding = tokio::task::spawn_blocking(|| Json(value).into_response());
+    encoding.await.expect("encoding JSON does not panic")
+}
+
 async fn list_tenants(State(node): NodeState) -> Result<Response, ApiError> {
-    let tenants = node.list_tenants().await?;
-    // A fleet's list is tens of megabytes of JSON, too much to encode on an async worker thread.
-    let encoding = tokio::task::spawn_blocking(|| Json(tenants).into_response());
-    Ok(encoding.await.expect("encoding JSON does not panic"))
+    Ok(encode_large_json(node.list_tenants().await?).await)
 }
 
 async fn get_tenant(
@@ -140,16 +145,31 @@ async fn run_operation(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TenantUpdate {
-    durability: Durability,
+    durability: Option<Durability>,
+    /// `Some(None)` removes the quota.
+    #[serde(default, deserialize_with = "deserialize_size_quota")]
+    size_quota: Option<Option<u64>>,
 }
 
 async fn update_tenant(
-    node: NodeState,
-    tenant: TenantPath,
+    State(node): NodeState,
+    TenantPath(tenant): TenantPath,
     body: Bytes,
 ) -> JsonResult<TenantStatus> {
     let update: TenantUpdate = serde_json::from_slice(&body).map_err(ApiError::invalid_request)?;
-    run_operation(node, tenant, Operation::SetDurability(update.durability)).await
+    if update.durability.is_none() && update.size_quota.is_none() {
+        return Err(ApiError::invalid_request(
+            "the body must have `durability` or `size_quota`",
+        ));
+    }
+    if let Some(size_quota_bytes) = update.size_quota {
+        node.set_size_quota(&tenant, size_quota_bytes).await?;
+        tracing::info!(%tenant, size_quota_bytes, "set size quota");
+    }
+    match update.durability.map(Operation::SetDurability) {
+        Some(operation) => run_operation(State(node), TenantPath(tenant), operation).await,
+        None => Ok(Json(node.get_tenant_status(&tenant).await?)),
+    }
 }
 
 async fn accept_data_loss(

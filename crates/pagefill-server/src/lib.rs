@@ -3,6 +3,7 @@
 mod admin;
 mod admin_settings;
 mod admin_undo;
+mod admin_usage;
 mod auth;
 mod backend;
 mod credentials;

@@ -39,6 +39,7 @@ pub type WriteGuard = OwnedMutexGuard<()>;
 pub struct WriteAccess {
     pub(crate) generation: u64,
     lock: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) size_quota_bytes: Option<u64>,
 }
 
 impl WriteAccess {
@@ -46,6 +47,15 @@ impl WriteAccess {
         Self {
             generation: volume.get_generation(),
             lock: Arc::default(),
+            size_quota_bytes: None,
+        }
+    }
+
+    /// Returns the same right, except that it cannot grow the database past `size_quota_bytes`.
+    pub fn with_size_quota(&self, size_quota_bytes: Option<u64>) -> Self {
+        Self {
+            size_quota_bytes,
+            ..self.clone()
         }
     }
 

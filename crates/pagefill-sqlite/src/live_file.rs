@@ -128,6 +128,20 @@ impl LiveFile {
         }
     }
 
+    /// Fails if a write that ends at `end_offset` grows the database, and leaves it over its quota.
+    fn check_size_quota(&mut self, end_offset: u64) -> Result<(), FileError> {
+        let page_count = require_transaction(&mut self.transaction)?
+            .snapshot
+            .page_count;
+        let is_growing = end_offset > self.volume.page_size.to_byte_count(page_count);
+        match (self.write_access.as_ref()).and_then(|access| access.size_quota_bytes) {
+            Some(quota_bytes) if is_growing && end_offset > quota_bytes => {
+                Err(FileError::QuotaExceeded(quota_bytes))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if SQLite has gone on after a failed read.
     fn check_reads(&self) -> Result<(), FileError> {
         let error = self.last_error.as_ref().filter(|_| self.has_failed_read);
@@ -205,6 +219,7 @@ impl DatabaseFile for LiveFile {
     }
 
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
+        self.check_size_quota(offset + data.len() as u64)?;
         // The request's earlier commits are in memory until it ends, so they share the limit.
         let committed_bytes = self.volume.page_size.to_byte_count(self.change_page_count);
         let max_bytes = self.max_transaction_bytes.saturating_sub(committed_bytes);

@@ -35,6 +35,10 @@ pub enum FileError {
         "the transaction, or the request with all its transactions, changes more than max-transaction-size, {0} bytes"
     )]
     TransactionTooLarge(u64),
+    #[error(
+        "the transaction would grow the database past the tenant's size quota of {0} bytes; delete data or raise the quota"
+    )]
+    QuotaExceeded(u64),
     #[error("no space is left for temporary files")]
     TemporarySpaceFull,
     #[error("cannot use a temporary file: {0}")]
@@ -191,9 +195,9 @@ unsafe fn call_file(
         Ok(Err(error)) => {
             let code = match error {
                 FileError::StaleSnapshot | FileError::LockTimeout(_) => ffi::SQLITE_BUSY,
-                FileError::TransactionTooLarge(_) | FileError::TemporarySpaceFull => {
-                    ffi::SQLITE_FULL
-                }
+                FileError::TransactionTooLarge(_)
+                | FileError::QuotaExceeded(_)
+                | FileError::TemporarySpaceFull => ffi::SQLITE_FULL,
                 _ => error_code,
             };
             file.record_error(error);

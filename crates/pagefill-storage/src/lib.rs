@@ -25,9 +25,11 @@ mod restore_target;
 mod retention;
 mod rollback;
 mod settings;
+mod size;
 mod stack;
 mod task;
 mod undeletion;
+mod usage;
 mod verification;
 mod writeback;
 
@@ -52,8 +54,10 @@ pub use settings::{
     DEFAULT_RETENTION, raise_retention, read_cluster_settings, set_retention,
     update_cluster_settings,
 };
+pub use size::TenantSize;
 pub use stack::LayerStack;
 pub use task::{BlockingExecutor, Progress, block_on, install_blocking_executor, run_blocking};
 pub use undeletion::undelete_tenant;
+pub use usage::{UsageWriter, delete_expired_usage, read_usage};
 pub use verification::{verify_shipped_state, verify_tenant};
 pub use writeback::Writeback;

@@ -16,6 +16,7 @@ mod serve;
 mod settings;
 mod token;
 mod undo;
+mod usage;
 
 use std::process::ExitCode;
 
@@ -77,6 +78,10 @@ enum Command {
     Durability(durability::DurabilityArgs),
     /// Open a replicated tenant whose three disks are lost, from the bucket
     AcceptDataLoss(durability::AcceptDataLossArgs),
+    /// Show or set the size past which a tenant's database cannot grow
+    Quota(usage::QuotaArgs),
+    /// Rank the tenants by CPU time, requests, latency, rows or size
+    Usage(usage::UsageArgs),
     /// Move every tenant off a server
     Drain(operate::DrainArgs),
     /// Show or change the cluster's retention
@@ -114,6 +119,8 @@ impl Command {
             Self::Delete(args) => args.run().await,
             Self::Durability(args) => args.run().await,
             Self::AcceptDataLoss(args) => args.run().await,
+            Self::Quota(args) => args.run().await,
+            Self::Usage(args) => args.run().await,
             Self::Drain(args) => args.run().await,
             Self::Settings(args) => args.run().await,
             Self::Keygen(args) => args.run(),

@@ -2,6 +2,7 @@ mod alter_column;
 mod dump;
 mod intent;
 mod protocol;
+mod row_counts;
 mod sandbox;
 mod speculation;
 mod transaction;

@@ -12,4 +12,5 @@ mod settings;
 mod support;
 mod tail;
 mod undo;
+mod usage;
 mod verification;

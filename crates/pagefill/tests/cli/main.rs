@@ -12,4 +12,5 @@ mod operate;
 mod retention;
 mod security;
 mod undo;
+mod usage;
 mod writers;

@@ -1,0 +1,42 @@
+//! What usage reports and quotas do when a server falls silent. Time is virtual.
+
+mod support;
+
+use std::time::Duration;
+
+use pagefill_cluster::{ErrorKind, UsageOrder, UsageQuery};
+use support::{execute_sql, start_cluster};
+use tokio::time::sleep;
+
+#[tokio::test(start_paused = true)]
+async fn counts_older_than_a_minute_outlive_their_server() {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 3).await;
+    let tenant = "app".parse().unwrap();
+    nodes[0].create_tenant(&tenant).await.unwrap();
+    for sql in ["CREATE TABLE item (x)", "INSERT INTO item VALUES (1), (2)"] {
+        execute_sql(&nodes[0], &tenant, sql).await.unwrap();
+    }
+    sleep(Duration::from_secs(61)).await;
+    let status = nodes[0].get_tenant_status(&tenant).await.unwrap();
+    let owner = status.owner.unwrap();
+    let survivor = &nodes[(owner.parse::<usize>().unwrap() + 1) % 3];
+    network.silent_ids.lock().insert(owner.clone());
+
+    // The silent owner could still commit, so the quota is not reported as enforced.
+    let error = survivor.set_size_quota(&tenant, Some(1)).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+    let response = execute_sql(survivor, &tenant, "CREATE TABLE other (x)").await;
+    assert!(response.unwrap().contains("size quota of 1 bytes"));
+
+    let query = UsageQuery {
+        tenant: None,
+        range_ms: 0..u64::MAX,
+        order: UsageOrder::Cpu,
+        limit: 1,
+    };
+    let report = survivor.query_usage(query).await.unwrap();
+    assert_eq!(report.unreported_servers, [owner]);
+    let usage = &report.tenants[0];
+    assert_eq!((usage.request_count, usage.written_row_count), (3, 2));
+}

@@ -1,0 +1,143 @@
+//! The commands that set a tenant's size quota, and report what tenants use.
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+use pagefill_cluster::{TenantStatus, TenantUsage, UsageOrder, UsageReport};
+use pagefill_format::TenantName;
+use pagefill_storage::TenantSize;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::admin_client::AdminOptions;
+use crate::output::{create_table, format_bytes, print_result};
+
+#[derive(Args)]
+pub struct QuotaArgs {
+    tenant: TenantName,
+
+    /// New quota, such as 500MB or 1.5GiB, or `none`
+    size: Option<String>,
+
+    #[command(flatten)]
+    admin: AdminOptions,
+}
+
+impl QuotaArgs {
+    pub async fn run(self) -> Result<()> {
+        let (tenant, admin) = (&self.tenant, &self.admin);
+        let path = ["tenants", tenant.as_str()];
+        let status: TenantStatus = match self.size {
+            Some(size) => {
+                let body = json!({"size_quota": size});
+                admin.send_json(Method::PATCH, &path, body).await?
+            }
+            None => admin.get_json(&path).await?,
+        };
+        let database_bytes = u64::from(status.page_count) * u64::from(status.page_size);
+        let mut message = format!("{tenant} uses {}", format_bytes(database_bytes));
+        match status.size_quota_bytes {
+            Some(quota_bytes) => {
+                message += &format!(" of its quota of {}.", format_bytes(quota_bytes));
+                if database_bytes > quota_bytes {
+                    message += " It cannot grow until it is below the quota.";
+                }
+            }
+            None => message += " and has no quota.",
+        }
+        print_result(admin.json, json!(status), message)
+    }
+}
+
+#[derive(Args)]
+pub struct UsageArgs {
+    /// Show only this tenant
+    tenant: Option<TenantName>,
+
+    /// Column to sort by, highest first
+    #[arg(long, value_enum, default_value_t)]
+    sort: UsageOrder,
+
+    /// Start, rounded down to the hour, such as "7d ago" or 2027-01-01T00:00Z [default: 1h ago]
+    #[arg(long, value_name = "TIME")]
+    since: Option<String>,
+
+    /// End, rounded up to the hour [default: now]
+    #[arg(long, value_name = "TIME")]
+    until: Option<String>,
+
+    /// Number of tenants to show [default: 20, or all with --json]
+    #[arg(long, value_name = "COUNT")]
+    limit: Option<usize>,
+
+    #[command(flatten)]
+    admin: AdminOptions,
+}
+
+const DEFAULT_TABLE_ROW_COUNT: usize = 20;
+
+fn format_row(usage: &TenantUsage) -> [String; 12] {
+    let format_size = |get_bytes: fn(TenantSize) -> Option<u64>| {
+        (usage.size.and_then(get_bytes)).map_or("-".to_owned(), format_bytes)
+    };
+    [
+        usage.name.to_string(),
+        usage.request_count.to_string(),
+        usage.failed_request_count.to_string(),
+        format!("{:.3}", usage.cpu_ms / 1000.0),
+        usage.read_row_count.to_string(),
+        usage.written_row_count.to_string(),
+        format!("{:.1}", usage.p50_latency_ms),
+        format!("{:.1}", usage.p99_latency_ms),
+        format_size(|size| Some(size.database_bytes)),
+        format_size(|size| size.size_quota_bytes),
+        format_size(|size| Some(size.stored_bytes)),
+        format_size(|size| Some(size.history_bytes)),
+    ]
+}
+
+impl UsageArgs {
+    pub async fn run(self) -> Result<()> {
+        let sort = self.sort.to_possible_value().expect("no order is hidden");
+        let limit = (self.limit).or((!self.admin.json).then_some(DEFAULT_TABLE_ROW_COUNT));
+        let query = [
+            ("tenant", self.tenant.map(|tenant| tenant.to_string())),
+            ("sort", Some(sort.get_name().to_owned())),
+            ("since", self.since),
+            ("until", self.until),
+            ("limit", limit.map(|limit| limit.to_string())),
+        ];
+        let query = query
+            .into_iter()
+            .filter_map(|(name, value)| Some((name, value?)));
+        let report: UsageReport =
+            (self.admin.query_json(&["usage"], &Vec::from_iter(query))).await?;
+        let mut table = create_table([
+            "TENANT",
+            "REQUESTS",
+            "FAILED",
+            "CPU_S",
+            "ROWS_READ",
+            "ROWS_WRITTEN",
+            "P50_MS",
+            "P99_MS",
+            "SIZE",
+            "QUOTA",
+            "STORED",
+            "HISTORY",
+        ]);
+        table.add_rows(report.tenants.iter().map(format_row));
+        let mut text = format!(
+            "{}\n{} of {} tenants, from {} to {}.",
+            table.trim_fmt(),
+            report.tenants.len(),
+            report.tenant_count,
+            report.since,
+            report.until
+        );
+        if !report.unreported_servers.is_empty() {
+            let node_ids = report.unreported_servers.join(", ");
+            text += &format!(" The latest counts of these servers are missing: {node_ids}.");
+        }
+        print_result(self.admin.json, json!(report), text)
+    }
+}
