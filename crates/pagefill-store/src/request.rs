@@ -290,6 +290,9 @@ impl Request {
                     }
                 }
                 None if now >= deadline => return Err(self.report_timeout(last_cause)),
+                None if attempts.is_empty() && !self.client.admit_retry() => {
+                    next_attempt_at = now + INITIAL_BACKOFF.mul_f64(1.0 + 4.0 * fastrand::f64());
+                }
                 None if attempts.is_empty() => {
                     self.increment_counter("pagefill_store_retries_total", 1);
                     attempts.push(start_attempt(false));
@@ -302,7 +305,7 @@ impl Request {
                         next_attempt_at = progressed_at + hedge_interval;
                         continue;
                     }
-                    self.client.record_failure(now, "no reply".to_owned());
+                    self.client.record_failure("no reply".to_owned());
                     if attempts.len() > 1 && now - progressed_at >= OVERLOAD_LATENCY {
                         hedging.lock().record_overload();
                     }
@@ -346,7 +349,7 @@ impl Request {
     fn record_failure(&self, failure: &Failure, permit: &Permit) {
         let cause = failure.to_string();
         tracing::debug!(key = self.key, cause, "object store request failed");
-        self.client.record_failure(Instant::now(), cause);
+        self.client.record_failure(cause);
         if let Failure::Throttled(_) = failure {
             self.increment_counter("pagefill_store_throttled_total", 1);
             self.client.hedging.lock().record_overload();

@@ -61,7 +61,8 @@ impl Store {
             let mode = select_put_mode(expected.as_ref());
             let bytes = Bytes::from(format!("{header} {index}"));
             let operation = Operation::ConditionalPut;
-            Request::new(&self.client, operation, key, 0, Priority::Commit)?
+            // A background write has no hedge that could recreate the key after its deletion.
+            Request::new(&self.client, operation, key, 0, Priority::Bulk)?
                 .execute(move |attempt| {
                     let (bytes, mode) = (bytes.clone(), mode.clone());
                     async move { attempt.write_object(bytes, mode).await }

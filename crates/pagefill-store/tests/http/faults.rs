@@ -130,9 +130,9 @@ async fn persistent_throttling_fails_with_its_cause_and_without_a_retry_storm() 
             "{message}"
         );
     }
-    // One tenant has 256 requests in flight, and each is retried about 37 times in 10 s.
+    // 400 requests, 128 hedges, and a retry budget of 64 + 50 a second.
     let request_count = stand_in.get_stats().fault_count;
-    assert!(request_count < 12_000, "{request_count} requests");
+    assert!(request_count < 1500, "{request_count} requests");
     stand_in.clear_faults();
     assert_eq!(store.get(KEY, Urgent).await, Ok(None));
 }
