@@ -1,5 +1,7 @@
 # Duplicate requests and retries
 
+[hedged-requests.md](hedged-requests.md) has since replaced these budgets and triggers.
+
 ## Problem
 
 A failover has 200 ms for two or three serial round trips, and each is as slow as one draw from the store's latency. Sending a request twice takes the faster of two draws. It also doubles the bill, and adds load exactly when the store is slow.

@@ -1,5 +1,7 @@
 # Scheduling the fill against misses
 
+[store-client.md](store-client.md) tells which of these parts survived an ablation.
+
 ## Problem
 
 Bytes in flight queue in the network, where a local priority queue cannot reorder them. With the scheduler off and eight 64 MB reads outstanding on a 1 Gbit/s link of the stand-in store, miss p99 went from 78 ms to **7,320 ms**. With 64 such reads (model), 152 misses hit their 10 s timeout.
