@@ -20,7 +20,7 @@ impl Store {
     /// Fails, naming the operation, unless the store has atomic conditional writes, reads and
     /// listings that see the latest write, ranged reads, `NoSuchKey` replies and deletion.
     ///
-    /// It takes five round trips, on random keys under `probes/` that it deletes afterwards.
+    /// It takes six round trips, on random keys under `probes/` that it deletes afterwards.
     pub async fn check_conditional_writes(&self) -> Result<(), StoreError> {
         let prefix = format!("probes/{:032x}", fastrand::u128(..));
         let keys = [0, 1].map(|index| format!("{prefix}/{index}"));
@@ -37,14 +37,12 @@ impl Store {
     }
 
     async fn check_operations(&self, prefix: &str, keys: &[String; 2]) -> Result<(), StoreError> {
+        // This write has the shorter timeout, so an unreachable store is reported sooner.
+        self.put(&keys[1], Bytes::new(), Priority::Commit).await?;
+        let version = self.race_writes(&keys[0], None).await?;
         // No check is cancelled by the failure of another, or its writes could follow the deletion.
-        let (version, second_write) = futures::join!(
-            self.race_writes(&keys[0], None),
-            self.put(&keys[1], Bytes::new(), Priority::Commit)
-        );
-        second_write?;
         let (replacement, reads) = futures::join!(
-            self.race_writes(&keys[0], Some(version?)),
+            self.race_writes(&keys[0], Some(version)),
             self.check_reads(prefix, keys)
         );
         replacement.and(reads)
