@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -23,6 +23,9 @@ use crate::{
 const CUTOFF_RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const CUTOFF_DURATION: Duration = Duration::from_secs(45);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The store serves this many requests a second in a burst of opens, and throttles the others.
+const BURST_REQUESTS_PER_SECOND: u64 = 1000;
+const MAX_STORE_REQUESTS_PER_OPEN: u64 = 150;
 /// The pages of this many large writes are twice `MAX_OUTAGE_HEAP_BYTES`.
 const OUTAGE_WRITE_COUNT: usize = 60;
 const MAX_OUTAGE_HEAP_BYTES: usize = 128 << 20;
@@ -134,5 +137,63 @@ impl Cluster {
             );
         }
         result.ok().with_context(|| format!("no progress: {OUTAGE_WRITE_COUNT} writes took over {OUTAGE_TIMEOUT:?}; {description}"))
+    }
+
+    /// Sends one request to each of `tenants` at once. All must succeed, in time and store requests
+    /// proportional to their number.
+    async fn open_tenants(&self, tenants: &[Arc<Tenant>]) -> Result<()> {
+        let (servers, started_at) = (self.list_servers(), get_time());
+        let first_request_count = self.bucket.get_request_count();
+        let max_request_count = MAX_STORE_REQUESTS_PER_OPEN * tenants.len() as u64;
+        let open_timeout = Duration::from_secs(10 + max_request_count / BURST_REQUESTS_PER_SECOND);
+        let opens = tenants.iter().map(async |tenant| {
+            retry_transaction(&choose(&servers), tenant, draw_chance(0.2), Style::Batch).await
+        });
+        let tenant_count = tenants.len();
+        timeout(open_timeout, join_all(opens))
+            .await
+            .ok()
+            .with_context(|| {
+                format!("no progress: {tenant_count} tenants did not open in {open_timeout:?}")
+            })?;
+        let request_count = self.bucket.get_request_count() - first_request_count;
+        record_maximum(
+            "store requests per open",
+            request_count / tenant_count as u64,
+        );
+        record_maximum(
+            "open burst ms",
+            (get_time() - started_at).as_millis() as u64,
+        );
+        ensure!(
+            request_count <= max_request_count,
+            "retry storm: {tenant_count} tenants took {request_count} store requests to open, more than {max_request_count}"
+        );
+        Ok(())
+    }
+
+    /// Opens many small tenants at once on a store with a rate limit, then again on empty disks.
+    pub async fn run_open_burst(self: &Arc<Self>) -> Result<()> {
+        let mut tenants = Vec::new();
+        for index in 0..choose(&[300, 600, 1000]) {
+            tenants.push(
+                self.import_rows(format!("burst-{index}").parse()?, 2, false)
+                    .await?,
+            );
+        }
+        self.bucket
+            .limit_request_rate(Some(BURST_REQUESTS_PER_SECOND));
+        self.open_tenants(&tenants).await?;
+        for server in self.list_servers() {
+            server.process.kill();
+        }
+        self.start_servers().await;
+        self.open_tenants(&tenants).await?;
+        self.bucket.limit_request_rate(None);
+        // The audit of a tenant takes seconds, so it gets a sample.
+        self.tenants.lock().extend(tenants.drain(..3));
+        self.unaudited_tenant_count
+            .store(tenants.len(), std::sync::atomic::Ordering::Relaxed);
+        Ok(())
     }
 }

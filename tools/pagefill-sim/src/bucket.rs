@@ -138,6 +138,13 @@ impl Bucket {
             .collect()
     }
 
+    pub fn limit_request_rate(&self, requests_per_second: Option<u64>) {
+        *self.rate_limit.lock() = requests_per_second.map(|rate| RateLimit {
+            request_interval: Duration::from_nanos(1_000_000_000 / rate),
+            paid_until: get_time(),
+        });
+    }
+
     /// Counts a request, and returns false if it exceeds the rate limit by a second's worth.
     fn admit_request(&self) -> bool {
         *self.request_count.lock() += 1;

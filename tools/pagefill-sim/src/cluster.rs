@@ -107,7 +107,8 @@ impl Cluster {
         options.fill_mb_per_s = choose(&[None, Some(0.05)]);
         options.page_memory = ByteSize::mib(choose(&[1, 1024, 1024]));
         options.wal_size = ByteSize::kib(choose(&[32, 256]));
-        let is_replicated = profile == Profile::PowerFailures || draw_chance(0.4);
+        let is_replicated =
+            profile == Profile::PowerFailures || profile != Profile::OpenBurst && draw_chance(0.4);
         let (mut host_count, mut rack_count) = (choose(&[2, 3, 3, 3, 4]), fastrand::usize(1..=3));
         options.disable = vec![Mechanism::Duplicates, Mechanism::RunAhead];
         if is_replicated {
@@ -123,6 +124,7 @@ impl Cluster {
             Profile::SkewedClocks => options.retention = Some(Duration::from_secs(3600)),
             Profile::DiskOutage => options.page_memory = ByteSize::mib(32),
             Profile::StoreCutoff => host_count = host_count.max(3),
+            Profile::OpenBurst => options.retention = None,
             _ => {}
         }
         let max_latency = Duration::from_millis(choose(&[3, 15, 50]));

@@ -35,11 +35,13 @@ pub enum Profile {
     DiskOutage,
     /// One server has no access to the store, and the tenant must stay available
     StoreCutoff,
+    /// Hundreds of tenants open at once
+    OpenBurst,
 }
 
 /// Each profile's share of 1,000 seeds.
-const WEIGHTS: [(Profile, usize); 11] = [
-    (Profile::Mixed, 518),
+const WEIGHTS: [(Profile, usize); 12] = [
+    (Profile::Mixed, 517),
     (Profile::PowerFailures, 80),
     (Profile::MissingPages, 60),
     (Profile::Cursors, 20),
@@ -50,6 +52,7 @@ const WEIGHTS: [(Profile, usize); 11] = [
     (Profile::FailingDisks, 50),
     (Profile::DiskOutage, 2),
     (Profile::StoreCutoff, 30),
+    (Profile::OpenBurst, 1),
 ];
 
 /// What runs beside a round's clients and faults.
@@ -95,7 +98,7 @@ impl Profile {
         side_operations.extend([Restore, IntegrityCheck]);
         let kill = Fault::Restart(choose(&[Stop::Kill, Stop::PowerLoss]));
         let mut faults = match self {
-            Self::Mixed | Self::DiskOutage | Self::StoreCutoff => {
+            Self::Mixed | Self::DiskOutage | Self::StoreCutoff | Self::OpenBurst => {
                 if draw_chance(0.2) {
                     side_operations.extend([Fork, Fork, Replacement, Replacement, ForkAndDeletion]);
                 }

@@ -145,6 +145,7 @@ async fn run_scenario(directory: PathBuf, profile: Profile) -> Result<()> {
     match profile {
         Profile::StoreCutoff => cluster.run_store_cutoff().await?,
         Profile::DiskOutage => cluster.run_disk_outage().await?,
+        Profile::OpenBurst => cluster.run_open_burst().await?,
         _ => {
             let mut mix = profile.draw_mix();
             if cluster.is_replicated && draw_chance(0.4) {
@@ -154,7 +155,7 @@ async fn run_scenario(directory: PathBuf, profile: Profile) -> Result<()> {
         }
     }
     record_event("audit", format_args!("faults have ended"));
-    let checks_resources = draw_chance(RESOURCE_CHECK_PROBABILITY);
+    let checks_resources = profile == Profile::OpenBurst || draw_chance(RESOURCE_CHECK_PROBABILITY);
     audit_cluster(&cluster, checks_resources).await
 }
 
