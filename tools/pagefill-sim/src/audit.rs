@@ -123,11 +123,10 @@ pub async fn audit_cluster(cluster: &Cluster, checks_resources: bool) -> Result<
             verify_tenant(&cluster.connect_reliable_store(), &tenant.name, &|_, _| {})
                 .await
                 .context("verify failed")?;
-            check_history(
-                &tenant.history.lock(),
-                &tenant.initial_contents,
-                &read_database(&path)?,
-            )
+            let contents = cluster
+                .add_undone_writes(tenant, read_database(&path)?)
+                .await?;
+            check_history(&tenant.history.lock(), &tenant.initial_contents, &contents)
         };
         audit
             .await

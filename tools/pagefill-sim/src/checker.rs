@@ -5,7 +5,7 @@
 //! be given a state that explains its result and is no earlier than that of any operation that
 //! returned before it began. Taking the earliest such state for each is optimal, so no search is needed.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -27,6 +27,8 @@ pub struct Write {
     pub id: WriteId,
     pub keys: RangeInclusive<i64>,
     pub is_deletion: bool,
+    /// The state that a restore in place brings back.
+    pub restored: Option<Arc<Contents>>,
 }
 
 /// What a transaction read. A write reads before it changes anything.
@@ -63,13 +65,16 @@ struct States<'a> {
 
 impl States<'_> {
     fn read_rows(&self, index: usize, keys: RangeInclusive<i64>) -> Rows {
-        let mut rows: Rows = self
-            .initial
-            .rows
-            .range(keys.clone())
-            .map(|(key, id)| (*key, *id))
-            .collect();
+        let select_rows = |contents: &Contents| -> Rows {
+            (contents.rows.range(keys.clone()))
+                .map(|(key, id)| (*key, *id))
+                .collect()
+        };
+        let mut rows = select_rows(self.initial);
         for write in &self.writes[..index] {
+            if let Some(contents) = &write.restored {
+                rows = select_rows(contents);
+            }
             for key in *write.keys.start().max(keys.start())..=*write.keys.end().min(keys.end()) {
                 match write.is_deletion {
                     true => rows.remove(&key),
@@ -81,10 +86,11 @@ impl States<'_> {
     }
 
     fn explains(&self, index: usize, observation: &Observation) -> bool {
-        let latest_write_id = self.writes[..index].last().map(|write| write.id);
-        let latest_write_id = latest_write_id
-            .or(self.initial.write_ids.last().copied())
-            .unwrap_or(0);
+        let get_last_id = |contents: &Contents| contents.write_ids.last().copied().unwrap_or(0);
+        let latest_write_id = match self.writes[..index].last() {
+            Some(write) => write.restored.as_deref().map_or(write.id, get_last_id),
+            None => get_last_id(self.initial),
+        };
         observation
             .latest_write_id
             .is_none_or(|id| id == latest_write_id)
@@ -190,6 +196,7 @@ mod tests {
                 id,
                 keys: 1..=1,
                 is_deletion: false,
+                restored: None,
             }),
             outcome: Outcome::Succeeded(observation),
         }

@@ -121,7 +121,9 @@ impl Cluster {
         options.disable.retain(|_| draw_chance(0.1));
         match profile {
             Profile::MissingPages => options.fill_mb_per_s = Some(0.03),
-            Profile::SkewedClocks => options.retention = Some(Duration::from_secs(3600)),
+            Profile::SkewedClocks | Profile::Undo => {
+                options.retention = Some(Duration::from_secs(3600))
+            }
             Profile::DiskOutage => options.page_memory = ByteSize::mib(32),
             Profile::StoreCutoff => host_count = host_count.max(3),
             Profile::OpenBurst => options.retention = None,

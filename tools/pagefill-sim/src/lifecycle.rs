@@ -240,7 +240,7 @@ impl Cluster {
         Ok(())
     }
 
-    async fn delete_tenant(&self, name: &TenantName) -> Result<()> {
+    pub async fn delete_tenant(&self, name: &TenantName) -> Result<()> {
         let mut may_be_deleted = false;
         loop {
             sleep(RETRY_DELAY).await;

@@ -24,6 +24,7 @@ mod schedule;
 mod system_calls;
 mod trace;
 mod transaction;
+mod undo;
 mod workload;
 
 use std::{

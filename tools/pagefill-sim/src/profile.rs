@@ -23,6 +23,8 @@ pub enum Profile {
     Cursors,
     /// Tenants are deleted and created again while their requests are being retried
     Recreation,
+    /// Restores in place and undeletions, under traffic and faults
+    Undo,
     /// Forks of deleted sources, while a proxy answers 404
     StrayNotFound,
     /// Restores by timestamp, while wall clocks are wrong
@@ -40,8 +42,9 @@ pub enum Profile {
 }
 
 /// Each profile's share of 1,000 seeds.
-const WEIGHTS: [(Profile, usize); 12] = [
-    (Profile::Mixed, 517),
+const WEIGHTS: [(Profile, usize); 13] = [
+    (Profile::Mixed, 457),
+    (Profile::Undo, 60),
     (Profile::PowerFailures, 80),
     (Profile::MissingPages, 60),
     (Profile::Cursors, 20),
@@ -69,6 +72,9 @@ pub enum SideOperation {
     ReplacementDuringRetry,
     /// Forks the tenant, and then deletes it.
     ForkAndDeletion,
+    RestoreInPlace,
+    /// Deletes the tenant, and brings it back.
+    Undeletion,
 }
 
 /// What the rounds of a schedule draw from.
@@ -118,6 +124,11 @@ impl Profile {
                 side_operations = vec![Replacement, ReplacementDuringRetry, Nothing];
                 let store_fault = choose(&[StoreFault::Down, StoreFault::LostReply]);
                 vec![Fault::Pause, Fault::Pause, kill, Fault::Store(store_fault)]
+            }
+            Self::Undo => {
+                side_operations = vec![RestoreInPlace, RestoreInPlace, Nothing];
+                side_operations.push(choose(&[Undeletion, Fork]));
+                draw_fault_kinds()
             }
             Self::StrayNotFound => {
                 side_operations = vec![ForkAndDeletion, ForkAndDeletion, Restore, Fork];

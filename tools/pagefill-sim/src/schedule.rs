@@ -1,6 +1,10 @@
 //! One schedule: rounds of traffic and faults, all drawn from a seed, and then the audit.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, future::BoxFuture};
@@ -94,6 +98,8 @@ fn start_round(tasks: &mut JoinSet<()>, cluster: &Arc<Cluster>, mix: &Mix) {
         .boxed(),
         SideOperation::Restore => cluster.run_restore(tenant).boxed(),
         SideOperation::TimestampRestore => cluster.run_timestamp_restore(tenant).boxed(),
+        SideOperation::RestoreInPlace => cluster.run_restore_in_place(tenant).boxed(),
+        SideOperation::Undeletion => cluster.run_undeletion(tenant).boxed(),
         SideOperation::Fork => cluster.run_fork(tenant).boxed(),
         SideOperation::Replacement => cluster.run_replacement(tenant).boxed(),
         SideOperation::ReplacementDuringRetry => {
@@ -118,6 +124,9 @@ async fn run_rounds(cluster: &Arc<Cluster>, mix: Mix) -> Result<()> {
     let is_harmless = |fault: &Fault| matches!(fault, Fault::Maintenance | Fault::LevelChange);
     if mix.faults.iter().all(is_harmless) && cluster.deleted_tenants.lock().is_empty() {
         for tenant in cluster.tenants.lock().iter() {
+            if tenant.may_be_absent.load(Relaxed) || !tenant.restore_ids.lock().is_empty() {
+                continue;
+            }
             let history = tenant.history.lock();
             let failure = history
                 .iter()

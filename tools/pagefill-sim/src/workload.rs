@@ -1,16 +1,17 @@
 //! The requests that clients send to a tenant, and their history.
 
 use std::{
+    collections::BTreeMap,
     ops::RangeInclusive,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
-use pagefill_format::TenantName;
+use pagefill_format::{TenantName, Txid};
 use pagefill_hrana::{Stmt, StreamRequest, Value};
 use parking_lot::Mutex;
 use tokio::{
@@ -59,7 +60,11 @@ pub struct Tenant {
     /// The counter value from which a deletion may take effect.
     pub deletion_start: OnceLock<u64>,
     /// Restores and forks hold it for reading, and a deletion waits for them.
-    backup_lock: RwLock<()>,
+    pub backup_lock: RwLock<()>,
+    /// Set once it has been deleted in order to be undeleted.
+    pub may_be_absent: AtomicBool,
+    /// The id of the restore in place to each txid.
+    pub restore_ids: Mutex<BTreeMap<Txid, WriteId>>,
 }
 
 impl Tenant {
@@ -72,6 +77,8 @@ impl Tenant {
             history: Mutex::default(),
             deletion_start: OnceLock::new(),
             backup_lock: RwLock::default(),
+            may_be_absent: false.into(),
+            restore_ids: Mutex::default(),
         })
     }
 
@@ -110,7 +117,8 @@ impl Tenant {
         tracing::info!(?failure, "request failed");
         let code = failure.get_code();
         let is_expected = (TRANSIENT_ERROR_PREFIXES.iter()).any(|prefix| code.starts_with(prefix))
-            || code == "TENANT_NOT_FOUND" && self.is_deleted()
+            || code == "TENANT_NOT_FOUND"
+                && (self.is_deleted() || self.may_be_absent.load(Relaxed))
             || code == "SQLITE_FULL" && uses_temporary_file && has_recorded("disk write failed");
         assert!(is_expected, "unexpected error: {failure:?}");
     }
@@ -197,6 +205,7 @@ impl Tenant {
                 id: start as WriteId,
                 keys,
                 is_deletion,
+                restored: None,
             }
         });
         let transaction = Transaction {
