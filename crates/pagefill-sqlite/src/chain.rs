@@ -36,7 +36,9 @@ impl ChainTracker {
         if let Some(mut position) = self.next_pages.remove(&page_number) {
             position.offset += page.len() as u64 - 4;
             let next_page = read_u32(page, 0).filter(|_| position.offset < position.length);
-            self.current = next_page.map(|_| position);
+            // A deletion never reads the last page.
+            self.current =
+                Some(position).filter(|_| position.offset + (page.len() as u64) < position.length);
             self.next_pages
                 .extend(next_page.map(|page| (page, position)));
         } else if let Some(page) = BtreePage::parse(page_number, page, page.len()) {
@@ -51,9 +53,11 @@ impl ChainTracker {
     }
 
     /// Returns how to fetch a missing page with the rest of its chain, if it is in one.
-    pub fn plan_fetch(&self, page_number: PageNumber, usable_size: usize) -> FetchOptions {
+    pub fn plan_fetch(&mut self, page_number: PageNumber, usable_size: usize) -> FetchOptions {
+        // The placeholder of a missing page ends its chain.
+        let current = self.current.take();
         let Some(&ChainPosition { length, offset }) =
-            self.next_pages.get(&page_number).or(self.current.as_ref())
+            self.next_pages.get(&page_number).or(current.as_ref())
         else {
             return FetchOptions::default();
         };

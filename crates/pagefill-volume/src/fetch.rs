@@ -125,7 +125,8 @@ impl Volume {
         extra_bytes: u64,
         priority: Priority,
     ) -> PendingRead {
-        let key = (layer.get_id(), range.start, range.end);
+        let end = (range.end + extra_bytes).min(layer.get_frame_range().end);
+        let key = (layer.get_id(), range.start, end.max(range.end));
         if let Some(read) = self.pending_reads.find(key.0, &range) {
             return read;
         }
