@@ -53,6 +53,11 @@ const SHUTDOWN_DELAY: Duration = Duration::from_millis(200);
 pub enum StartError {
     #[error("cannot use --data-dir {path}: {cause}")]
     DataDirectory { path: PathBuf, cause: String },
+    #[error("cannot use --wal-dir {path}: {cause}")]
+    WalDirectory {
+        path: PathBuf,
+        cause: std::io::Error,
+    },
     #[error("cannot serve peers on --peer-listen {address}: {cause}")]
     PeerListener {
         address: std::net::SocketAddr,
@@ -180,6 +185,11 @@ impl Node {
             path: options.data_dir.clone(),
             cause: error.to_string(),
         })?;
+        if let Some(path) = options.wal_dir.take() {
+            let result = std::fs::create_dir_all(&path).and_then(|()| path.canonicalize());
+            options.wal_dir =
+                Some(result.map_err(|cause| StartError::WalDirectory { path, cause })?);
+        }
         let identity = NodeIdentity {
             id: options.node_id.clone(),
             incarnation: fastrand::u64(..),
