@@ -69,6 +69,8 @@ impl PreparedRestore {
                 .filter(|layer| layer.origin.is_some() || layer.id.epoch <= epoch)
                 .map(|layer| layer.id);
             Reachability::new(manifest).check_layers(bucket, reused_ids)?;
+            // An earlier owner must not replace what the seal is about to commit.
+            manifest.writer_epoch = epoch;
             manifest.pending_restore = Some(pending.clone());
             // Servers that have the tenant open do not read the boot pack again.
             for layer in &stack.layers {

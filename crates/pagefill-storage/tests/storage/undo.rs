@@ -86,6 +86,21 @@ async fn restore_takes_effect_exactly_if_its_seal_is_in_the_log() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn earlier_owner_cannot_replace_a_staged_restore() {
+    let mut earlier = Owner::create(DAY).await;
+    earlier.commit_small_writes(4).await;
+    let mut owner = earlier.start_successor().await;
+    let seal = owner.stage_restore(at_txid(2)).await.unwrap();
+    let result = earlier.stage_restore(at_txid(3)).await;
+    assert!(
+        matches!(result, Err(StorageError::Superseded(_))),
+        "{result:?}"
+    );
+    assert!(owner.log.seal(owner.position.epoch, seal, 1).await.unwrap());
+    owner.start_successor().await.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn deleted_tenant_returns_with_its_history_until_retention_ends() {
     let mut first = Owner::create(DAY).await;
     let store = first.store.clone();
