@@ -103,7 +103,8 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
         add("short-LEVEL-peer-read", &[1], &|bounds| {
             (bounds.sealers, bounds.has_large_writes) = (Vec::new(), true);
         });
-        add("short-LEVEL-failover", &[0], &|_| {});
+        add("LEVEL-failover-owner-read", &[0], &|_| {});
+        add("short-LEVEL-failover", &[], &|_| {});
         add("LEVEL-two-writes", &[1], &|bounds| {
             (bounds.sealers, bounds.limits.writes) = (Vec::new(), 2);
         });

@@ -23,5 +23,5 @@ pub use planted::PlantedBug;
 pub use properties::Violation;
 pub use search::search_states;
 pub use step::Step;
-pub use walk::{Counterexample, run_walk, run_walks};
+pub use walk::{Counterexample, run_walks};
 pub use world::World;

@@ -15,6 +15,7 @@ use crate::{
 };
 
 const STEP_COUNT: usize = 400;
+const WALKS_PER_ROUND: u64 = 256;
 /// The extremes differ by just under the 10% that leases tolerate.
 const CLOCK_RATES: [u32; 3] = [955, 1000, 1050];
 
@@ -285,31 +286,57 @@ impl Scheduler {
     }
 }
 
-/// Takes random steps from a random first state, and then checks liveness.
-pub fn run_walk(seed: u64, planted_bug: Option<PlantedBug>) -> Result<(), Counterexample> {
+/// Random steps from a random first state, and then a check of liveness.
+struct Walk {
+    first_state: World,
+    bounds: Bounds,
+    steps: Vec<Step>,
+    /// Who takes over at the end, and with which group.
+    successor: (usize, Plan),
+}
+
+impl Walk {
+    /// A planted bug must show as a violation of safety, so a walk with one ends at its last step.
+    fn check_end(&self, world: &mut World) -> Result<(), Violation> {
+        match world.planted_bug {
+            Some(_) => Ok(()),
+            None => world.check_liveness(self.successor.0, self.successor.1),
+        }
+    }
+
+    fn take_steps(&mut self, mut scheduler: Scheduler) -> Result<(), Violation> {
+        let (mut world, mut allowed_steps) = (self.first_state.clone(), Vec::new());
+        while self.steps.len() < STEP_COUNT && !world.has_forfeited_writes {
+            allowed_steps.clear();
+            world.list_steps(&self.bounds, &mut allowed_steps);
+            let step = scheduler.draw_step(&world, &mut allowed_steps);
+            self.steps.push(step);
+            world.take_step(step)?;
+        }
+        self.check_end(&mut world)
+    }
+}
+
+/// Returns the walk of `seed` if it fails, or the violation that precedes its first state.
+fn find_failure(seed: u64, planted_bug: Option<PlantedBug>) -> Option<Result<Walk, Violation>> {
     let mut rng = Rng::with_seed(seed);
-    let (first_state, bounds) = draw_bounds(&mut rng).create_world(planted_bug)?;
-    let (host_index, plan) = (
+    let (first_state, bounds) = match draw_bounds(&mut rng).create_world(planted_bug) {
+        Ok(start) => start,
+        Err(violation) => return Some(Err(violation)),
+    };
+    let successor = (
         rng.usize(..first_state.servers.len()),
         choose(&mut rng, &[PAIR, BUCKET, REPLICATED]),
     );
-    // A planted bug must show as a violation of safety.
-    let epilogue = |world: &mut World| match world.check_liveness(host_index, plan) {
-        Err(Violation::NoProgress(_)) if planted_bug.is_some() => Ok(()),
-        result => result,
+    let mut walk = Walk {
+        first_state,
+        bounds,
+        steps: Vec::new(),
+        successor,
     };
-    let (mut world, mut scheduler) = (first_state.clone(), Scheduler::new(rng));
-    let (mut steps, mut allowed_steps) = (Vec::new(), Vec::new());
-    let mut walk = || {
-        while steps.len() < STEP_COUNT && !world.has_forfeited_writes {
-            allowed_steps.clear();
-            world.list_steps(&bounds, &mut allowed_steps);
-            steps.push(scheduler.draw_step(&world, &mut allowed_steps));
-            world.take_step(steps[steps.len() - 1])?;
-        }
-        epilogue(&mut world)
-    };
-    walk().map_err(|_| Counterexample::minimize(&first_state, &bounds, steps, &epilogue))
+    walk.take_steps(Scheduler::new(rng))
+        .is_err()
+        .then_some(Ok(walk))
 }
 
 /// Runs the walks of `seeds` in parallel, and returns the lowest seed that fails.
@@ -317,10 +344,20 @@ pub fn run_walks(
     seeds: Range<u64>,
     planted_bug: Option<PlantedBug>,
 ) -> Option<(u64, Counterexample)> {
-    let run = |seed| Some((seed, run_walk(seed, planted_bug).err()?));
-    (seeds.clone().step_by(1024)).find_map(|first_seed| {
-        (first_seed..seeds.end.min(first_seed + 1024))
-            .into_par_iter()
-            .find_map_first(run)
-    })
+    let run = |seed| Some((seed, find_failure(seed, planted_bug)?));
+    let (seed, failure) =
+        (seeds.clone().step_by(WALKS_PER_ROUND as usize)).find_map(|first_seed| {
+            (first_seed..seeds.end.min(first_seed + WALKS_PER_ROUND))
+                .into_par_iter()
+                .find_map_first(run)
+        })?;
+    let minimize = |walk: Walk| {
+        Counterexample::minimize(
+            &walk.first_state,
+            &walk.bounds,
+            walk.steps.clone(),
+            &|world| walk.check_end(world),
+        )
+    };
+    Some((seed, failure.map_or_else(Counterexample::from, minimize)))
 }
