@@ -110,7 +110,7 @@ pub struct Manifest {
     /// Tokens that were issued before this Unix time are refused. `u64::MAX` in a tombstone of
     /// version 1, which does not record when its tenant was deleted.
     pub tokens_valid_from_ms: u64,
-    /// No transaction may grow the database past this size.
+    /// Only deletes may grow the database past this size.
     pub size_quota_bytes: Option<u64>,
 }
 

@@ -132,10 +132,11 @@ impl StatementKind<'_> {
     }
 }
 
-pub(crate) fn classify_statement(statement: &str) -> StatementKind<'_> {
-    const READ_KEYWORDS: &[&str] = &["SELECT", "VALUES"];
-    const WRITE_KEYWORDS: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE"];
+const READ_KEYWORDS: &[&str] = &["SELECT", "VALUES"];
+const WRITE_KEYWORDS: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE"];
 
+/// Returns the first keyword after any WITH clause, and the tokens that follow it.
+fn find_main_keyword(statement: &str) -> (&str, Tokens<'_>) {
     let mut tokens = Tokens {
         remainder: statement,
     };
@@ -149,6 +150,15 @@ pub(crate) fn classify_statement(statement: &str) -> StatementKind<'_> {
         };
         keyword = tokens.find(is_main_keyword).unwrap_or_default();
     }
+    (keyword, tokens)
+}
+
+pub(crate) fn is_delete(statement: &str) -> bool {
+    is_any_keyword(find_main_keyword(statement).0, &["DELETE"])
+}
+
+pub(crate) fn classify_statement(statement: &str) -> StatementKind<'_> {
+    let (keyword, tokens) = find_main_keyword(statement);
     let starts_with = |keywords: &[&str]| is_any_keyword(keyword, keywords);
     let continues_with = |keywords: &[&str]| {
         tokens

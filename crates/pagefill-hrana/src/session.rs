@@ -1,6 +1,7 @@
 //! One Hrana stream: a connection and the state that its requests share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytesize::ByteSize;
 use rusqlite::Connection;
@@ -138,6 +139,11 @@ impl Session {
         sandbox.is_connection_modified |= !is_restored;
         drop(sandbox);
         self.set_counters(counters);
+    }
+
+    /// Returns a flag that is set while every write statement of the transaction is a DELETE.
+    pub fn share_delete_flag(&self) -> Arc<AtomicBool> {
+        self.executor.has_only_deletes.clone()
     }
 
     /// Returns the rows that statements have read and written since the previous call.

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytesize::ByteSize;
@@ -14,7 +15,9 @@ use crate::alter_column::AlterColumn;
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
-use crate::lexer::{StatementKind, classify_statement, split_statements, starts_with_keywords};
+use crate::lexer::{
+    StatementKind, classify_statement, is_delete, split_statements, starts_with_keywords,
+};
 use crate::pragma::PragmaKind;
 use crate::sandbox::{Activity, Sandbox};
 use crate::temporary_file::take_temporary_file_error;
@@ -54,6 +57,8 @@ pub(crate) struct Executor {
     pub transaction: TransactionState,
     pub request: RequestState,
     pub row_counts: Cell<RowCounts>,
+    /// Whether every write statement of the transaction, the running one included, is a DELETE.
+    pub has_only_deletes: Arc<AtomicBool>,
     /// Whether the last statement failed with [`FileFailure::StaleSnapshot`].
     pub is_snapshot_stale: Cell<bool>,
     /// The failure that the running statement has met.
@@ -80,6 +85,7 @@ impl Executor {
             transaction: TransactionState::default(),
             request: RequestState::default(),
             row_counts: Cell::default(),
+            has_only_deletes: Arc::default(),
             is_snapshot_stale: Cell::new(false),
             file_failure: Cell::new(None),
             take_file_failure,
@@ -94,6 +100,11 @@ impl Executor {
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
+        if (kind.is_write() || kind == StatementKind::Other) && !is_delete(sql) {
+            self.has_only_deletes.store(false, Relaxed);
+        } else if self.connection.is_autocommit() {
+            self.has_only_deletes.store(true, Relaxed);
+        }
         if kind == StatementKind::SchemaWrite
             && let Some(alteration) = AlterColumn::parse(sql)
         {

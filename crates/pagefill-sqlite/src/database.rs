@@ -167,6 +167,7 @@ impl Database {
         });
         match session {
             Ok(mut session) => {
+                file.lock().has_only_deletes = session.share_delete_flag();
                 let shared = file.clone();
                 let get_version = move || shared.lock().dependency.reveal_snapshot_txid().get();
                 session.set_data_version_source(Box::new(get_version));

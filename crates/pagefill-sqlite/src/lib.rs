@@ -14,6 +14,7 @@ mod live_file;
 mod lookup_hint;
 mod miss;
 mod placeholder;
+mod quota;
 mod round;
 mod run_ahead;
 mod temporary_file;

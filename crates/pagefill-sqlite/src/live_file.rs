@@ -1,6 +1,12 @@
 //! The database file of a connection whose results clients see. It returns true pages or an error.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use pagefill_format::PageNumber;
 use pagefill_hrana::FileFailure;
@@ -12,6 +18,7 @@ use crate::{
     FileError, WriteAccess, WriteGuard,
     dependency::Dependency,
     miss::MissResolver,
+    quota::compute_size_limit,
     transaction::{Transaction, require_transaction},
     vfs::{DatabaseFile, invalidate_page_cache},
 };
@@ -41,6 +48,8 @@ pub(crate) struct LiveFile {
     max_transaction_bytes: u64,
     transaction: Option<Transaction>,
     pub is_writing: bool,
+    /// Kept by the session: whether every write statement of the transaction is a DELETE.
+    pub has_only_deletes: Arc<AtomicBool>,
     hot_pages: Vec<PageNumber>,
     pub misses: MissResolver,
     pub write_access: Option<WriteAccess>,
@@ -68,6 +77,7 @@ impl LiveFile {
             max_transaction_bytes,
             transaction: None,
             is_writing: false,
+            has_only_deletes: Arc::default(),
             hot_pages: Vec::new(),
             misses,
             write_access: None,
@@ -128,17 +138,18 @@ impl LiveFile {
         }
     }
 
-    /// Fails if a write that ends at `end_offset` grows the database, and leaves it over its quota.
+    /// Fails if a write that ends at `end_offset` grows the database further than its quota allows.
     fn check_size_quota(&mut self, end_offset: u64) -> Result<(), FileError> {
-        let page_count = require_transaction(&mut self.transaction)?
-            .snapshot
-            .page_count;
-        let is_growing = end_offset > self.volume.page_size.to_byte_count(page_count);
-        match (self.write_access.as_ref()).and_then(|access| access.size_quota_bytes) {
-            Some(quota_bytes) if is_growing && end_offset > quota_bytes => {
-                Err(FileError::QuotaExceeded(quota_bytes))
-            }
-            _ => Ok(()),
+        let access = self.write_access.as_ref();
+        let Some(quota_bytes) = access.and_then(|access| access.size_quota_bytes) else {
+            return Ok(());
+        };
+        let snapshot = &require_transaction(&mut self.transaction)?.snapshot;
+        let size_bytes = self.volume.page_size.to_byte_count(snapshot.page_count);
+        let has_only_deletes = self.has_only_deletes.load(Relaxed);
+        match end_offset > compute_size_limit(quota_bytes, size_bytes, has_only_deletes) {
+            true => Err(FileError::QuotaExceeded(quota_bytes)),
+            false => Ok(()),
         }
     }
 

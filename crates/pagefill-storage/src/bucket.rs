@@ -170,7 +170,7 @@ impl TenantBucket {
         .await
     }
 
-    /// Sets the size past which no transaction may grow the database, or removes it.
+    /// Sets the tenant's size quota, or removes it.
     pub async fn set_size_quota(&self, size_quota_bytes: Option<u64>) -> Result<(), StorageError> {
         self.update_active_manifest(|manifest| manifest.size_quota_bytes = size_quota_bytes)
             .await

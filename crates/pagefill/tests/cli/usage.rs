@@ -191,6 +191,46 @@ async fn tenant_over_quota_can_do_everything_but_grow() {
 }
 
 #[tokio::test]
+async fn deletes_may_exceed_the_quota_by_half_and_no_more() {
+    let (_fixture, cluster) = start_with_tenants(1, "bucket").await;
+    let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
+    let execute = async |sql: &str| client.execute("acme", sql).await.map(drop);
+    for sql in [
+        "CREATE VIRTUAL TABLE search USING fts5 (body)",
+        "INSERT INTO search SELECT replace(hex(padding), '0', ' ') FROM items WHERE id <= 200",
+        "CREATE TABLE audit (padding)",
+        "CREATE TRIGGER log AFTER DELETE ON items BEGIN INSERT INTO audit VALUES (zeroblob(100000)); END",
+        "VACUUM",
+    ] {
+        execute(sql).await.unwrap();
+    }
+    let quota_bytes = query_size(&client).await;
+    run_json(&cluster, &format!("quota acme {quota_bytes}")).await;
+
+    let mut stream = client.open_stream("acme");
+    for sql in ["BEGIN", INSERT_ROW, "DELETE FROM search WHERE rowid = 1"] {
+        stream.execute(sql).await.unwrap();
+    }
+    assert_over_quota(stream.execute("COMMIT").await.unwrap_err(), quota_bytes);
+    let delete = "WITH old AS (SELECT 100) DELETE FROM search WHERE rowid <= (SELECT * FROM old)";
+    for sql in ["ROLLBACK", "BEGIN IMMEDIATE", "SELECT 1", delete, "COMMIT"] {
+        stream.execute(sql).await.unwrap();
+    }
+    assert_eq!(count_rows(&client, "acme", "search").await, 100);
+    assert!(query_size(&client).await > quota_bytes);
+
+    let delete = "DELETE FROM items WHERE id = (SELECT min(id) FROM items)";
+    let error = loop {
+        let result = execute(delete).await;
+        assert!(query_size(&client).await <= quota_bytes * 3 / 2);
+        if let Err(error) = result {
+            break error;
+        }
+    };
+    assert_over_quota(error, quota_bytes);
+}
+
+#[tokio::test]
 async fn usage_survives_handover_shutdown_and_crash() {
     let (_fixture, cluster) = start_with_tenants(4, "bucket").await;
     // Each request scans the 1,000 rows and writes 10. Writes are never hedged, so counts are exact.
