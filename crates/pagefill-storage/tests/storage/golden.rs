@@ -196,6 +196,11 @@ async fn write_fixture() {
         .unwrap();
     let mut deleted = Owner::import(&store, "deleted", Pages::generate(4096, 10), DAY).await;
     deleted.commit_small_writes(1).await;
+    for owner in [&app, &deleted] {
+        let bucket = &owner.log.bucket;
+        bucket.set_size_quota(Some(1 << 30)).await.unwrap();
+        bucket.revoke_tokens(owner.timestamp_ms).await.unwrap();
+    }
     deleted.delete().await;
 
     let states = [&app, &fork, &deleted].into_iter().flat_map(|owner| {
