@@ -20,6 +20,8 @@ The seal is 20 bytes and says only "txid N is a restore". No log head crosses it
 
 Txids never go back. The restored stack is the old restore point's layers and one more, which is labeled as ending at the new txid. History stays one sorted list, in which a restore point can be marked as a discontinuity that replay does not cross and thinning does not remove. Undeletion and the copy of a bucket use the same mark. The seal also carries the request's id, so a router that retries after a failover finds it, and does not restore twice over writes that were acknowledged in between.
 
+The first version checked `writer_epoch` when it staged, and did not raise it. The cluster simulation found that a deposed owner could then replace its successor's staged layers, after which the successor's seal left the tenant unopenable. Staging now raises it. The storage model test missed this because its deposed owners compact and collect, and never restore.
+
 A fork used to copy every commit between the restore point and its target, so one bulk load made it as slow as the load. Commits that have their own segments are now listed in the manifest as they are, by forks and restores alike.
 
 That left bulk loads of smaller commits, whose pages are in their log records. Restore points were at least 256 txids apart, so after 200 commits of 1 MB a restore to txid 160 to 190 copied nearly the whole database, in 1.4 to 1.7 s. A floor now also becomes a restore point once 2 MiB have been stored since the last, and the same restores take 0.52 to 0.62 s. The cost is that more intermediate layers are retained, within the same limit of 32 points. The first measurements missed this because their database was imported.

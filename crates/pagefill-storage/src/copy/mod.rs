@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{
-    COLLECTION_GRACE, RestoreTarget, StorageError, TenantBucket,
+    COLLECTION_GRACE, Garbage, RestoreTarget, StorageError, TenantBucket,
     collection::{Inventory, find_released_pins, release_objects},
     deletion::withdraw_sweep_request,
     list_deleted_tenants, list_registered_tenants, read_cluster_settings,
@@ -191,30 +191,32 @@ impl BucketCopy {
         Ok(())
     }
 
+    async fn find_garbage(
+        &self,
+        bucket: &TenantBucket,
+    ) -> Result<(Garbage, Manifest), StorageError> {
+        let pins = bucket.read_existing_manifest(Priority::Upkeep).await?.pins;
+        let inventory = Inventory::take(bucket, find_released_pins(bucket, &pins).await).await?;
+        self.check_claim().await?;
+        let is_final = |manifest: &Manifest, id: LayerId| id.epoch <= manifest.state.position.epoch;
+        release_objects(bucket, inventory, |_| {}, is_final).await
+    }
+
     /// Deletes what the manifests of `tenants` in the copy no longer reach, after one grace period.
     async fn collect_garbage(
         &self,
         tenants: BTreeSet<TenantName>,
     ) -> Vec<(TenantName, StorageError)> {
-        let find_garbage = async |bucket: &TenantBucket| {
-            let pins = bucket.read_existing_manifest(Priority::Upkeep).await?.pins;
-            let inventory =
-                Inventory::take(bucket, find_released_pins(bucket, &pins).await).await?;
-            self.check_claim().await?;
-            let is_final =
-                |manifest: &Manifest, id: LayerId| id.epoch <= manifest.state.position.epoch;
-            release_objects(bucket, inventory, |_| {}, is_final).await
-        };
         let found: Vec<_> = stream::iter(tenants)
-            .map(async |tenant| {
+            .map(|tenant| async move {
                 let bucket = TenantBucket::new(&self.destination, &tenant);
-                (find_garbage(&bucket).await, bucket)
+                (self.find_garbage(&bucket).await, bucket)
             })
             .buffer_unordered(TENANT_CONCURRENCY)
             .collect()
             .await;
         stream::iter(found)
-            .map(async |(found, bucket)| {
+            .map(|(found, bucket)| async move {
                 let delete = async {
                     let (garbage, manifest) = found?;
                     garbage.delete().await?;
