@@ -5,6 +5,8 @@ mod support;
 use std::time::Duration;
 
 use pagefill_cluster::{ErrorKind, UsageOrder, UsageQuery};
+use pagefill_hrana::Access;
+use serde_json::{Value, json};
 use support::{execute_sql, start_cluster};
 use tokio::time::sleep;
 
@@ -17,6 +19,21 @@ async fn counts_older_than_a_minute_outlive_their_server() {
     for sql in ["CREATE TABLE item (x)", "INSERT INTO item VALUES (1), (2)"] {
         execute_sql(&nodes[0], &tenant, sql).await.unwrap();
     }
+    let send_statement = async |baton: &Value, sql: &str| {
+        let request =
+            json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+        let request = serde_json::from_value(request).unwrap();
+        nodes[0].execute(&tenant, request, Access::ReadWrite).await
+    };
+    let response = send_statement(&Value::Null, "BEGIN IMMEDIATE")
+        .await
+        .unwrap();
+    let response: Value = serde_json::from_slice(&response).unwrap();
+    sleep(Duration::from_secs(30)).await;
+    let error = send_statement(&response["baton"], "COMMIT")
+        .await
+        .unwrap_err();
+    assert_eq!(error.kind, ErrorKind::StreamExpired, "{error}");
     sleep(Duration::from_secs(61)).await;
     let status = nodes[0].get_tenant_status(&tenant).await.unwrap();
     let owner = status.owner.unwrap();
@@ -38,5 +55,6 @@ async fn counts_older_than_a_minute_outlive_their_server() {
     let report = survivor.query_usage(query).await.unwrap();
     assert_eq!(report.unreported_servers, [owner]);
     let usage = &report.tenants[0];
-    assert_eq!((usage.request_count, usage.written_row_count), (3, 2));
+    assert_eq!((usage.request_count, usage.written_row_count), (5, 2));
+    assert_eq!(usage.failed_request_count, 1);
 }
