@@ -315,11 +315,21 @@ async fn usage_ranks_open_closed_and_deleted_tenants() {
     let report = run_json(&cluster, "usage acme --since 9hago --until 3hago").await;
     assert_eq!(report["tenants"][0]["request_count"], 0);
 
+    // After a snapshot, only the earlier restore points need the imported layer.
+    assert_eq!(acme["size"]["history_bytes"], 0);
+    client.execute("acme", "DELETE FROM items").await.unwrap();
+    client.execute("acme", "VACUUM").await.unwrap();
+    let admin = cluster.servers[0].admin();
+    admin.run_action("acme", "snapshot").await.unwrap();
+    let size = run_json(&cluster, "usage acme").await["tenants"][0]["size"].take();
+    assert_eq!(size["history_bytes"], acme["size"]["stored_bytes"]);
+    assert!(size["stored_bytes"].as_u64().unwrap() < 10_000, "{size}");
+
     let table = expect_success(build_command(&cluster, "usage --sort latency")).await;
     assert!(
         table.starts_with("TENANT") && table.contains("3 of 3 tenants"),
         "{table}"
     );
-    let metrics = cluster.servers[0].admin().get_metrics().await.unwrap();
+    let metrics = admin.get_metrics().await.unwrap();
     assert!(!metrics.contains("acme"), "{metrics}");
 }
