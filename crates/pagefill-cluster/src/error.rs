@@ -41,7 +41,9 @@ impl From<StorageError> for RequestError {
             StorageError::DeletedTenantNotFound { .. } => ErrorKind::TenantNotFound,
             StorageError::NoRestorePoint { .. } => ErrorKind::InvalidRequest,
             StorageError::CreationUnknown { .. } => ErrorKind::OutcomeUnknown,
-            StorageError::TenantExists(_) => ErrorKind::TenantExists,
+            StorageError::TenantExists(_) | StorageError::ImportInProgress(_) => {
+                ErrorKind::TenantExists
+            }
             _ => ErrorKind::Unavailable,
         };
         kind.with_message(error)

@@ -18,10 +18,11 @@ use crate::{
     deletion::{withdraw_sweep_request, write_tombstone},
     finish_deletion,
     image::Image,
+    incremental_import::is_reserved_by_import,
 };
 
 /// Reserves the name, and returns the new tenant's initial log state.
-async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
+pub(crate) async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
     // The first seal of a name's first epoch is never deleted.
     let has_log = Log::read_record(bucket, Position::default(), Priority::Commit)
         .await?
@@ -37,6 +38,9 @@ async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
             Some(previous) => (previous.state.position.epoch.next(), previous),
         };
         let now_ms = bucket.store.get_unix_time_ms();
+        if is_reserved_by_import(&previous, now_ms) {
+            return Err(StorageError::ImportInProgress(bucket.tenant.clone()));
+        }
         Ok(Manifest {
             writer_epoch: epoch,
             lifecycle: TenantLifecycle::Pending,
@@ -51,6 +55,7 @@ async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
                 history: previous.state.history,
                 ..LogState::default()
             },
+            layers: Vec::new(),
             tail_length_hint: MIN_TAIL_LENGTH_HINT,
             tokens_valid_from_ms: match previous.tokens_valid_from_ms {
                 u64::MAX => now_ms,
@@ -111,7 +116,7 @@ pub(crate) async fn create_tenant<F: Future<Output = Result<LayerStack, StorageE
     Ok(BackupReport::new(&stack))
 }
 
-async fn activate_tenant(
+pub(crate) async fn activate_tenant(
     bucket: &TenantBucket,
     first_epoch: Epoch,
     stack: &LayerStack,

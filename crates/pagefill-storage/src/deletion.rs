@@ -11,6 +11,7 @@ use pagefill_store::Priority;
 use crate::{
     Log, StorageError, TenantBucket,
     collection::{Inventory, find_released_pins, release_objects},
+    incremental_import::CHECKPOINT_NAME,
     retention::Expiry,
 };
 
@@ -18,7 +19,11 @@ use crate::{
 const CREATION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) async fn unregister_tenant(bucket: &TenantBucket) -> Result<(), StorageError> {
-    let keys = [bucket.format_registry_key(), bucket.format_key("boot")];
+    let keys = [
+        bucket.format_registry_key(),
+        bucket.format_key("boot"),
+        bucket.format_key(CHECKPOINT_NAME),
+    ];
     bucket.store.delete(&keys, Priority::Commit).await?;
     match bucket.read_existing_manifest(Priority::Commit).await {
         Ok(manifest) if manifest.lifecycle == TenantLifecycle::Deleted => Ok(()),

@@ -19,6 +19,11 @@ pub enum StorageError {
     TenantNotFound(TenantName),
     #[error("tenant {0} already exists")]
     TenantExists(TenantName),
+    #[error(
+        "tenant {0} is being imported from a replica; the name is free {timeout} after `import --follow` has stopped",
+        timeout = humantime::format_duration(crate::IMPORT_RESERVATION_TIMEOUT)
+    )]
+    ImportInProgress(TenantName),
     #[error("tenant {tenant} may or may not have been created: {cause}")]
     CreationUnknown {
         tenant: TenantName,

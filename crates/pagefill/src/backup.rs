@@ -1,10 +1,10 @@
-//! The commands that work on the bucket alone: `import`, `restore`, `fork` and `verify`.
+//! The commands that work on the bucket alone: `restore`, `fork` and `verify`.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
@@ -12,30 +12,29 @@ use pagefill_format::{TenantName, Txid};
 use pagefill_server::TimeArgument;
 use pagefill_storage::{
     BackupReport, Progress, RestoreTarget, StorageError, TenantBucket, fork_tenant,
-    import_database, list_registered_tenants, restore_database, verify_shipped_state,
-    verify_tenant,
+    list_registered_tenants, restore_database, verify_shipped_state, verify_tenant,
 };
 use pagefill_store::{Priority, Store, StoreOptions, Tuning};
 use serde_json::json;
 
-use crate::import_source::{FILE_SUFFIXES, StableImage, append_suffix};
+use crate::import_source::{FILE_SUFFIXES, append_suffix};
 use crate::output::{create_progress_bar, format_bytes, print_result};
 
 const VERIFY_CONCURRENCY: usize = 16;
 
 #[derive(Args)]
-struct BackupOptions {
+pub struct BackupOptions {
     #[command(flatten)]
-    store: StoreOptions,
+    pub store: StoreOptions,
 
     /// Print JSON
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 impl BackupOptions {
     /// Runs `operation` with a progress bar, and prints its report after `past_tense_verb`.
-    async fn run_operation(
+    pub async fn run_operation(
         &self,
         past_tense_verb: &str,
         tenant: &TenantName,
@@ -99,47 +98,6 @@ impl TargetOptions {
             (None, None) if self.shipped => RestoreTarget::Shipped,
             (None, None) => RestoreTarget::Latest,
         })
-    }
-}
-
-#[derive(Args)]
-pub struct ImportArgs {
-    /// Tenant to create: 1 to 63 letters, digits, `-` and `_`
-    tenant: TenantName,
-
-    /// SQLite database; a `-wal` or `-journal` file beside it is taken into account
-    file: PathBuf,
-
-    /// Upload from a copy in TMPDIR, so that writers of a rollback-mode database wait only for the copy
-    #[arg(long)]
-    copy: bool,
-
-    #[command(flatten)]
-    options: BackupOptions,
-}
-
-impl ImportArgs {
-    pub async fn run(self) -> Result<()> {
-        let Self {
-            tenant,
-            file,
-            copy,
-            options,
-        } = self;
-        let import = async |store: &Store, progress: Progress<'_>| {
-            let directory = tempfile::Builder::new()
-                .prefix("pagefill-import-")
-                .tempdir()?;
-            let (source_path, copy_path) = (file.clone(), directory.path().join("copy.db"));
-            let image = tokio::task::spawn_blocking(move || {
-                let image = StableImage::create(&source_path, &copy_path, copy)?;
-                image.check().map(|()| image)
-            })
-            .await?
-            .with_context(|| format!("cannot import {}", file.display()))?;
-            Ok(import_database(store, &tenant, &image.path, progress).await?)
-        };
-        options.run_operation("Imported", &tenant, import).await
     }
 }
 

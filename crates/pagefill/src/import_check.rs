@@ -18,7 +18,7 @@ const MISSING_EXTENSION_MESSAGES: [&str; 6] = [
 ];
 
 /// Returns the first column of each row. Text that is not UTF-8 is converted lossily.
-fn query_texts(
+pub fn query_texts(
     connection: &Connection,
     sql: &str,
     parameters: impl Params,
@@ -31,7 +31,7 @@ fn query_texts(
     rows.collect()
 }
 
-fn quote_identifier(name: &str) -> String {
+pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
@@ -63,7 +63,7 @@ fn find_missing_extension(session: &mut Session, request: Value) -> Result<Optio
 ///
 /// The schema is created again in an empty database, because a read-only connection parses neither
 /// triggers nor CHECK constraints.
-fn check_schema(connection: &Connection) -> Result<()> {
+pub fn check_schema(connection: &Connection) -> Result<()> {
     let empty_database = Connection::open_in_memory()?;
     let mut session = Session::new(empty_database, Limits::default(), Box::new(|| None))?;
     // Virtual tables come first, since they create their shadow tables.

@@ -19,8 +19,9 @@ use rusqlite::backup::{Backup, StepResult};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use crate::import_check::check_database;
+use crate::litestream::fence::is_fenced;
 
-const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+pub const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The bytes that SQLite's `unix` VFS read-locks for a SHARED lock.
 const SHARED_LOCK_OFFSET: libc::off_t = 0x4000_0002;
 const SHARED_LOCK_LENGTH: libc::off_t = 510;
@@ -76,11 +77,18 @@ impl StableImage {
         })
     }
 
-    /// Fails if the image is corrupt, or needs an extension.
+    /// Fails if the image is corrupt, needs an extension, or refuses writes.
     pub fn check(&self) -> Result<()> {
+        let check = |connection: &Connection| {
+            ensure!(
+                !is_fenced(connection)?,
+                "`pagefill cutover` has made it refuse writes; import it with --cutover, or run `pagefill cutover --undo`"
+            );
+            check_database(connection)
+        };
         match &self.connection {
-            Some(connection) => check_database(connection),
-            None => check_database(&Connection::open(&self.path)?),
+            Some(connection) => check(connection),
+            None => check(&Connection::open(&self.path)?),
         }
     }
 }

@@ -6,8 +6,11 @@ mod copy;
 mod demo;
 mod dev;
 mod durability;
+mod import;
 mod import_check;
+mod import_discovery;
 mod import_source;
+mod litestream;
 mod local_cluster;
 mod operate;
 mod output;
@@ -48,8 +51,10 @@ enum Command {
     Serve(Box<serve::ServeArgs>),
     /// Run the stand-in for S3, with its latency and rate limits
     Store(pagefill_s3sim::StoreArgs),
-    /// Make a tenant from a SQLite file, which may be in use
-    Import(backup::ImportArgs),
+    /// Make tenants from SQLite files, which may be in use, or from Litestream replicas
+    Import(import::ImportArgs),
+    /// End the writes to a SQLite file, which completes the `import --follow` of its replica
+    Cutover(litestream::fence::CutoverArgs),
     /// Download a tenant to a plain SQLite file, without a server
     Restore(backup::RestoreArgs),
     /// Make a writable tenant from a restore point, in time independent of its size
@@ -105,6 +110,7 @@ impl Command {
             Self::Serve(args) => args.run().await,
             Self::Store(args) => pagefill_s3sim::run(args).await,
             Self::Import(args) => process::run_until_signal(args.run()).await,
+            Self::Cutover(args) => args.run(),
             Self::Restore(args) => process::run_until_signal(args.run()).await,
             Self::Fork(args) => args.run().await,
             Self::Verify(args) => args.run().await,

@@ -52,6 +52,11 @@ fn build_manifest(source: &Manifest, end: &LogState) -> Result<Manifest, Storage
             lifecycle => lifecycle,
         },
         state,
+        // The layers of an unfinished import are no backup.
+        layers: match source.lifecycle {
+            TenantLifecycle::Active => source.layers.clone(),
+            _ => Vec::new(),
+        },
         trailers: Vec::new(),
         tail_length_hint: MIN_TAIL_LENGTH_HINT,
         pins: Vec::new(),

@@ -1,0 +1,263 @@
+//! Creates a tenant from a local file that keeps changing.
+//!
+//! The layers accumulate in the pending manifest. No server opens a pending tenant, so no client
+//! can read or write it before `activate`. Each process puts a nonce of its own in the manifest and
+//! checks it in every change, which fences a process that another has superseded.
+
+use std::{
+    fs::File,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use pagefill_format::{
+    LayerId, LayerKind, LogState, Manifest, PageSize, TenantLifecycle, TenantName,
+    envelope::Envelope,
+};
+use pagefill_store::{Priority, Store};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BackupReport, Layer, LayerStack, Progress, StorageError, TenantBucket,
+    creation::{activate_tenant, reserve_name},
+    image::Image,
+};
+
+/// An upload delays a cutover, so it rewrites no more than this of earlier change files...
+const MAX_MERGE_BYTES: u64 = 32 << 20;
+/// ...unless the tenant would have more layers than this.
+const MAX_LAYER_COUNT: usize = 16;
+/// No other kind of creation can take the name for this long after a checkpoint.
+pub const IMPORT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20 * 60);
+pub(crate) const CHECKPOINT_NAME: &str = "import";
+
+/// The position in the source that a stack of layers reflects. It is ignored unless `layer_id` is
+/// the manifest's newest layer, so it need not be written atomically with the manifest.
+#[derive(Serialize, Deserialize)]
+struct ImportCheckpoint {
+    layer_id: LayerId,
+    source_position: Vec<u8>,
+}
+
+impl Envelope for ImportCheckpoint {
+    const NAME: &'static str = "import checkpoint";
+    const MAGIC: [u8; 4] = *b"PFIC";
+    const VERSION: u8 = 1;
+}
+
+/// Returns whether `manifest` is that of an import with a checkpoint from which it can resume.
+fn has_checkpoint(manifest: &Manifest) -> bool {
+    manifest.lifecycle == TenantLifecycle::Pending && !manifest.layers.is_empty()
+}
+
+pub(crate) fn is_reserved_by_import(manifest: &Manifest, now_ms: u64) -> bool {
+    let age = Duration::from_millis(now_ms.saturating_sub(manifest.state.timestamp_ms));
+    has_checkpoint(manifest) && age < IMPORT_RESERVATION_TIMEOUT
+}
+
+/// A local database file, and the pages in which it differs from the uploaded layers.
+pub struct ChangedFile<'a> {
+    pub path: &'a Path,
+    pub page_size: PageSize,
+    pub page_count: u32,
+    /// Includes every page that a growth of the file has added.
+    pub changed_pages: &'a RoaringBitmap,
+}
+
+impl ChangedFile<'_> {
+    fn open_image(&self, pages: RoaringBitmap) -> Result<Image, StorageError> {
+        let file = File::open(self.path).map_err(StorageError::for_path(self.path))?;
+        let mut image = Image::new(file, self.path, self.page_size);
+        (image.page_count, image.pages) = (self.page_count, pages);
+        Ok(image)
+    }
+}
+
+pub struct IncrementalImport {
+    bucket: TenantBucket,
+    reservation: LogState,
+    stack: LayerStack,
+}
+
+impl IncrementalImport {
+    /// Takes over the pending import of `tenant`, or else reserves the name.
+    pub async fn start(store: &Store, tenant: &TenantName) -> Result<Self, StorageError> {
+        let bucket = TenantBucket::new(store, tenant);
+        let previous = (bucket.read_manifest(Priority::Commit).await?).filter(has_checkpoint);
+        let (reservation, page_size, descriptors) = match previous {
+            None => (reserve_name(&bucket).await?, PageSize::DEFAULT, Vec::new()),
+            Some(previous) => {
+                let nonce = fastrand::u64(..);
+                let replace_nonce = |manifest: &mut Manifest| {
+                    if manifest.lifecycle != TenantLifecycle::Pending
+                        || manifest.state.first_epoch != previous.state.first_epoch
+                    {
+                        return Err(bucket.report_superseded());
+                    }
+                    manifest.state.epoch_nonce = nonce;
+                    manifest.state.timestamp_ms = store.get_unix_time_ms();
+                    Ok(())
+                };
+                let manifest = bucket.update_manifest(replace_nonce).await?;
+                (manifest.state, manifest.page_size, manifest.layers)
+            }
+        };
+        // If the import is abandoned, a sweep deletes its uploads.
+        bucket.request_sweep().await?;
+        let stack =
+            LayerStack::load(&bucket, page_size, &descriptors, &[], &[], Priority::Bulk).await?;
+        Ok(Self {
+            bucket,
+            reservation,
+            stack,
+        })
+    }
+
+    /// Writes what has been uploaded to the empty file at `path`, and returns its page size and the
+    /// `source_position` of the last checkpoint, if that is known. Returns `None` if nothing has been.
+    pub async fn download(
+        &self,
+        path: &Path,
+        progress: Progress<'_>,
+    ) -> Result<Option<(PageSize, Option<Vec<u8>>)>, StorageError> {
+        let Some(newest_layer) = self.stack.layers.last() else {
+            return Ok(None);
+        };
+        let file = File::create(path).map_err(StorageError::for_path(path))?;
+        let mut image = Image::new(file, path, self.stack.page_size);
+        image.apply(&self.stack, Priority::Bulk, progress).await?;
+        image.check_completeness()?;
+        let key = self.bucket.format_key(CHECKPOINT_NAME);
+        let checkpoint = (self.bucket).read_object::<ImportCheckpoint>(&key, Priority::Commit);
+        let source_position = (checkpoint.await?)
+            .filter(|(checkpoint, _)| checkpoint.layer_id == newest_layer.get_id())
+            .map(|(checkpoint, _)| checkpoint.source_position);
+        Ok(Some((self.stack.page_size, source_position)))
+    }
+
+    fn check_reservation(&self, manifest: &Manifest) -> Result<(), StorageError> {
+        let identify = |state: &LogState| (state.first_epoch, state.epoch_nonce);
+        (manifest.lifecycle == TenantLifecycle::Pending
+            && identify(&manifest.state) == identify(&self.reservation))
+        .then_some(())
+        .ok_or_else(|| self.bucket.report_superseded())
+    }
+
+    /// Uploads the changes as one layer, and returns the resulting stack. If `merges_layers`, that
+    /// layer replaces the newest change files of a similar size.
+    async fn upload_changes(
+        &self,
+        file: &ChangedFile<'_>,
+        merges_layers: bool,
+        progress: Progress<'_>,
+    ) -> Result<LayerStack, StorageError> {
+        let (mut stack, mut pages) = (self.stack.clone(), file.changed_pages.clone());
+        if pages.is_empty() && stack.get_page_count() == file.page_count {
+            return Ok(stack);
+        }
+        if pages.len() == u64::from(file.page_count) {
+            (stack.page_size, stack.layers) = (file.page_size, Vec::new());
+        }
+        while merges_layers && let [_, .., newest] = &stack.layers[..] {
+            let merged_bytes = file.page_size.to_byte_count(newest.pages.union_len(&pages));
+            let is_similar = newest.pages.len() <= 2 * pages.len();
+            if stack.layers.len() < MAX_LAYER_COUNT
+                && (!is_similar || merged_bytes > MAX_MERGE_BYTES)
+            {
+                break;
+            }
+            pages |= &newest.pages;
+            stack.layers.pop();
+        }
+        let all_pages = RoaringBitmap::from_iter(1..=file.page_count);
+        // A layer cannot be empty, which it would be after a truncation alone.
+        pages.insert(1);
+        let mut image = file.open_image(pages & &all_pages)?;
+        image.layout_hint = Some(Arc::new(file.open_image(all_pages)?));
+        image.older_divisions = stack.list_divisions();
+        let (epoch, txid) = (self.reservation.first_epoch, stack.get_txid().next());
+        let id = LayerId::generate(LayerKind::Merge, epoch, txid);
+        let layer = (image.upload(&self.bucket, id, txid, Priority::Bulk, progress)).await?;
+        (stack.layers).push(Layer::new(&self.bucket, file.page_size, layer)?);
+        Ok(stack)
+    }
+
+    /// Uploads the changes of `file`, which must not change meanwhile, so that a later process can
+    /// resume at `source_position`. It also restarts the timeout of the pending tenant.
+    pub async fn write_checkpoint(
+        &mut self,
+        file: &ChangedFile<'_>,
+        source_position: Vec<u8>,
+        progress: Progress<'_>,
+    ) -> Result<(), StorageError> {
+        let (stack, bucket) = (
+            self.upload_changes(file, true, progress).await?,
+            &self.bucket,
+        );
+        let publish_layers = |manifest: &mut Manifest| {
+            self.check_reservation(manifest)?;
+            (manifest.page_size, manifest.layers) = (stack.page_size, stack.list_descriptors());
+            manifest.state.timestamp_ms = bucket.store.get_unix_time_ms();
+            Ok(())
+        };
+        bucket.update_manifest(publish_layers).await?;
+        let previous = std::mem::replace(&mut self.stack, stack).list_descriptors();
+        let current = self.stack.list_descriptors();
+        let checkpoint = ImportCheckpoint {
+            layer_id: current.last().expect("a database has pages").id,
+            source_position,
+        };
+        let key = bucket.format_key(CHECKPOINT_NAME);
+        let write_position = bucket
+            .store
+            .put(&key, checkpoint.encode(), Priority::Commit);
+        let replaced_keys: Vec<_> = (previous.iter().filter(|layer| !current.contains(layer)))
+            .flat_map(|layer| {
+                (0..layer.length.div_ceil(pagefill_format::SEGMENT_BYTES))
+                    .map(|segment_number| bucket.format_segment_key(layer.id, segment_number))
+            })
+            .collect();
+        let delete_replaced = bucket.store.delete(&replaced_keys, Priority::Commit);
+        // The tenant's first collection deletes what this fails to.
+        Ok(tokio::join!(write_position, delete_replaced).0?)
+    }
+
+    /// Uploads the changes of `file`, and makes the tenant visible to the servers.
+    pub async fn activate(
+        &self,
+        file: &ChangedFile<'_>,
+        progress: Progress<'_>,
+    ) -> Result<BackupReport, StorageError> {
+        let bucket = &self.bucket;
+        let stack = self.upload_changes(file, false, progress).await?;
+        tokio::try_join!(bucket.write_boot_pack(&stack.layers), bucket.register())?;
+        // `activate_tenant` accepts an active manifest as the result of a lost reply.
+        let is_attempted = AtomicBool::new(false);
+        let check_nonce = |manifest: &mut Manifest| {
+            if manifest.state.epoch_nonce != self.reservation.epoch_nonce {
+                return Err(bucket.report_superseded());
+            }
+            is_attempted.store(true, Ordering::Relaxed);
+            Ok(())
+        };
+        match activate_tenant(bucket, self.reservation.first_epoch, &stack, check_nonce).await {
+            Ok(()) if is_attempted.into_inner() => {
+                // If this fails, the tenant's deletion removes the checkpoint.
+                let keys = [bucket.format_key(CHECKPOINT_NAME)];
+                _ = bucket.store.delete(&keys, Priority::Commit).await;
+                Ok(BackupReport::new(&stack))
+            }
+            Ok(()) | Err(StorageError::TenantExists(_)) => Err(bucket.report_superseded()),
+            Err(cause @ StorageError::Store(_)) => Err(StorageError::CreationUnknown {
+                tenant: bucket.tenant.clone(),
+                cause: cause.into(),
+            }),
+            Err(error) => Err(error),
+        }
+    }
+}

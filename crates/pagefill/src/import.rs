@@ -1,0 +1,224 @@
+//! `pagefill import`.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use futures::{StreamExt, stream::FuturesUnordered};
+use indicatif::{ProgressBar, ProgressFinish};
+use pagefill_format::TenantName;
+use pagefill_storage::{BackupReport, Progress, StorageError, TenantBucket, import_database};
+use pagefill_store::{Priority, Store, Tuning};
+use serde_json::json;
+use tokio::sync::Semaphore;
+
+use crate::backup::BackupOptions;
+use crate::import_discovery::{Source, SourceOptions};
+use crate::import_source::StableImage;
+use crate::litestream::{Follower, import_with_cutover};
+use crate::output::{format_bytes, print_result};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Each poll is a billed listing, so all replicas together are polled at most 100 times a second.
+const POLL_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(10);
+
+#[derive(Args)]
+pub struct ImportArgs {
+    /// Tenant to create: 1 to 63 letters, digits, `-` and `_`
+    #[arg(required_unless_present = "all")]
+    tenant: Option<TenantName>,
+
+    /// SQLite database, with its `-wal` or `-journal` file if it has one, or a Litestream 0.5
+    /// replica: a directory or s3://BUCKET/PREFIX
+    #[arg(required_unless_present = "all")]
+    source: Option<PathBuf>,
+
+    /// Import each database or replica in this directory or below this prefix, as a tenant of its
+    /// name; tenants that exist are skipped
+    #[arg(long, value_name = "LOCATION", conflicts_with = "tenant")]
+    all: Option<PathBuf>,
+
+    /// Follow the replica, and create the tenant once `pagefill cutover` has run on its database
+    #[arg(long)]
+    follow: bool,
+
+    /// Upload a WAL-mode file while it is in use, then make it refuse writes and upload the rest
+    #[arg(long, conflicts_with_all = ["follow", "copy"])]
+    cutover: bool,
+
+    /// Databases to read and upload at once
+    #[arg(long, value_name = "N", default_value = "16")]
+    jobs: NonZeroUsize,
+
+    /// Upload from a copy in TMPDIR, so that writers of a rollback-mode database wait only for the copy
+    #[arg(long)]
+    copy: bool,
+
+    #[command(flatten)]
+    source_options: SourceOptions,
+
+    #[command(flatten)]
+    options: BackupOptions,
+}
+
+/// What the imports of one command share.
+struct Importer<'a> {
+    arguments: &'a ImportArgs,
+    store: &'a Store,
+    /// An import holds a permit until it has finished, or has begun to follow.
+    permits: Semaphore,
+    poll_interval: Duration,
+}
+
+impl<'a> Importer<'a> {
+    fn new(arguments: &'a ImportArgs, store: &'a Store, source_count: usize) -> Self {
+        Self {
+            arguments,
+            store,
+            permits: Semaphore::new(arguments.jobs.get().min(source_count)),
+            poll_interval: MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_REPLICA * source_count as u32),
+        }
+    }
+
+    async fn import_file(
+        &self,
+        tenant: &TenantName,
+        path: PathBuf,
+        progress: Progress<'_>,
+    ) -> Result<BackupReport> {
+        // Checking the file can take minutes.
+        let bucket = TenantBucket::new(self.store, tenant);
+        if self.arguments.all.is_some() && bucket.read_active_manifest(Priority::Bulk).await.is_ok()
+        {
+            bail!(StorageError::TenantExists(tenant.clone()));
+        }
+        let directory = tempfile::TempDir::with_prefix("pagefill-import-")?;
+        let (source_path, copy_path) = (path.clone(), directory.path().join("copy.db"));
+        let is_copy_forced = self.arguments.copy;
+        let image = tokio::task::spawn_blocking(move || {
+            let image = StableImage::create(&source_path, &copy_path, is_copy_forced)?;
+            image.check().map(|()| image)
+        })
+        .await?
+        .with_context(|| format!("cannot import {}", path.display()))?;
+        Ok(import_database(self.store, tenant, &image.path, progress).await?)
+    }
+
+    /// Calls `report_following` with the replica's TXID once a cutover would be quick.
+    async fn import_source(
+        &self,
+        tenant: &TenantName,
+        source: Source,
+        progress: Progress<'_>,
+        report_following: impl FnOnce(u64),
+    ) -> Result<BackupReport> {
+        let permit = self.permits.acquire().await?;
+        let replica = match source {
+            Source::File(path) if self.arguments.follow => bail!(
+                "--follow needs a Litestream replica, but {} is not a directory or an s3:// URL; a file takes --cutover",
+                path.display()
+            ),
+            Source::File(path) if self.arguments.cutover => {
+                return import_with_cutover(self.store, tenant, path, progress).await;
+            }
+            Source::Replica(_) if self.arguments.cutover => {
+                bail!("--cutover needs the database file; a replica takes --follow")
+            }
+            Source::File(path) => return self.import_file(tenant, path, progress).await,
+            Source::Replica(replica) => replica,
+        };
+        let mut follower = Follower::start(self.store, tenant, replica, progress).await?;
+        if self.arguments.follow {
+            follower.write_checkpoint(progress).await?;
+            drop(permit);
+            report_following(follower.get_source_txid());
+            follower.wait_for_fence(self.poll_interval).await?;
+        }
+        follower.activate(progress).await
+    }
+}
+
+fn format_following(tenant: &TenantName, txid: u64) -> String {
+    format!("Following {tenant} from TXID {txid:016x}; it is ready for `pagefill cutover`.")
+}
+
+impl ImportArgs {
+    async fn import_all(&self, location: &Path) -> Result<()> {
+        let start_time = Instant::now();
+        let store = Store::connect(&self.options.store, Tuning::default())?;
+        let sources = (self
+            .source_options
+            .list_sources(location, &self.options.store)
+            .await)
+            .with_context(|| format!("cannot import {}", location.display()))?;
+        let total_count = sources.len();
+        let importer = &Importer::new(self, &store, total_count);
+        let bar = &ProgressBar::new(total_count as u64).with_finish(ProgressFinish::AndClear);
+        let print_progress = |line: String| bar.suspend(|| eprintln!("{line}"));
+        let import = async |(tenant, source)| {
+            let report_following = |txid| print_progress(format_following(&tenant, txid));
+            let result = importer.import_source(&tenant, source, &|_, _| {}, report_following);
+            let result = result.await;
+            (tenant, result)
+        };
+        let mut results: FuturesUnordered<_> = sources.into_iter().map(import).collect();
+        let (mut imported_count, mut stored_bytes) = (0, 0);
+        let (mut skipped_tenants, mut failures) = (Vec::new(), BTreeMap::new());
+        while let Some((tenant, result)) = results.next().await {
+            let line = match result {
+                Ok(report) => {
+                    imported_count += 1;
+                    stored_bytes += report.stored_bytes;
+                    format!("Imported {tenant}.")
+                }
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(StorageError::TenantExists(_))) =>
+                {
+                    skipped_tenants.push(tenant.clone());
+                    format!("Skipped {tenant}, which already exists.")
+                }
+                Err(error) => {
+                    failures.insert(tenant.clone(), format!("{error:#}"));
+                    format!("error: tenant {tenant}: {error:#}")
+                }
+            };
+            bar.inc(1);
+            print_progress(format!("[{}/{total_count}] {line}", bar.position()));
+        }
+        bar.finish_and_clear();
+        skipped_tenants.sort();
+        let seconds = start_time.elapsed().as_secs_f64();
+        let text = format!(
+            "Imported {imported_count} tenants in {seconds:.1} s, stored as {}. Skipped {} that already exist.",
+            format_bytes(stored_bytes),
+            skipped_tenants.len()
+        );
+        let json = json!({
+            "imported_count": imported_count, "stored_bytes": stored_bytes,
+            "skipped_tenants": skipped_tenants, "failures": failures, "seconds": seconds,
+        });
+        print_result(self.options.json, json, text)?;
+        let failed_count = failures.len();
+        ensure!(
+            failed_count == 0,
+            "{failed_count} of {total_count} tenants failed"
+        );
+        Ok(())
+    }
+
+    pub async fn run(self) -> Result<()> {
+        let (Some(tenant), Some(location)) = (&self.tenant, &self.source) else {
+            return (self.import_all(self.all.as_ref().expect("clap requires --all"))).await;
+        };
+        let source = (self.source_options).resolve_source(location, &self.options.store)?;
+        let import = async |store: &Store, progress: Progress<'_>| {
+            let report_following = |txid| eprintln!("\n{}", format_following(tenant, txid));
+            let importer = Importer::new(&self, store, 1);
+            (importer.import_source(tenant, source, progress, report_following)).await
+        };
+        self.options.run_operation("Imported", tenant, import).await
+    }
+}

@@ -1,0 +1,154 @@
+//! Resolves the source of `pagefill import` to databases.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use pagefill_format::TenantName;
+use pagefill_store::{Credentials, Store, StoreOptions, Tuning};
+
+use crate::litestream::{Replica, list_bucket_replicas};
+
+const DATABASE_EXTENSIONS: [&str; 3] = [".db", ".sqlite", ".sqlite3"];
+const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-shm", "-journal"];
+const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
+
+pub enum Source {
+    File(PathBuf),
+    Replica(Replica),
+}
+
+#[derive(Args)]
+pub struct SourceOptions {
+    /// URL of the replica's S3-compatible service [default: that of --store]
+    #[arg(long, env = "PAGEFILL_SOURCE_ENDPOINT", value_name = "URL")]
+    source_endpoint: Option<String>,
+
+    /// Region of the replica [default: that of --store]
+    #[arg(long, env = "PAGEFILL_SOURCE_REGION", value_name = "NAME")]
+    source_region: Option<String>,
+
+    /// Access key for the replica [default: that of --store]
+    #[arg(long, env = "PAGEFILL_SOURCE_ACCESS_KEY_ID", value_name = "ID")]
+    #[arg(requires = "source_secret_access_key")]
+    source_access_key_id: Option<String>,
+
+    /// Its secret; the variable keeps it out of the process list
+    #[arg(long, env = "PAGEFILL_SOURCE_SECRET_ACCESS_KEY", value_name = "SECRET")]
+    #[arg(requires = "source_access_key_id")]
+    source_secret_access_key: Option<String>,
+}
+
+/// Litestream's configuration names a directory as a `file://` URL.
+fn strip_file_scheme(location: &Path) -> PathBuf {
+    let path = location
+        .to_str()
+        .and_then(|text| text.strip_prefix("file://"));
+    path.map_or(location.to_owned(), PathBuf::from)
+}
+
+/// A file with a database's extension counts even without the magic, so that its import reports why.
+fn is_database_file(path: &Path, name: &str) -> Result<bool> {
+    let mut magic = Vec::new();
+    (File::open(path)?.take(DATABASE_MAGIC.len() as u64)).read_to_end(&mut magic)?;
+    Ok(magic == DATABASE_MAGIC || DATABASE_EXTENSIONS.iter().any(|end| name.ends_with(end)))
+}
+
+fn list_directory_sources(directory: &Path) -> Result<Vec<(String, Source)>> {
+    let mut sources = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let (path, name) = (entry.path(), entry.file_name().display().to_string());
+        let is_database = || is_database_file(&path, &name).with_context(|| name.clone());
+        if name.starts_with('.') {
+            // Litestream keeps its own LTX files in a hidden directory beside each database.
+        } else if Replica::is_replica_directory(&path) {
+            sources.push((name, Source::Replica(Replica::Directory(path))));
+        } else if path.is_file() && is_database()? {
+            sources.push((name, Source::File(path)));
+        } else if !AUXILIARY_SUFFIXES
+            .iter()
+            .any(|suffix| name.ends_with(suffix))
+        {
+            eprintln!("warning: {name} is neither a SQLite file nor a replica, and is ignored");
+        }
+    }
+    Ok(sources)
+}
+
+impl SourceOptions {
+    /// Returns `None` unless `location` is an `s3://` URL.
+    fn connect_bucket(&self, location: &Path, store: &StoreOptions) -> Result<Option<Store>> {
+        let Some(url) = location.to_str().filter(|text| text.starts_with("s3://")) else {
+            return Ok(None);
+        };
+        ensure!(
+            !url.contains('?'),
+            "{url} has a query; use --source-endpoint and --source-region"
+        );
+        let mut options = store.clone();
+        options.store = url.to_owned();
+        options.store_endpoint = self.source_endpoint.clone().or(options.store_endpoint);
+        options.region = self.source_region.clone();
+        let key = (self.source_access_key_id.clone()).zip(self.source_secret_access_key.clone());
+        options.credentials = key.map(|(access_key_id, secret_access_key)| Credentials {
+            access_key_id,
+            secret_access_key,
+        });
+        let bucket = Store::connect(&options, Tuning::default());
+        bucket
+            .map(Some)
+            .with_context(|| format!("cannot use {url}"))
+    }
+
+    pub fn resolve_source(&self, location: &Path, store: &StoreOptions) -> Result<Source> {
+        if let Some(store) = self.connect_bucket(location, store)? {
+            let prefix = String::new();
+            return Ok(Source::Replica(Replica::Bucket { store, prefix }));
+        }
+        let path = strip_file_scheme(location);
+        if !path.is_dir() {
+            return Ok(Source::File(path));
+        }
+        ensure!(
+            Replica::is_replica_directory(&path),
+            "{} is not a regular file or a replica of Litestream 0.5; --all imports a directory of databases",
+            path.display()
+        );
+        Ok(Source::Replica(Replica::Directory(path)))
+    }
+
+    /// Returns the databases directly below `location`, each under its name without the extension.
+    pub async fn list_sources(
+        &self,
+        location: &Path,
+        store: &StoreOptions,
+    ) -> Result<BTreeMap<TenantName, Source>> {
+        let named_sources = match self.connect_bucket(location, store)? {
+            None => list_directory_sources(&strip_file_scheme(location))?,
+            Some(bucket) => (list_bucket_replicas(&bucket).await?.into_iter())
+                .map(|name| {
+                    let (store, prefix) = (bucket.clone(), format!("{name}/"));
+                    (name, Source::Replica(Replica::Bucket { store, prefix }))
+                })
+                .collect(),
+        };
+        let mut sources = BTreeMap::new();
+        for (name, source) in named_sources {
+            let stem = DATABASE_EXTENSIONS
+                .iter()
+                .find_map(|end| name.strip_suffix(end));
+            let tenant: TenantName = (stem.unwrap_or(&name).parse())
+                .with_context(|| format!("cannot name a tenant after {name}"))?;
+            ensure!(
+                sources.insert(tenant.clone(), source).is_none(),
+                "{name} and another source would both be tenant {tenant}"
+            );
+        }
+        ensure!(!sources.is_empty(), "it has no SQLite files or replicas");
+        Ok(sources)
+    }
+}

@@ -1,0 +1,147 @@
+//! A temporary copy of the source database, and the pages of it that await upload.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use pagefill_format::{PageNumber, PageSize};
+use pagefill_storage::{ChangedFile, IncrementalImport, Progress, run_blocking};
+use roaring::RoaringBitmap;
+use rusqlite::Connection;
+use tempfile::TempDir;
+
+use super::checksums::{PageChecksums, PageSink};
+use super::fence;
+use super::live_database::{read_file_pages, read_wal_frames};
+use super::ltx::{Decoder, Header};
+use super::replica::FileEntry;
+use crate::import_check::check_schema;
+
+pub struct Mirror {
+    path: PathBuf,
+    file: File,
+    page_size: PageSize,
+    page_count: u32,
+    pub changed_pages: RoaringBitmap,
+    pub checksums: PageChecksums,
+    _directory: TempDir,
+}
+
+impl PageSink for Mirror {
+    fn resize(&mut self, page_size: PageSize, page_count: u32) -> Result<()> {
+        if page_size != self.page_size {
+            self.file.set_len(0)?;
+            (self.page_size, self.page_count) = (page_size, 0);
+        }
+        self.file.set_len(page_size.to_byte_count(page_count))?;
+        self.set_page_count(page_count);
+        self.checksums.resize(page_size, page_count)
+    }
+
+    /// A page that already has these contents does not count as changed, so that a new snapshot
+    /// causes an upload of its differences only.
+    fn write_page(&mut self, page_number: PageNumber, page: &[u8]) -> Result<()> {
+        let offset = self.page_size.to_byte_offset(page_number);
+        if !self.changed_pages.contains(page_number) {
+            let mut current_page = vec![0; page.len()];
+            self.file.read_exact_at(&mut current_page, offset)?;
+            if current_page == page {
+                return Ok(());
+            }
+            self.changed_pages.insert(page_number);
+        }
+        self.file.write_all_at(page, offset)?;
+        self.checksums.write_page(page_number, page)
+    }
+}
+
+impl Mirror {
+    /// Returns a mirror of what `import` has uploaded, and its position in the source if that is known.
+    pub async fn download(
+        import: &IncrementalImport,
+        progress: Progress<'_>,
+    ) -> Result<(Self, Option<Vec<u8>>)> {
+        let directory = TempDir::with_prefix("pagefill-import-")?;
+        let path = directory.path().join("mirror.db");
+        let file = File::create_new(&path)?;
+        let (page_size, position) =
+            (import.download(&path, progress).await?).unwrap_or((PageSize::DEFAULT, None));
+        run_blocking(move || {
+            let mut checksums = PageChecksums::default();
+            read_file_pages(&file, page_size, &mut checksums)?;
+            let mirror = Self {
+                page_count: (file.metadata()?.len() / page_size.get() as u64) as u32,
+                changed_pages: RoaringBitmap::new(),
+                path,
+                file,
+                page_size,
+                checksums,
+                _directory: directory,
+            };
+            Ok((mirror, position))
+        })
+        .await
+    }
+
+    pub fn get_changes(&self) -> ChangedFile<'_> {
+        ChangedFile {
+            path: &self.path,
+            page_size: self.page_size,
+            page_count: self.page_count,
+            changed_pages: &self.changed_pages,
+        }
+    }
+
+    fn set_page_count(&mut self, page_count: u32) {
+        self.changed_pages
+            .remove_range(page_count.saturating_add(1)..);
+        (self.changed_pages).insert_range(self.page_count.saturating_add(1)..=page_count);
+        self.page_count = page_count;
+    }
+
+    /// Applies the LTX file `source`, which was listed as `entry`. After an error the mirror is unusable.
+    pub fn apply_file(&mut self, entry: &FileEntry, source: File) -> Result<Header> {
+        let mut decoder = Decoder::new(BufReader::new(source))?;
+        let header = decoder.header;
+        ensure!(
+            (header.min_txid, header.max_txid) == (entry.min_txid, entry.max_txid),
+            "its header has TXIDs {:016x} to {:016x}",
+            header.min_txid,
+            header.max_txid
+        );
+        ensure!(header.page_count > 0, "its database has no pages");
+        ensure!(
+            header.page_size == self.page_size || header.is_snapshot(),
+            "its page size is {}, expected {}",
+            header.page_size.get(),
+            self.page_size.get()
+        );
+        self.resize(header.page_size, header.page_count)?;
+        let mut page = vec![0; self.page_size.get()];
+        while let Some(page_number) = decoder.read_page(&mut page)? {
+            self.write_page(page_number, &page)?;
+        }
+        Ok(header)
+    }
+
+    /// Opens the mirror. Reads leave it unchanged.
+    pub fn open_connection(&self) -> Result<Connection> {
+        Ok(Connection::open(&self.path)?)
+    }
+
+    /// Drops the write fence, and checks the final schema. No page can be applied afterwards.
+    pub fn remove_fence(&mut self) -> Result<()> {
+        let mut connection = self.open_connection()?;
+        connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 0")?;
+        fence::remove_fence(&mut connection)?;
+        read_wal_frames(&self.path, self.page_size, |page_number, _| {
+            self.changed_pages.insert(page_number);
+            Ok(())
+        })?;
+        self.set_page_count(connection.query_row("PRAGMA page_count", [], |row| row.get(0))?);
+        connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
+        check_schema(&connection)
+    }
+}

@@ -1,0 +1,327 @@
+//! `import` of Litestream replicas and of many databases, and `cutover`.
+
+use std::fs;
+use std::process::Stdio;
+
+use rusqlite::Connection;
+use serde_json::json;
+use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::process::{Child, ChildStderr, Command};
+
+use crate::fixture::{
+    Fixture, TIMEOUT, build_command, create_database, expect_failure, expect_json, expect_success,
+    summarize_items,
+};
+use crate::replica_writer::ReplicaWriter;
+
+const INCREMENT: &str = "UPDATE items SET value = value + 1";
+const IMPORT: [&str; 2] = ["acme", "replica"];
+
+struct FollowProcess {
+    child: Child,
+    stderr: Lines<BufReader<ChildStderr>>,
+}
+
+impl FollowProcess {
+    /// Returns the process once it follows, and its output until then.
+    async fn start(fixture: &Fixture) -> (Self, String) {
+        let arguments = ["acme", "replica", "--follow", "--log", "info"];
+        let mut command = Command::from(fixture.build_store_command("import", &arguments));
+        command.env("TMPDIR", fixture.directory.path());
+        command.stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut child = command.kill_on_drop(true).spawn().unwrap();
+        let stderr = BufReader::new(child.stderr.take().unwrap()).lines();
+        let mut process = Self { child, stderr };
+        let output = process.wait_for_output("Following acme").await;
+        (process, output)
+    }
+
+    async fn wait_for_output(&mut self, expected: &str) -> String {
+        let mut output = String::new();
+        while !output.contains(expected) {
+            match tokio::time::timeout(TIMEOUT, self.stderr.next_line()).await {
+                Ok(Ok(Some(line))) => output += &format!("{line}\n"),
+                result => panic!("expected {expected:?}, got {result:?} after: {output}"),
+            }
+        }
+        output
+    }
+
+    async fn wait_for_exit(mut self) -> bool {
+        let status = tokio::time::timeout(TIMEOUT, self.child.wait()).await;
+        status.unwrap().unwrap().success()
+    }
+}
+
+async fn run_cutover(fixture: &Fixture, source_name: &str, writer: &mut ReplicaWriter) {
+    let path = fixture.get_path(source_name);
+    expect_success(build_command(&["cutover", path.to_str().unwrap()])).await;
+    writer.commit("");
+}
+
+async fn restore_tenant(fixture: &Fixture, tenant: &str) -> std::path::PathBuf {
+    expect_success(fixture.build_store_command("restore", &[tenant, tenant])).await;
+    fixture.get_path(tenant)
+}
+
+async fn expect_no_tenant(fixture: &Fixture) {
+    let verify = fixture.build_store_command("verify", &["acme"]);
+    expect_failure(verify, "tenant acme does not exist").await;
+}
+
+#[tokio::test]
+async fn overlapping_levels_with_a_truncation_are_imported_byte_for_byte() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    writer.record_state("DELETE FROM items WHERE id > 100");
+    writer.record_state(INCREMENT);
+    writer.record_state("INSERT INTO items SELECT id + 100, value, padding FROM items");
+    writer.write_file(9, 1, 2);
+    writer.write_file(1, 2, 4);
+    writer.commit("DELETE FROM items WHERE id > 150");
+    let restored_path = fixture.round_trip("acme", "replica/").await;
+    assert!(fs::read(restored_path).unwrap() == writer.get_database());
+}
+
+#[tokio::test]
+async fn damaged_replica_is_refused_and_creates_no_tenant() {
+    let fixture = Fixture::new().await;
+    let expect_refusal = async |message| {
+        expect_failure(fixture.build_store_command("import", &IMPORT), message).await
+    };
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    writer.record_state(INCREMENT);
+    writer.commit(INCREMENT);
+    expect_refusal("no file holds TXID 0000000000000002").await;
+
+    let path = writer.write_file(0, 2, 2);
+    let mut bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
+    expect_refusal("cannot apply ltx/0/0000000000000002").await;
+    // A reserved byte of the header, which only the checksum covers.
+    bytes[99] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    expect_refusal("checksum mismatch").await;
+    writer.write_file(0, 2, 2);
+
+    writer.wal_end_offset = 2000;
+    writer.write_file(9, 1, 2);
+    writer.wal_end_offset = 1000;
+    writer.write_file(0, 3, 3);
+    expect_refusal("before the state of its snapshot").await;
+    expect_no_tenant(&fixture).await;
+}
+
+#[tokio::test]
+async fn replica_with_two_lineages_is_refused() {
+    let fixture = Fixture::new().await;
+    let mut earlier = ReplicaWriter::new(&fixture, "earlier.db", "replica");
+    earlier.record_state(INCREMENT);
+    earlier.record_state(INCREMENT);
+    earlier.write_file(9, 1, 3);
+    let mut later = ReplicaWriter::new(&fixture, "later.db", "replica");
+    // The later lineage is at first shorter than the earlier one, and then longer.
+    for _ in 0..2 {
+        later.commit(INCREMENT);
+        expect_failure(
+            fixture.build_store_command("import", &IMPORT),
+            "mixes two lineages",
+        )
+        .await;
+        later.commit(INCREMENT);
+    }
+    expect_no_tenant(&fixture).await;
+}
+
+#[tokio::test]
+async fn killed_follower_resumes_without_the_snapshot_and_waits_at_a_gap() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    writer.commit(INCREMENT);
+    for sql in [
+        "DELETE FROM items WHERE id > 100",
+        "DELETE FROM items WHERE id > 90",
+    ] {
+        let (mut follower, _) = FollowProcess::start(&fixture).await;
+        follower.child.kill().await.unwrap();
+        _ = fs::remove_file(writer.write_file(0, 1, 1));
+        writer.commit(sql);
+    }
+    writer.commit("INSERT INTO items SELECT id + 90, value, padding FROM items");
+    let (mut follower, output) = FollowProcess::start(&fixture).await;
+    assert!(output.contains("resuming"), "{output}");
+    let import_file = fixture.build_store_command("import", &["acme", "source.db"]);
+    expect_failure(import_file, "is being imported from a replica").await;
+    let txid = writer.record_state(INCREMENT);
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    follower.wait_for_output("cannot follow the replica").await;
+    expect_no_tenant(&fixture).await;
+    writer.write_file(0, txid, txid);
+    assert!(follower.wait_for_exit().await);
+
+    let restored_path = restore_tenant(&fixture, "acme").await;
+    assert_eq!(summarize_items(&restored_path), (180, 2, 2));
+    let restored = Connection::open(restored_path).unwrap();
+    restored.execute_batch(INCREMENT).unwrap();
+}
+
+#[tokio::test]
+async fn replaced_replica_is_read_from_its_snapshot_and_a_second_follower_fences_the_first() {
+    let fixture = Fixture::new().await;
+    let mut earlier = ReplicaWriter::new(&fixture, "earlier.db", "replica");
+    earlier.commit(INCREMENT);
+    let (mut first, _) = FollowProcess::start(&fixture).await;
+    let (mut second, _) = FollowProcess::start(&fixture).await;
+    second.child.kill().await.unwrap();
+
+    let mut later = ReplicaWriter::new(&fixture, "later.db", "next");
+    later.commit("UPDATE items SET value = 7");
+    later.commit("DELETE FROM items WHERE id = 1");
+    run_cutover(&fixture, "later.db", &mut later).await;
+    fs::rename(fixture.get_path("replica"), fixture.get_path("previous")).unwrap();
+    fs::rename(fixture.get_path("next"), fixture.get_path("replica")).unwrap();
+    first.wait_for_output("another writer has changed").await;
+    assert!(!first.wait_for_exit().await);
+    expect_no_tenant(&fixture).await;
+
+    let (third, output) = FollowProcess::start(&fixture).await;
+    assert!(output.contains("reading its snapshot"), "{output}");
+    assert!(third.wait_for_exit().await);
+    assert_eq!(
+        summarize_items(&restore_tenant(&fixture, "acme").await),
+        (299, 7, 7)
+    );
+}
+
+#[tokio::test]
+async fn commit_that_the_replica_lacks_fails_the_cutover_and_is_taken_from_the_file() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    writer.lose_commit("UPDATE items SET value = 9 WHERE id = 200");
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    follower
+        .wait_for_output("Litestream has lost commits")
+        .await;
+    assert!(!follower.wait_for_exit().await);
+    expect_no_tenant(&fixture).await;
+
+    let arguments = ["acme", "source.db", "--cutover", "--json"];
+    let report = expect_json(fixture.build_store_command("import", &arguments)).await;
+    assert_eq!(report["layer_count"], 3, "the follower's snapshot is kept");
+    assert_eq!(
+        summarize_items(&restore_tenant(&fixture, "acme").await),
+        (300, 0, 9)
+    );
+}
+
+#[tokio::test]
+async fn file_is_cut_over_with_every_commit_of_a_writer_that_checkpoints() {
+    let fixture = Fixture::new().await;
+    let setup =
+        "PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 50";
+    let source = create_database(&fixture.get_path("source.db"), setup, 3000);
+    let writer = tokio::task::spawn_blocking(move || {
+        let mut commit_count = 0;
+        // Each commit touches other pages, and every second one shrinks the file.
+        let format_write = |index: u32| {
+            format!(
+                "UPDATE items SET value = value + 1, padding = randomblob({}) WHERE id = {}",
+                [20000, 1000][index as usize % 2],
+                index / 2 * 7 % 3000 + 1
+            )
+        };
+        let deadline = std::time::Instant::now() + TIMEOUT;
+        while source.execute_batch(&format_write(commit_count)).is_ok() {
+            assert!(
+                std::time::Instant::now() < deadline,
+                "the source was not fenced"
+            );
+            commit_count += 1;
+            std::thread::sleep(std::time::Duration::from_millis(2));
+        }
+        commit_count
+    });
+    expect_success(fixture.build_store_command("import", &["acme", "source.db", "--cutover"]))
+        .await;
+    let commit_count = writer.await.unwrap();
+    let restored_path = restore_tenant(&fixture, "acme").await;
+    assert_eq!(summarize_items(&restored_path).0, 3000);
+    let restored = Connection::open(restored_path).unwrap();
+    let sum = restored.query_row("SELECT sum(value) FROM items", [], |row| row.get(0));
+    assert_eq!(sum, Ok(commit_count));
+    restored.execute_batch(INCREMENT).unwrap();
+}
+
+#[tokio::test]
+async fn cutover_refuses_writes_until_it_is_undone() {
+    let fixture = Fixture::new().await;
+    let source = create_database(&fixture.get_path("source.db"), "", 10);
+    let path = fixture.get_path("source.db").display().to_string();
+    expect_failure(build_command(&["cutover", &path]), "needs WAL").await;
+    source.execute_batch("PRAGMA journal_mode = WAL").unwrap();
+    expect_failure(build_command(&["cutover", &path]), "never replicated").await;
+    let schema = r#"CREATE TABLE _litestream_seq (id); CREATE TABLE "a ""b" (id);
+                    CREATE VIRTUAL TABLE search USING fts5 (body)"#;
+    source.execute_batch(schema).unwrap();
+    let writes = [
+        INCREMENT,
+        "DELETE FROM items",
+        r#"INSERT INTO "a ""b" VALUES (1)"#,
+        "INSERT INTO search VALUES ('text')",
+    ];
+    for _ in 0..2 {
+        expect_success(build_command(&["cutover", &path])).await;
+    }
+    for sql in writes {
+        source.execute_batch(sql).expect_err(sql);
+    }
+    source
+        .execute_batch("INSERT INTO _litestream_seq VALUES (1)")
+        .unwrap();
+    expect_failure(
+        fixture.build_store_command("import", &["acme", &path]),
+        "--undo",
+    )
+    .await;
+    expect_success(build_command(&["cutover", "--undo", &path])).await;
+    for sql in writes {
+        source.execute_batch(sql).expect(sql);
+    }
+}
+
+#[tokio::test]
+async fn import_of_a_directory_reports_failures_and_resumes() {
+    let fixture = Fixture::new().await;
+    let build_import = || fixture.build_store_command("import", &["--all", "all", "--json"]);
+    fs::create_dir(fixture.get_path("all")).unwrap();
+    expect_failure(build_import(), "no SQLite files or replicas").await;
+    let _open_database = create_database(
+        &fixture.get_path("all/a.db"),
+        "PRAGMA journal_mode = WAL",
+        1,
+    );
+    create_database(&fixture.get_path("all/b"), "", 2);
+    ReplicaWriter::new(&fixture, "source.db", "all/c.db");
+    fs::write(fixture.get_path("all/notes.txt"), "text").unwrap();
+    fs::write(fixture.get_path("all/b.sqlite"), "text".repeat(200)).unwrap();
+    expect_failure(build_import(), "would both be tenant b").await;
+    fs::rename(
+        fixture.get_path("all/b.sqlite"),
+        fixture.get_path("all/d.sqlite"),
+    )
+    .unwrap();
+    expect_failure(build_import(), "1 of 4 tenants failed").await;
+
+    fs::remove_file(fixture.get_path("all/d.sqlite")).unwrap();
+    create_database(&fixture.get_path("all/d.sqlite"), "", 4);
+    let report = expect_json(build_import()).await;
+    assert_eq!(report["imported_count"], 1);
+    assert_eq!(report["skipped_tenants"], json!(["a", "b", "c"]));
+    for (tenant, row_count) in [("a", 1), ("b", 2), ("c", 300), ("d", 4)] {
+        assert_eq!(
+            summarize_items(&restore_tenant(&fixture, tenant).await).0,
+            row_count
+        );
+    }
+}
