@@ -44,6 +44,8 @@ The cost is one store round trip for the commits that arrive during the seal, an
 
 A successor that has both peers' promises knows every announced entry, so it can execute the waiting write before it owns anything. My first thought was to wait about 10 ms for that commit and then seal. A cold write would then finish its pages while the seal was in flight, wait for it, and pay a second PUT. Sealing only when the commit is ready (or after 400 ms) costs nothing, as reads do not need the seal: the witness answers a query from the one candidate that it has promised.
 
+At first a successor of a replicated epoch always sealed at once, as its commit would then take only a LAN round trip. That overlooked the commonest small cluster: with three racks and one lost, the new group is not replicated, so the first write paid two PUTs (184 ms at the median in a smoke run, against 125 at `bucket`). The choice now depends on the new group.
+
 Such a successor has no epoch yet. It gives routers the position "last slot of the epoch that I am ending", which sorts after every route of the old owner and before every route of the next epoch. That let `min_epoch` go from the messages.
 
 ## Retries without a new epoch

@@ -117,13 +117,15 @@ impl Node {
             false => self.choose_group(&replica.tenant, replica.get_size(), &kept),
         };
         let durability = replica.log.lock_head().state.durability;
-        let seal = Seal::new(Successor::Owned(
-            self.create_ownership(peers, durability).into(),
-        ));
+        let ownership = self.create_ownership(peers, durability);
+        // A replicated group commits in a LAN round trip, so its seal travels while the pages do.
         let mode = match cause {
-            TakeoverCause::Demand { has_request: true } => SealMode::WithCommit,
+            TakeoverCause::Demand { has_request: true } if !ownership.is_replicated => {
+                SealMode::WithCommit
+            }
             _ => SealMode::Immediate,
         };
+        let seal = Seal::new(Successor::Owned(ownership.into()));
         let takeover = Takeover {
             previous_owner: route
                 .get_owner()

@@ -66,6 +66,12 @@ pub struct Head {
     pub unsettled: Vec<(Epoch, Group)>,
 }
 
+impl Head {
+    pub(crate) fn is_replicated(&self) -> bool {
+        self.group.is_some_and(|group| group.is_replicated)
+    }
+}
+
 impl From<&LogState> for Head {
     fn from(state: &LogState) -> Self {
         Self {

@@ -154,14 +154,21 @@ impl Candidate {
     /// Becomes active if it and the other peer have promised, and so hold every announced entry.
     fn try_activate<P: Clone>(&mut self, head: &Head, member: &Member<P>, step: &mut Step<P>) {
         let entries = member.copy_entries(head.entry_count..member.entry_count);
-        let Some(entries) = entries.filter(|entries| entries.iter().all(|entry| entry.is_resident))
+        // Only the seal completes the entries of a replicated epoch, and no reader may wait long for that.
+        let is_replicated = head.is_replicated();
+        let can_apply = |entry: &Entry<P>| {
+            entry.is_resident && (!is_replicated || entry.txid <= member.durable_txid)
+        };
+        let is_head_behind = is_replicated && head.entry_count < member.stored_count;
+        let Some(entries) =
+            entries.filter(|entries| !is_head_behind && entries.iter().all(can_apply))
         else {
             self.mode = SealMode::Immediate;
             return;
         };
         (self.is_active, self.deadline) = (true, step.now.time + COMMIT_TIMEOUT);
         self.sealing.entry_count = Some(member.entry_count);
-        for (offset, entry) in entries.iter().enumerate() {
+        for (offset, entry) in entries.iter().enumerate().filter(|_| !is_replicated) {
             step.emit(Action::PutCommit {
                 position: head.position.add_slots(offset as u64),
                 entries: vec![entry.clone()],
@@ -218,9 +225,6 @@ impl Candidate {
             return;
         }
         let is_peer = (head.group).is_some_and(|group| group.find_other_peer(step.id).is_some());
-        if head.group.is_some_and(|group| group.is_replicated) {
-            return self.seal_replicated_epoch(head, is_peer, is_fenced, member, step);
-        }
         if self.mode == SealMode::WithCommit && is_peer && !self.is_active {
             match self.peer_entry_count {
                 Some(_) => self.try_activate(head, member, step),
@@ -228,14 +232,17 @@ impl Candidate {
                 None => return,
             }
         }
+        if head.is_replicated() && !self.is_active {
+            return self.seal_replicated_epoch(head, is_peer, is_fenced, member, step);
+        }
         let Some(entry_count) = self.sealing.entry_count else {
             return self.sealing.claim_slots(head, step);
         };
-        let (has_commit, start) = (
-            is_fenced && !own_entries.is_empty(),
-            (Slot::new(entry_count), entry_count),
-        );
-        if has_commit {
+        let start = match head.is_replicated() {
+            true => (head.position.slot, head.entry_count),
+            false => (Slot::new(entry_count), entry_count),
+        };
+        if is_fenced && !own_entries.is_empty() {
             self.sealing
                 .put_seal(head, start, own_entries, member, step);
         } else if step.is_due(self.deadline) {
