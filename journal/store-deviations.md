@@ -57,6 +57,6 @@ S3 closes an idle connection after about 5 s, and three were used every 16 s. Ke
 | Adapt by watching the main pool | Other traffic reorders the pool, so a busy server cannot tell |
 | Leave one separate connection idle for 30 s, and compare its local address | Chosen: 2 requests a second where needed, else 0.3 |
 
-For the first 30 s after a start, connections to such a store can be cold. The gain in a failover was not measured.
+An idle server against `--idle-timeout-ms 5000`, sampled for 60 s, held 14 or 15 sockets in all and sent 2.1 HEADs a second; `5647c01` held 7 to 10, mostly 7. Without the timeout it sent 0.27 a second. For the first 30 s after a start, connections to such a store can be cold. The gain in a failover was not measured.
 
 The separate pool for urgent requests went too. An HTTP/1.1 pool has no limit, so no miss ever waited for a connection, and with one pool a miss can use those that the fill leaves when it yields.
