@@ -243,7 +243,7 @@ impl Node {
     pub async fn join(self: &Arc<Self>) -> Result<(), StartError> {
         let (check, ()) = tokio::join!(
             biased;
-            self.store.check_conditional_writes(),
+            self.store.check_requirements(),
             self.store.warm_connections(),
         );
         check?;

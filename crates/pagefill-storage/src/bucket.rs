@@ -77,7 +77,7 @@ pub async fn list_registered_tenants(store: &Store) -> Result<Vec<TenantName>, S
 
 /// Lists the tenants whose deletion may have left objects behind.
 pub async fn list_deleted_tenants(store: &Store) -> Result<Vec<TenantName>, StorageError> {
-    list_names(store, DELETED_PREFIX, Priority::Upkeep).await
+    list_names(store, DELETED_PREFIX, Priority::Maintenance).await
 }
 
 /// The part of the bucket that belongs to one tenant.

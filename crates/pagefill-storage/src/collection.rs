@@ -43,7 +43,7 @@ pub(crate) struct Inventory {
 /// Returns whether the fork's manifest proves that the fork will never use the pinned layers again.
 async fn is_pin_released(origin: &TenantBucket, pin: &ForkPin) -> Result<bool, StorageError> {
     let fork = TenantBucket::new(&origin.store, &pin.fork);
-    let fork = fork.read_existing_manifest(Priority::Upkeep).await?;
+    let fork = fork.read_existing_manifest(Priority::Maintenance).await?;
     let is_created = fork.state.first_epoch > pin.fork_epoch
         || (fork.state.first_epoch == pin.fork_epoch && fork.lifecycle != TenantLifecycle::Pending);
     let has_reference = fork.iter_retained_layers().any(|layer| {
@@ -74,7 +74,7 @@ impl Inventory {
         released_pins: Vec<ForkPin>,
     ) -> Result<Self, StorageError> {
         Ok(Self {
-            segments: bucket.list_segments(Priority::Upkeep).await?,
+            segments: bucket.list_segments(Priority::Maintenance).await?,
             released_pins,
         })
     }
@@ -122,7 +122,10 @@ impl Garbage {
     async fn delete_keys(&self, keys: &[String]) -> Result<usize, StorageError> {
         if !keys.is_empty() {
             sleep_until(self.grace_end).await;
-            self.bucket.store.delete(keys, Priority::Upkeep).await?;
+            self.bucket
+                .store
+                .delete(keys, Priority::Maintenance)
+                .await?;
             metrics::counter!("pagefill_collected_objects_total").increment(keys.len() as u64);
         }
         Ok(keys.len())
@@ -131,7 +134,7 @@ impl Garbage {
     /// Overwrites the seal at `position` with one that still occupies the slot and holds none of the
     /// tenant's data. Returns false if the slot holds a commit.
     async fn empty_seal(&self, position: Position) -> Result<bool, StorageError> {
-        let record = Log::read_record(&self.bucket, position, Priority::Upkeep).await?;
+        let record = Log::read_record(&self.bucket, position, Priority::Maintenance).await?;
         let Some(LogRecord::Seal(Seal { nonce, .. })) = record else {
             return Ok(record.is_none());
         };
@@ -141,7 +144,11 @@ impl Garbage {
         });
         sleep_until(self.grace_end).await;
         let key = self.bucket.format_record_key(position);
-        (self.bucket.store.put(&key, seal.encode(), Priority::Upkeep)).await?;
+        (self
+            .bucket
+            .store
+            .put(&key, seal.encode(), Priority::Maintenance))
+        .await?;
         Ok(true)
     }
 
@@ -149,7 +156,9 @@ impl Garbage {
     async fn delete_records(&self) -> Result<usize, StorageError> {
         let mut deleted_count = 0;
         for range in &self.log_ranges {
-            let mut pages = self.bucket.list_records(range.clone(), Priority::Upkeep);
+            let mut pages = self
+                .bucket
+                .list_records(range.clone(), Priority::Maintenance);
             while let Some(records) = pages.try_next().await? {
                 let mut keys = Vec::new();
                 for (position, size) in records {
@@ -192,7 +201,7 @@ pub(crate) async fn release_objects(
 /// Expires the restore points and pins of a tenant that has no owner to do so, and returns the
 /// number of deleted objects. It is also safe while the tenant has one.
 pub async fn collect_closed_tenant(bucket: &TenantBucket) -> Result<usize, StorageError> {
-    let previous = bucket.read_existing_manifest(Priority::Upkeep).await?;
+    let previous = bucket.read_existing_manifest(Priority::Maintenance).await?;
     if previous.restore_points.is_empty() && previous.pins.is_empty() {
         return Ok(0);
     }
@@ -222,7 +231,7 @@ impl Compactor {
     /// Expires restore points by the retention in the bucket, and returns what is unreachable then.
     pub async fn find_garbage(&self) -> Result<Garbage, StorageError> {
         let bucket = &self.log.bucket;
-        let (manifest, _) = bucket.read_active_manifest(Priority::Upkeep).await?;
+        let (manifest, _) = bucket.read_active_manifest(Priority::Maintenance).await?;
         let released_pins = find_released_pins(bucket, &manifest.pins).await;
         let inventory = Inventory::take(bucket, released_pins).await?;
         let expiry = Expiry::read(&bucket.store).await?;

@@ -322,7 +322,7 @@ impl CompactionJob {
         let priority = if is_urgent {
             Priority::Commit
         } else {
-            Priority::Upkeep
+            Priority::Maintenance
         };
         let mut image = Image::create_scratch(
             &compactor.scratch_directory,

@@ -142,7 +142,7 @@ async fn collect_earlier_tenants(
 /// and forks allow, and withdraws the request to sweep once nothing is left.
 pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<(), StorageError> {
     finish_deletion(bucket).await?;
-    let manifest = bucket.read_existing_manifest(Priority::Upkeep).await?;
+    let manifest = bucket.read_existing_manifest(Priority::Maintenance).await?;
     let age_ms = (bucket.store.get_unix_time_ms()).saturating_sub(manifest.state.timestamp_ms);
     match manifest.lifecycle {
         TenantLifecycle::Deleted => unregister_tenant(bucket).await?,

@@ -75,7 +75,11 @@ pub async fn upload_layer(
     priority: Priority,
     report_pages: Progress<'_>,
 ) -> Result<LayerImage, StorageError> {
-    let concurrency = if priority == Priority::Upkeep { 4 } else { 16 };
+    let concurrency = if priority == Priority::Maintenance {
+        4
+    } else {
+        16
+    };
     let mut encoder = run_blocking(create_encoder).await;
     let mut uploads = tokio::task::JoinSet::new();
     for segment_number in 0.. {

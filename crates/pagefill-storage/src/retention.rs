@@ -62,7 +62,7 @@ impl Expiry {
 
     /// Uses the settings that are in the bucket now.
     pub async fn read(store: &Store) -> Result<Self, StorageError> {
-        let settings = read_cluster_settings(store, Priority::Upkeep).await?;
+        let settings = read_cluster_settings(store, Priority::Maintenance).await?;
         Ok(Self::new(&settings, store))
     }
 

@@ -186,9 +186,10 @@ pub async fn delete_expired_usage(store: &Store) -> Result<(), StorageError> {
     for resolution in [HOURLY, DAILY] {
         let start_ms = resolution.get_retention_start(store.get_unix_time_ms());
         let end_key = resolution.format_period(start_ms);
-        let entries = (store.list_before(resolution.prefix, &end_key, Priority::Upkeep)).await?;
+        let entries =
+            (store.list_before(resolution.prefix, &end_key, Priority::Maintenance)).await?;
         let keys = Vec::from_iter(entries.into_iter().map(|entry| entry.key));
-        store.delete(&keys, Priority::Upkeep).await?;
+        store.delete(&keys, Priority::Maintenance).await?;
     }
     Ok(())
 }

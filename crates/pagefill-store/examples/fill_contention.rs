@@ -257,7 +257,7 @@ async fn run_benchmark(
                 total.clone(),
             );
             fills.spawn(async move {
-                copy_tenant(&store, &key, STANDBY_READS, Priority::Upkeep, &total).await;
+                copy_tenant(&store, &key, STANDBY_READS, Priority::Maintenance, &total).await;
             });
         }
     }

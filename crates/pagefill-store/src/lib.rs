@@ -42,8 +42,8 @@ pub enum Priority {
     Commit,
     /// A query will need it within milliseconds.
     Prefetch,
-    /// Standby upkeep and compaction: under the delay-driven window, ahead of `Fill`.
-    Upkeep,
+    /// Standby maintenance and compaction: under the delay-driven window, ahead of `Fill`.
+    Maintenance,
     /// Background fill: under the delay-driven window and [`Tuning::fill_mb_per_s`].
     Fill,
     /// Import and restore: limited only by the connection count.
@@ -68,7 +68,7 @@ impl Priority {
             Self::Urgent => "urgent",
             Self::Commit => "commit",
             Self::Prefetch => "prefetch",
-            Self::Upkeep => "upkeep",
+            Self::Maintenance => "maintenance",
             Self::Fill => "fill",
             Self::Bulk => "bulk",
         }

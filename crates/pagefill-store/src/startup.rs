@@ -21,7 +21,7 @@ impl Store {
     /// listings that see the latest write, ranged reads, `NoSuchKey` replies and deletion.
     ///
     /// It takes six round trips, on random keys under `probes/` that it deletes afterwards.
-    pub async fn check_conditional_writes(&self) -> Result<(), StoreError> {
+    pub async fn check_requirements(&self) -> Result<(), StoreError> {
         let prefix = format!("probes/{:032x}", fastrand::u128(..));
         let keys = [0, 1].map(|index| format!("{prefix}/{index}"));
         let result = self.check_operations(&prefix, &keys).await;

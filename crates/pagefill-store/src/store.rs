@@ -167,7 +167,7 @@ impl Store {
 
     /// Reads exactly the bytes of `range`.
     ///
-    /// `Prefetch`, `Upkeep` and `Fill` reads may take several requests, so their object must be immutable.
+    /// `Prefetch`, `Maintenance` and `Fill` reads may take several requests, so their object must be immutable.
     pub async fn get_range(
         &self,
         key: &str,

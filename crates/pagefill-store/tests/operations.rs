@@ -5,8 +5,8 @@ use pagefill_store::{CreateOutcome, Priority::*, ReadOutcome, Store, StoreError}
 #[tokio::test(start_paused = true)]
 async fn conditional_writes_report_the_current_object() {
     let store = Store::new_in_memory();
-    store.check_conditional_writes().await.unwrap();
-    assert_eq!(store.list("", Upkeep).await.unwrap(), []);
+    store.check_requirements().await.unwrap();
+    assert_eq!(store.list("", Maintenance).await.unwrap(), []);
     for _ in 0..2 {
         let outcome = store.create("a/b/c", "one".into(), Urgent).await;
         assert_eq!(outcome, Ok(CreateOutcome::Created));
@@ -38,10 +38,10 @@ async fn get_range_returns_exact_bytes_or_an_error() {
     let store = Store::new_in_memory();
     let contents: Vec<u8> = (0..3_000_000).map(|index| (index % 251) as u8).collect();
     store
-        .put("a/b/c", contents.clone().into(), Upkeep)
+        .put("a/b/c", contents.clone().into(), Maintenance)
         .await
         .unwrap();
-    for priority in [Urgent, Commit, Prefetch, Upkeep, Fill, Bulk] {
+    for priority in [Urgent, Commit, Prefetch, Maintenance, Fill, Bulk] {
         for range in [0..0, 7..8, 5..3_000_000] {
             let actual = store
                 .get_range("a/b/c", range.clone(), priority)
@@ -75,7 +75,7 @@ async fn keys_round_trip_through_list_and_delete() {
         [(&key, 1)]
     );
     store
-        .delete(&[key.clone(), "absent".into()], Upkeep)
+        .delete(&[key.clone(), "absent".into()], Maintenance)
         .await
         .unwrap();
     assert_eq!(store.get(&key, Urgent).await, Ok(None));

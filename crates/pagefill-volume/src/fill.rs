@@ -120,7 +120,7 @@ impl Volume {
         let (assignments, unassigned_pages) = self.assign_absent_pages(stack, pages);
         let plan_layer = |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
             let frames = layer
-                .locate_pages(&pages.iter().collect::<Vec<_>>(), Priority::Upkeep)
+                .locate_pages(&pages.iter().collect::<Vec<_>>(), Priority::Maintenance)
                 .await?;
             let ranges = layer.coalesce_frames(frames, SPARSE_GAP_BYTES, SPARSE_READ_BYTES);
             let pages = Arc::new(pages);
@@ -139,7 +139,8 @@ impl Volume {
                 let _bytes = (self.limits.maintenance_reads)
                     .acquire_many((range.end - range.start) as u32)
                     .await;
-                self.copy_range(layer, pages, range, Priority::Upkeep).await
+                self.copy_range(layer, pages, range, Priority::Maintenance)
+                    .await
             })
             .await?;
         check_unassigned_pages(&unassigned_pages)
@@ -184,7 +185,11 @@ impl Volume {
     pub async fn download_indexes(&self) -> Result<(), VolumeError> {
         let (stack, directory) = (self.get_base_stack(), self.file.get_parent_directory());
         Ok(try_join_all(stack.layers.iter().map(|layer| {
-            layer.download_index(directory, &self.limits.maintenance_reads, Priority::Upkeep)
+            layer.download_index(
+                directory,
+                &self.limits.maintenance_reads,
+                Priority::Maintenance,
+            )
         }))
         .await
         .map(drop)?)
@@ -218,7 +223,7 @@ impl Volume {
             &self.limits.maintenance_reads,
         );
         Ok(stack.layers[0]
-            .download_hints(directory, reads, Priority::Upkeep)
+            .download_hints(directory, reads, Priority::Maintenance)
             .await?)
     }
 

@@ -113,7 +113,7 @@ impl BucketCopy {
         if source_settings.revision == 0 && list_names(&source).await?.is_empty() {
             return Err(CopyError::EmptySource.into());
         }
-        destination.check_conditional_writes().await?;
+        destination.check_requirements().await?;
         let (has_tenants, writer_nonce) = (
             !list_names(&destination).await?.is_empty(),
             fastrand::u64(..),
@@ -195,7 +195,10 @@ impl BucketCopy {
         &self,
         bucket: &TenantBucket,
     ) -> Result<(Garbage, Manifest), StorageError> {
-        let pins = bucket.read_existing_manifest(Priority::Upkeep).await?.pins;
+        let pins = bucket
+            .read_existing_manifest(Priority::Maintenance)
+            .await?
+            .pins;
         let inventory = Inventory::take(bucket, find_released_pins(bucket, &pins).await).await?;
         self.check_claim().await?;
         let is_final = |manifest: &Manifest, id: LayerId| id.epoch <= manifest.state.position.epoch;

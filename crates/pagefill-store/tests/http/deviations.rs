@@ -18,27 +18,31 @@ async fn reply_of_a_proxy_proves_nothing_for_any_operation() {
             stand_in.set_faults(vec![fault.with_count(2)]);
         };
         inject_fault();
-        let outcome = store.create(KEY, "one".into(), Upkeep).await;
+        let outcome = store.create(KEY, "one".into(), Maintenance).await;
         assert_eq!(outcome, Ok(CreateOutcome::Created), "{status}");
         inject_fault();
-        let object = store.get(KEY, Upkeep).await.unwrap().expect("it exists");
+        let object = store
+            .get(KEY, Maintenance)
+            .await
+            .unwrap()
+            .expect("it exists");
         assert_eq!(object.bytes, "one");
         inject_fault();
-        let outcome = store.get_if_changed(KEY, Some(object.version.clone()), Upkeep);
+        let outcome = store.get_if_changed(KEY, Some(object.version.clone()), Maintenance);
         assert_eq!(outcome.await, Ok(ReadOutcome::Unchanged), "{status}");
         inject_fault();
-        assert_eq!(store.get_range(KEY, 1..3, Upkeep).await.unwrap(), "ne");
+        assert_eq!(store.get_range(KEY, 1..3, Maintenance).await.unwrap(), "ne");
         inject_fault();
-        let version = store.replace(KEY, "two".into(), Some(&object.version), Upkeep);
+        let version = store.replace(KEY, "two".into(), Some(&object.version), Maintenance);
         assert!(version.await.unwrap().is_some(), "{status}");
         inject_fault();
-        store.put(KEY, "three".into(), Upkeep).await.unwrap();
+        store.put(KEY, "three".into(), Maintenance).await.unwrap();
         inject_fault();
-        let entries = store.list("ab", Upkeep).await.unwrap();
+        let entries = store.list("ab", Maintenance).await.unwrap();
         assert!(entries.iter().map(|entry| entry.size).eq([5]), "{status}");
         inject_fault();
-        store.delete(&[KEY.to_owned()], Upkeep).await.unwrap();
-        assert_eq!(store.get(KEY, Upkeep).await, Ok(None), "{status}");
+        store.delete(&[KEY.to_owned()], Maintenance).await.unwrap();
+        assert_eq!(store.get(KEY, Maintenance).await, Ok(None), "{status}");
         assert_eq!(stand_in.get_stats().fault_count, fault_count + 16);
     }
 }
@@ -49,13 +53,13 @@ async fn failed_page_is_retried_alone_while_the_caller_deletes() {
     let keys = Vec::from_iter((0..2501).map(|index| format!("{KEY}{index:04}")));
     let writes = keys.iter().map(|key| store.put(key, "x".into(), Bulk));
     try_join_all(writes).await.unwrap();
-    let mut pages = store.list_pages("ab", Some(&keys[0]), Upkeep);
+    let mut pages = store.list_pages("ab", Some(&keys[0]), Maintenance);
     for (page_count, expected) in (0..).zip(keys[1..].chunks(1000)) {
         assert_eq!(stand_in.get_stats().list_count, 2 * page_count);
         stand_in.set_faults(vec![Fault::new(FaultKind::CutBody).with_count(1)]);
         let page = pages.try_next().await.unwrap().unwrap();
         assert!(page.iter().map(|entry| &entry.key).eq(expected));
-        store.delete(expected, Upkeep).await.unwrap();
+        store.delete(expected, Maintenance).await.unwrap();
     }
     assert_eq!(pages.try_next().await, Ok(None));
     assert_eq!(stand_in.get_stats().list_count, 6);
@@ -87,7 +91,7 @@ async fn startup_check_refuses_conditional_writes_that_are_not_atomic() {
         let config = Config::zero_latency().with_first_byte_ms(200, 400);
         let (stand_in, store) = start_configured_store(config).await;
         stand_in.set_faults(vec![Fault::new(kind)]);
-        let error = store.check_conditional_writes().await.unwrap_err();
+        let error = store.check_requirements().await.unwrap_err();
         let expected = "concurrent writes with If-None-Match succeeded";
         assert!(error.to_string().contains(expected), "{kind:?}: {error}");
         assert_eq!(stand_in.get_stats().object_count, 0);
@@ -99,7 +103,7 @@ async fn startup_check_accepts_lost_replies_and_conflicts() {
     let (stand_in, store) = start_store().await;
     for kind in [FaultKind::LoseReply, FaultKind::Conflict] {
         stand_in.set_faults(vec![Fault::new(kind).with_probability(0.3)]);
-        let checks = (0..12).map(|_| store.check_conditional_writes());
+        let checks = (0..12).map(|_| store.check_requirements());
         try_join_all(checks).await.unwrap();
     }
 }
@@ -108,12 +112,12 @@ async fn startup_check_accepts_lost_replies_and_conflicts() {
 async fn store_without_bulk_delete_gets_single_deletes() {
     let (stand_in, store) = start_store().await;
     stand_in.set_faults(vec![Fault::new(FaultKind::NoBulkDelete)]);
-    store.check_conditional_writes().await.unwrap();
+    store.check_requirements().await.unwrap();
     let keys = Vec::from_iter((0..50).map(|index| format!("{KEY}{index}")));
     let writes = keys.iter().map(|key| store.put(key, "x".into(), Bulk));
     try_join_all(writes).await.unwrap();
     let fault_count = stand_in.get_stats().fault_count;
-    store.delete(&keys, Upkeep).await.unwrap();
+    store.delete(&keys, Maintenance).await.unwrap();
     let stats = stand_in.get_stats();
     assert_eq!((stats.object_count, stats.fault_count), (0, fault_count));
 }
@@ -122,13 +126,13 @@ async fn store_without_bulk_delete_gets_single_deletes() {
 async fn reply_of_a_proxy_does_not_prove_a_single_delete() {
     let (stand_in, store) = start_store().await;
     stand_in.set_faults(vec![Fault::new(FaultKind::NoBulkDelete)]);
-    store.delete(&[KEY.to_owned()], Upkeep).await.unwrap();
+    store.delete(&[KEY.to_owned()], Maintenance).await.unwrap();
     for status in [404, 200] {
-        store.put(KEY, "x".into(), Upkeep).await.unwrap();
+        store.put(KEY, "x".into(), Maintenance).await.unwrap();
         stand_in.set_faults(vec![
             Fault::new(FaultKind::BareStatus { status }).with_count(1),
         ]);
-        store.delete(&[KEY.to_owned()], Upkeep).await.unwrap();
+        store.delete(&[KEY.to_owned()], Maintenance).await.unwrap();
         assert_eq!(stand_in.get_stats().object_count, 0, "{status}");
     }
 }

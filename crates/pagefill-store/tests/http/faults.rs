@@ -21,8 +21,8 @@ async fn keys_round_trip_below_the_store_prefix() {
         assert!(entries.iter().map(|entry| &entry.key).eq(&keys));
     }
     keys.push("absent".to_owned());
-    store.delete(&keys, Upkeep).await.unwrap();
-    assert_eq!(store.list("", Upkeep).await, Ok(Vec::new()));
+    store.delete(&keys, Maintenance).await.unwrap();
+    assert_eq!(store.list("", Maintenance).await, Ok(Vec::new()));
 }
 
 #[tokio::test]

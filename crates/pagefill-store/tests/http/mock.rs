@@ -38,7 +38,7 @@ async fn denied_key_fails_a_bulk_delete_without_a_retry() {
     </DeleteResult>";
     let (store, request_count) = start_mock(&[(200, REPLY)]).await;
     let keys = ["allowed", "denied"].map(String::from);
-    let result = store.delete(&keys, Priority::Upkeep).await;
+    let result = store.delete(&keys, Priority::Maintenance).await;
     let Err(StoreError::Rejected { cause, .. }) = result else {
         panic!("expected a rejection, got {result:?}");
     };
@@ -55,7 +55,7 @@ async fn throttling_with_status_400_is_retried() {
         (404, "<Error><Code>NoSuchKey</Code></Error>"),
     ])
     .await;
-    assert_eq!(store.get("key", Priority::Upkeep).await, Ok(None));
+    assert_eq!(store.get("key", Priority::Maintenance).await, Ok(None));
     assert_eq!(request_count.load(Ordering::Relaxed), 4);
 }
 
@@ -63,7 +63,7 @@ async fn throttling_with_status_400_is_retried() {
 async fn rejection_names_the_operation_and_omits_the_body() {
     let reply = "<Error><Code>NotImplemented</Code><Token>secret</Token></Error>";
     let (store, _) = start_mock(&[(501, reply)]).await;
-    let error = store.create("key", "x".into(), Priority::Upkeep).await;
+    let error = store.create("key", "x".into(), Priority::Maintenance).await;
     assert_eq!(
         error.unwrap_err().to_string(),
         "request for key was rejected: conditional PutObject: HTTP 501 NotImplemented"
@@ -89,6 +89,6 @@ async fn truncated_or_unordered_listing_is_not_returned() {
         (200, &format_listing(false, &["a/2", "a/1"])),
     ])
     .await;
-    let error = store.list("a", Priority::Upkeep).await.unwrap_err();
+    let error = store.list("a", Priority::Maintenance).await.unwrap_err();
     assert!(error.to_string().contains("a/1 after a/2"), "{error}");
 }

@@ -48,11 +48,12 @@ async fn tenants_get_equal_shares_whatever_their_queue_depth() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn upkeep_precedes_fill_and_neither_blocks_small_requests() {
+async fn maintenance_precedes_fill_and_neither_blocks_small_requests() {
     let (_, stores) = create_servers(1, Tuning::default());
-    let readers = [Upkeep, Fill].map(|priority| Reader::start(&stores[0], "a/a", priority, 64));
+    let readers =
+        [Maintenance, Fill].map(|priority| Reader::start(&stores[0], "a/a", priority, 64));
     let rates = join_all(readers.iter().map(|reader| reader.measure_mb_per_s(10)));
-    let (rates, p99) = tokio::join!(rates, measure_p99(&stores[0], "a/a", Upkeep));
+    let (rates, p99) = tokio::join!(rates, measure_p99(&stores[0], "a/a", Maintenance));
     assert!(
         (3.0..5.0).contains(&(rates[0] / rates[1])),
         "{rates:?} MB/s"
@@ -95,7 +96,7 @@ async fn fill_rate_limit_applies_to_fill_only() {
     let rate = fill.measure_mb_per_s(70).await;
     assert!((9.5..=10.0).contains(&rate), "{rate} MB/s");
     assert!(
-        Reader::start(&stores[0], "a/a", Upkeep, 32)
+        Reader::start(&stores[0], "a/a", Maintenance, 32)
             .measure_mb_per_s(10)
             .await
             > 60.0
@@ -181,10 +182,13 @@ async fn baseline_learned_behind_a_queue_does_not_outlast_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn small_upkeep_reads_of_many_servers_do_not_delay_misses() {
+async fn small_maintenance_reads_of_many_servers_do_not_delay_misses() {
     let (_, stores) = create_servers(30, Tuning::default());
     let read_repeatedly = async |store: &Store| loop {
-        store.get_range("a/a", 0..32_000, Upkeep).await.unwrap();
+        store
+            .get_range("a/a", 0..32_000, Maintenance)
+            .await
+            .unwrap();
     };
     let readers = join_all(stores.iter().cycle().take(30 * 64).map(read_repeatedly));
     let p99 = tokio::select! {
@@ -199,7 +203,8 @@ async fn small_upkeep_reads_of_many_servers_do_not_delay_misses() {
 #[tokio::test(start_paused = true)]
 async fn background_sends_nothing_during_a_yield_and_resumes_at_full_rate() {
     let (network, stores) = create_servers(1, Tuning::default());
-    let readers = [Fill, Upkeep].map(|priority| Reader::start(&stores[0], "a/a", priority, 32));
+    let readers =
+        [Fill, Maintenance].map(|priority| Reader::start(&stores[0], "a/a", priority, 32));
     sleep(Duration::from_secs(6)).await;
     stores[0].yield_background();
     sleep(Duration::from_millis(1)).await;
@@ -238,7 +243,10 @@ async fn fill_under_a_bucket_rate_limit_uses_the_link_and_spares_misses() {
     );
     let small_reads = stores.iter().cycle().take(20 * 32).map(async |store| {
         for _ in 0..10 {
-            store.get_range("b/b", 0..12_000, Upkeep).await.unwrap();
+            store
+                .get_range("b/b", 0..12_000, Maintenance)
+                .await
+                .unwrap();
         }
     });
     let measure = async {

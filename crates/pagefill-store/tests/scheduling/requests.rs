@@ -6,12 +6,12 @@ use super::*;
 async fn dropped_calls_release_their_permits() {
     let (network, stores) = create_servers(1, Tuning::default());
     network.lock().extra_latency = Duration::from_secs(3600);
-    for priority in [Urgent, Prefetch, Upkeep, Fill, Bulk] {
+    for priority in [Urgent, Prefetch, Maintenance, Fill, Bulk] {
         let _reader = Reader::start(&stores[0], "a/a", priority, 1000);
         sleep(Duration::from_secs(1)).await;
     }
     network.lock().extra_latency = Duration::ZERO;
-    for priority in [Urgent, Prefetch, Upkeep, Fill, Bulk] {
+    for priority in [Urgent, Prefetch, Maintenance, Fill, Bulk] {
         let started_at = Instant::now();
         stores[0]
             .get_range("a/a", 0..100_000, priority)
