@@ -67,5 +67,6 @@ A wrong guess: with pointer maps SQLite skips the pages of a chain that it frees
 ## What is left
 
 - CPU was not reduced. In the harness, on a busy machine, a standby's first hot read takes 0.7 to 0.9 ms and a cold one 2.7 to 3.3, or 2.3 and 4.3 to 5.3 with the 130 tables and indexes of `orm`. The profile is flat. Half of a hot read is run-ahead's own connection, which parses the schema again.
+- Scans and fills were not timed with the small frames alone.
 - A full-text lookup takes 2 rounds, and 5 if the tenant has run none lately.
 - With 1 KiB pages a standby's file takes 14 MB of disk for a budget of 8 MiB, and took 13 before: each scattered page occupies a block of 4 KiB.
