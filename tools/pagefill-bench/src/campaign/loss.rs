@@ -9,7 +9,7 @@ use futures::future::join_all;
 use pagefill_testkit::{StoreStats, TenantStatus};
 use serde::Deserialize;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::client::{Client, Impact};
 use super::hosts::{SYNCHRONIZATION_LEAD, measure_machine_load};
@@ -383,16 +383,17 @@ impl Measurement<'_> {
         Ok(report)
     }
 
-    /// Counts the takeovers since the start of this measurement from servers that did not fail.
+    /// Counts the takeovers during this measurement from servers that did not fail.
     async fn count_false_failovers(&self, survivors: &Servers) -> Result<usize> {
         let nodes: Vec<NodeStatus> =
             serde_json::from_value(survivors.select_admin().list_nodes().await?)?;
         let start =
             Duration::from_secs(self.client.arguments.start_at) + self.loss.start - LEAD_TIME;
+        let end = Duration::from_secs(self.client.arguments.start_at) + self.loss.end;
         let failing = self.list_failing_node_ids();
         let failovers = nodes.iter().flat_map(|node| &node.recent_failovers);
         let false_failovers = failovers.filter(|failover| {
-            Duration::from_millis(failover.unix_ms) >= start
+            (start..end).contains(&Duration::from_millis(failover.unix_ms))
                 && !failing.contains(failover.previous_owner.as_str())
         });
         Ok(false_failovers
@@ -414,20 +415,23 @@ impl Measurement<'_> {
         while poll_time < final_time && !incomplete.is_empty() {
             poll_time = (poll_time + HYDRATION_POLL_INTERVAL).min(final_time);
             sleep_until(poll_time).await;
-            let get_status = |tenant: &Arc<Tenant>| {
+            let check_completion = |tenant: &Arc<Tenant>| {
                 let (admin, name) = (survivors.select_admin(), tenant.name.clone());
-                async move { admin.get_tenant(&name).await }
+                async move {
+                    // One overloaded tenant must not postpone the pause of the others' fills.
+                    let status = timeout(FINAL_STATE_LEAD / 2, admin.get_tenant(&name)).await;
+                    Ok(status
+                        .ok()
+                        .transpose()?
+                        .is_some_and(|status| status.state == "complete"))
+                }
             };
-            let mut statuses = survivors
-                .run_for_each(&incomplete, get_status)
+            let mut completions = survivors
+                .run_for_each(&incomplete, check_completion)
                 .await?
                 .into_iter();
             let previous_count = incomplete.len();
-            incomplete.retain(|_| {
-                statuses
-                    .next()
-                    .is_some_and(|status| status.state != "complete")
-            });
+            incomplete.retain(|_| completions.next() == Some(false));
             let name = format!("loss {:02}: seconds to hydration", self.loss.number);
             for _ in incomplete.len()..previous_count {
                 report.add_value(&name, self.fault_time.elapsed().as_secs_f64());
