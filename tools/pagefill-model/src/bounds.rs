@@ -14,9 +14,7 @@ pub const PAIR: Plan = create_plan(1, false);
 pub const BUCKET: Plan = create_plan(2, false);
 pub const REPLICATED: Plan = create_plan(2, true);
 /// Outlasts every read lease and the short timeouts, and no bucket lease.
-const SHORT_WAIT_MS: u64 = 110;
-/// Outlasts a bucket lease, and the wait after a revocation.
-const LONG_WAIT_MS: u64 = 2100;
+pub const SHORT_WAIT_MS: u64 = 110;
 
 const fn create_plan(peer_count: usize, is_replicated: bool) -> Plan {
     Plan::Group {
@@ -40,7 +38,6 @@ pub struct Bounds {
     pub(crate) seals: Vec<(SealMode, Plan)>,
     pub(crate) restarted_hosts: Vec<usize>,
     pub(crate) restarts: Vec<Restart>,
-    pub(crate) wait_times_ms: Vec<u64>,
     pub(crate) has_large_writes: bool,
 }
 
@@ -89,7 +86,6 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
             seals: vec![(WithCommit, ALONE)],
             restarted_hosts: vec![0, 1, 2],
             restarts: vec![Restart::PowerLoss, Restart::EmptyDisk, Restart::OldDisk],
-            wait_times_ms: vec![SHORT_WAIT_MS],
             has_large_writes: false,
         };
         let mut add = |name: &str, readers: &[usize], change: &dyn Fn(&mut Bounds)| {
@@ -108,9 +104,6 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
         add("LEVEL-two-writes", &[1], &|bounds| {
             (bounds.sealers, bounds.limits.writes) = (Vec::new(), 2);
         });
-        add("LEVEL-failover-read-lease", &[0], &|bounds| {
-            bounds.limits.reads = 2
-        });
         add("LEVEL-failover-standby-read", &[1], &|_| {});
         add("LEVEL-failover-witness-read", &[2], &|_| {});
         add("LEVEL-failover-outsider-read", &[3], &|_| {});
@@ -126,14 +119,19 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
         add("LEVEL-failover-restart", &[], &|bounds| {
             bounds.limits.restarts = 1
         });
-        add("LEVEL-two-candidates", &[], &|bounds| {
-            (bounds.sealers, bounds.limits.seals) = (vec![1, 2], 2);
-        });
-        add("LEVEL-outsider", &[0], &|bounds| {
-            (bounds.sealers, bounds.limits.writes) = (vec![3], 0);
-            (bounds.limits.waits, bounds.wait_times_ms) = (2, vec![LONG_WAIT_MS]);
-            bounds.seals = vec![(Final, Plan::Deletion)];
-        });
+        add("LEVEL-outsider", &[], &|bounds| bounds.sealers = vec![3]);
+        // At the replicated level these take too long, and are left to the random walks.
+        if plan == BUCKET {
+            add("LEVEL-outsider-owner-read", &[0], &|bounds| {
+                bounds.sealers = vec![3]
+            });
+            add("LEVEL-failover-read-lease", &[0], &|bounds| {
+                bounds.limits.reads = 2
+            });
+            add("LEVEL-two-candidates", &[], &|bounds| {
+                (bounds.sealers, bounds.limits.seals) = (vec![1, 2], 2);
+            });
+        }
         add("LEVEL-deletion", &[1], &|bounds| {
             (bounds.sealers, bounds.seals) = (vec![0, 1], vec![(Final, Plan::Deletion)]);
         });

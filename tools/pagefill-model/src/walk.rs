@@ -155,7 +155,6 @@ fn draw_bounds(rng: &mut Rng) -> Bounds {
         seals,
         restarted_hosts: hosts,
         restarts,
-        wait_times_ms: Vec::new(),
         has_large_writes: rng.u8(..4) == 0,
     }
 }

@@ -34,8 +34,6 @@ const MAX_RESTORE_POINT_AGE: Duration = Duration::from_secs(15);
 /// A server cancels a creation that its wall clock shows to have been pending this long.
 const CREATION_TIMEOUT_MS: i64 = 24 * 3600 * 1000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A replicated tenant has one restore point for each batch that it ships.
-const SHIPPING_INTERVAL: Duration = Duration::from_secs(10);
 /// A restore by timestamp is exact to within this, whatever the servers' wall clocks show.
 const TIMESTAMP_TOLERANCE: Duration = Duration::from_secs(3);
 
@@ -176,8 +174,8 @@ impl Cluster {
         let Some(_backup) = tenant.lock_backup().await else {
             return Ok(());
         };
-        let mut start = advance_counter();
-        sleep(TIMESTAMP_TOLERANCE + SHIPPING_INTERVAL * self.is_replicated.into()).await;
+        let start = advance_counter();
+        sleep(TIMESTAMP_TOLERANCE).await;
         let (target, target_age) = (
             RestoreTarget::Timestamp(SystemTime::now()),
             get_time() - tenant.created_at,
@@ -206,10 +204,6 @@ impl Cluster {
             "wrong restore point: {} at {target} has a write that began after #{end}",
             tenant.name
         );
-        if self.is_replicated && self.bucket.get_last_fault_end() > Duration::ZERO {
-            // A seal merges everything that the store had not taken.
-            start = 0;
-        }
         // It has no end, since a write that it holds may have become durable only later.
         tenant.record_full_read(start, u64::MAX, &contents);
         Ok(())
