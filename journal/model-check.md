@@ -2,135 +2,163 @@
 
 ## Problem
 
-Commit, seal, lease, slot deletion and write retry each look right alone. Their failures need a
-delayed response, a pause and a second takeover in one particular order, which a randomized fault
-test rarely produces. `crates/pagefill-model` visits every order within small bounds with
-stateright 0.31.
+The replica groups add promises, read leases, revocations, commits inside a seal and logs donated by
+restarted servers. Each looks right alone. Their failures need two candidates, a delayed message and a
+lease that ends in one particular order, which a fault test rarely produces.
 
-    cargo test -p pagefill-model -- --nocapture    # 16 s on 2 cores; prints every counterexample
-    cargo run --release -p pagefill-model -- --threads 6
+The first checker (`crates/pagefill-model` at 5647c01) had three hand-written models, of the log, the
+leases and the retries. They found two stale reads in the first design, but shared no code with the
+product, lacked two kinds of seal, and were composed only by argument. `tools/pagefill-model` now runs
+the product's `Machine::step` on every server, and models only what is around it.
+
+    cargo test -p pagefill-model                              # 13 s of CPU
+    cargo run --release -p pagefill-model -- search --threads 8
+    cargo run --release -p pagefill-model -- walk --count 1000000 --threads 8
+
+## The model
+
+| Part | What it does |
+|---|---|
+| Database | The list of its writes. Each write names the one before it, so a write on the wrong state is seen |
+| Bucket | Create-if-absent slots, filled in any order, and revocations. A PUT may land at any later time, also after its sender has stopped |
+| Network | A request or reply waits for any time. A call may fail and its request still arrive |
+| Disks | A write-ahead log for each process. A sync may fail. A restart keeps it, drops what was not synced, empties it, or brings back an earlier copy |
+| Time | One real time, and a rate for each clock. Only a `Wait` step moves it, and a due timer may fire late |
+| Policy | None. Any server may open or close the tenant, read, or seal with any group and level at any moment |
+
+### Properties without histories
+
+Recording client histories would make equal protocol states distinct. Instead a write counts as
+*revealed* as soon as anyone could learn of it: when it enters the bucket's log, or when any machine
+reports it durable. That is earlier than any real client sees it, so it is stricter. After each step:
+
+1. Revealed states form one chain, and the log is on it.
+2. A revealed write is in the bucket or, in a replicated epoch, synced on all three disks.
+3. A confirmed read's volume holds all that was revealed when the read began.
+4. A volume never moves to a log that contradicts it without a discard.
+
+A walk then ends with a fair run: every read and seal must be decided in 5 s, any chosen server must
+take over and commit, and its writes must reach the bucket. If every member's log is lost, the
+candidate must report that instead.
 
 ## Options
 
-**One model or several.** A single model was not attempted: the log alone has 48 million states
-with two successors, and the lease alone 11 million. The split follows a dependency. The log model
-shows that the bucket behaves as one sequence of commits and seals with one owner per epoch, and
-the lease and retry models assume that. The composition is an argument, not a checked result.
+**Search or walks.** The old model replaced clocks by an ordering of timers, and reached 48 million
+states with two successors. The product's machine holds real deadlines, call tokens and notices, so
+one write, one read, one seal and one wait already passed 5 million states at the `bucket` level, and
+did not finish in 100 s at `replicated`. Abstracting the machine would have brought back a second
+copy of it. So there are both: many small scenarios, each searched whole, and walks of 400 steps with
+3 to 5 servers and up to 12 seals. The walks found both counterexamples. The search finds one planted
+bug that 30,000 walks miss.
 
-**Messages or shared state.** stateright's actor network would put every request and response in
-the state. Instead, a sent PUT is one bit that stays set, and the store may apply it whenever its
-slot is free. That covers late PUTs, duplicates and duplicates after deletion with no duplicate
-budget. Learning a slot's content is a separate, optional step, which covers lost responses. In the
-log model a crash is a process that takes no more steps; the lease model has explicit restarts
-because an incarnation's identity matters there.
+**How a walk chooses.** Each walk draws its own rates of writes, reads, seals and restarts, and most
+waits end exactly at a timer. At first it stalled random links and devices independently, and a member
+that voted without its bucket lease took 14,392 walks to find. That bug needs a whole side cut off from
+both the others and the bucket, for seconds. With such partitions it took 18 to 1,006 in five runs.
 
-**Clocks or order.** Discrete clocks multiply the states and check only the chosen durations. The
-protocol needs one fact: a timer that a holder started before the waiter started its own has expired
-when the waiter's ends. So a completed wait expires exactly those timers, and nothing else expires.
-This admits every execution that real clocks admit. It also means that the check says nothing about
-drift margins, or about a monotonic clock that stops during a suspend.
+**Where to plant bugs.** A switch in the product, even behind a feature, is a switch that can ship.
+The 13 bugs of the tests alter what a machine is told or what it is seen to do. Another 32 were
+planted once in the source, by a patch that was not committed.
 
-**Client histories or invariants.** Recording histories for a linearizability tester makes equal
-protocol states distinct. The log model instead keeps the first record ever stored in each slot,
-which defines the true log, and requires a read to return a prefix of it that holds all that it held
-at arrival. Reads change no shared state, so one read per execution suffices.
+**Counterexamples** are reduced by deleting steps while the same kind of violation remains. A step
+names its task by origin and kind, not by index, so that it survives the deletion of others.
 
-## Counterexamples to the first design
+## Counterexamples
 
-Both are stale reads in the lease protocol. Both were suspected while the rules were being turned
-into transitions; the checker confirmed them and the fix. They remain as mutations.
+Both were in the first version of the machine, and are fixed in 36a5153.
 
-1. **"A standby stops granting an epoch before it seals it" is too weak** (`GrantEarlierEpochs`).
-   A owns epoch 0 with standby S. B seals epoch 0 and never commits. S seals epoch 1 and inherits
-   the unsettled entry for epoch 0, which it settles because its last grant has expired. It never
-   sealed epoch 0, so it grants it again. S commits, and A reads under a valid lease.
-2. **A node cannot drop an epoch that it has not yet activated** (`ConfirmWithoutRetiring`,
-   `DeleteNoticeWithoutRetiring`). B's seal is stored but the response is delayed. C seals B's
-   epoch and asks B to drop it. B holds nothing and confirms, or deletes the notice as obsolete. C
-   commits. B's response arrives; B activates the epoch, finds no notice and has a lease.
+1. **A diverged volume** (walk 2,035). The owner has an entry that no peer has. Standby S gets the
+   witness's promise, and executes its own write for the same slot. The witness W also becomes a
+   candidate, takes the entry from the *owner's* promise, and writes it to that slot. The log then
+   reaches S's txid with another write, and S would have acknowledged its own. In an epoch that is not
+   replicated, a candidate now takes entries only from a peer.
+2. **A stale read** (walk 3,377). A peer that has promised itself may still confirm reads, since only it
+   can have committed later. But its own deletion seal may be in the bucket before its head shows it. The
+   same holds for a commit in its seal, once it has stepped down and discarded that. In both cases its
+   promise now counts as made to an unknown candidate.
 
-One rule fixes both. An incarnation keeps a minimum epoch per tenant, raises it past `e` before it
-seals `e`, confirms a drop of `e` or deletes the notice for `e`, and never activates or grants an
-epoch below it.
+One limit is in the design, and the model allows it explicitly. If the only member that answers has an
+old copy of its log which the bucket's mark does not expose, the tail is silently shorter. Waiting for
+two donors would close that, and would give up the recovery from any one disk.
 
-## Ambiguous rules
+## Results
 
-Each had a natural reading with a counterexample.
+At 6935761, with the scenarios of the commit that adds this text. No violation was found.
 
-| Rule | Unsafe reading | Checked reading |
+- 1,000,000 walks, seeds from 0.
+- The searches below. Each has one write, one seal and, where it names a reader, one read, after a
+  first commit. The longest took 63 s on 3 threads of a busy machine.
+
+| Scenario | `bucket` | `replicated` |
 |---|---|---|
-| The owner's probe shows no seal | Probe the next unsubmitted slot: a commit submitted after the read moves the probe past the seal. Or probe the first unconfirmed slot and accept an own commit: the seal is in the next slot. | Probe the slot after the read's snapshot. Free and an own commit both pass. |
-| A new standby is used once the change is durable | With two changes in flight, use the first when it is durable. The log already names the second. | No lease while any change is pending. |
-| A retry carries a txid that precedes the first attempt | Take it from a submitted commit. Txids past a seal are reused, so it can exceed the first attempt's. | A durable txid, frozen at the first attempt that may have been delivered. |
-| A router that may have delivered a write | A refused retry, or a deposed owner's refusal, means "not executed". | The uncertainty persists, and an owner never refuses what it has submitted. |
+| A peer reads beside a small or large write, no seal | 1,480 | 2,802 |
+| The same with two small writes | 28,485 | 77,541 |
+| The standby takes over | 1,775 | 12,942 |
+| ... and the owner reads | 202,560 | 3,469,478 |
+| ... twice, the second time under its lease | 1,773,157 | not finished in 75 s |
+| ... the standby reads | 24,688 | 171,477 |
+| ... the witness reads | 122,120 | 1,149,959 |
+| ... an outsider reads | 29,497 | 234,795 |
+| ... two writes | 45,031 | 956,452 |
+| ... 110 ms pass at any point | 221,220 | 922,925 |
+| ... the standby reads, and any server closes the tenant | 160,788 | 786,257 |
+| ... any member restarts, on an intact, empty or old disk | 150,899 | 8,288,995 |
+| Both peers are candidates | 263,501 | not finished in 75 s |
+| An outsider takes over | 25,436 | 76,470 |
+| ... and the owner reads | 2,906,230 | not finished in 80 s |
+| The owner or the standby deletes, and the standby reads | 124,696 | 226,584 |
+| The owner changes the level | 10,297 | 13,047 |
+| The owner drops its peers, and the standby reads | 63,671 | 210,282 |
 
-A seal in a commit's own slot does not prove that the commit failed. The commit can be stored with
-a lost response, compacted, deleted, and replaced by a stale successor's seal. A reachability
-property demonstrates that state.
+A takeover by revocation needs two waits of seconds, between which every lease may be renewed. No such
+search finished, so only the walks cover it.
 
-The log protocol had no counterexample. The owner needs no floor check, for commits or probes,
-because the only records that can be deleted from its epoch's log are its own commits.
-`DeleteSeals` shows that this depends on keeping seals.
+### Planted bugs
 
-## State counts
+Walks until the first violation, in five runs from different seeds. The tests require each.
 
-Every search is exhaustive and found no violation. Times are from a release build on a shared
-machine, with 6 threads (3 for the lease model). The test rows gave identical counts on one core
-and on six.
+| Rule | Bug | Least | Most |
+|---|---|---|---|
+| 1 | A new owner does not fence earlier groups | 35 | 2,567 |
+| 2 | A member votes after its bucket lease | 18 | 549 |
+| 2 | An entry is shipped that no peer has | 8 | 47 |
+| 3 | A promise does not report the last grant | 1,738 | 12,054 |
+| 4 | A restarted process votes in its old epoch | 1 | 55 |
+| 4 | An empty disk counts as an empty log | 5 | 11,670 |
+| 5 | The first commit is an object beside the seal | 30 | 180 |
+| 6 | An entry in doubt is revealed | 1 | 2 |
+| 6 | A failed sync counts | 13 | 166 |
+| 7 | A peer reads without the announced entries | 1 | 14 |
+| 8 | A seal leaves out the tail | 2 | 18 |
+| 8 | A free slot confirms an outsider's read | 1 | 15 |
+| 9 | A seal repeats the entries of the commit that took its slot | 2 | 12 |
 
-Log, always with compaction and deletion:
+Of the 32 bugs in the source, walks from seed 0 found 31, and 30,000 walks without a bug passed.
 
-| Epochs | Slots per epoch | Commits | Successors | First window | Reader | States | Time |
-|---|---|---|---|---|---|---|---|
-| 2 | 3 | 3 | 1 | 1 | owner | 91,111 | test |
-| 2 | 3 | 3 | 1 | 1 | follower | 850,597 | test |
-| 2 | 3 | 2 | 2 | 2 | none | 471,052 | test |
-| 3 | 2 | 2 | 2 | 2 | none | 348,048 | test |
-| 2 | 5 | 5 | 1 | 1 | owner | 20,948,833 | 36 s |
-| 2 | 4 | 4 | 1 | 1 | follower | 18,396,322 | 28 s |
-| 2 | 4 | 4 | 2 | 1 | none | 47,542,115 | 93 s |
-| 3 | 2 | 3 | 2 | 1 | owner | 3,416,110 | 3 s |
-| 3 | 3 | 3 | 2 | 2 | none | 15,672,746 | 27 s |
-
-Lease:
-
-| Nodes | Epochs | Commits | Standby changes | Restarts | States | Time |
-|---|---|---|---|---|---|---|
-| 3 | 3 | 1 | 0 | 0 | 701,118 | test |
-| 3 | 2 | 3 | 2 | 1 | 2,067,905 | test |
-| 3 | 3 | 2 | 1 | 0 | 10,750,540 | 25 s |
-| 3 | 3 | 1 | 0 | 1 | 2,822,878 | 7 s |
-| 4 | 2 | 4 | 3 | 0 | 13,327,462 | 32 s |
-| 2 | 4 | 2 | 1 | 0 | 9,533,950 | 19 s |
-
-Retry:
-
-| Epochs | Attempts | Other commits | States | Time |
-|---|---|---|---|---|
-| 3 | 3 | 1 | 49,048 | test |
-| 4 | 3 | 2 | 4,154,906 | 3 s |
-| 4 | 4 | 3 | stopped unfinished after 135 s on 3 threads | |
-
-The tests also require a counterexample for each of 34 mutations (11 log, 14 lease, 9 retry) and a
-witness for each of 17 reachability properties.
+| Walks | Bugs |
+|---|---|
+| Under 30 | Two disks suffice; entries released early; no discard at a new epoch; no announcement; read without announced entries; free slot trusted; seal without tail; repeated entries |
+| Under 600 | Durable past an own seal; a large entry durable on disks; a fence of one member; commit or final seal before the fence; earlier epochs always skipped; append or query after a promise; answers without grants confirm a `bucket` read |
+| Under 8,000 | Each counterexample's fix undone (the deletion for 2); unsettled groups ignored; a revocation ignored, or waited for half as long; a grant, query or owner's vote without the bucket lease; a grant unreported, or forgotten at a new epoch; a lease timed from the reply; a commit in a seal, or a donor's tail, before the fence |
+| 21,617 | No margin for clock rates |
+| Not in 30,000 | Counterexample 2's fix undone for a step-down. The search with a close finds it |
 
 ## Wrong guesses
 
-- The retry model looked small enough for any bounds. One more attempt and one more commit took it
-  from seconds to an unfinished run; deposed owners' receipt floors and finished attempts stay in
-  the state although they no longer matter, which is the first thing to reduce.
-- stateright's breadth-first search was expected to report a shortest counterexample. The reported
-  paths often contain irrelevant steps, so read them for the last few actions.
+- The search was expected to find the unreported grant with one read. It takes two: the read that wins
+  the lease is confirmed at once, and only a later one is stale.
+- The first scenarios began with live grants and allowed no wait, so a fence could complete only through
+  the owner's promise, and they missed the ordinary failover. The first state is now 110 ms later.
+- A second call slot on each link (7167d61) and that change took one scenario from 72,000 states to 3.5
+  million, and the tests from seconds to minutes. The tests keep only scenarios under 15,000 states.
 
 ## Not covered
 
-- Liveness, such as whether a seal window overtakes a busy owner.
-- The implementation: the models share no code with it.
-- Layers, page contents, fill, and the deletion of layers. The manifest is a log prefix, replaced
-  atomically by a longer one.
-- An incarnation that drops an epoch voluntarily and later rereads its own seal. Raising the minimum
-  epoch on every drop prevents a second activation; that is reasoning, not a checked result.
-- A transport that delivers one attempt twice. A first attempt carries no txid, so an HTTP client
-  that resends it on its own is outside the checked protocol.
-- stateright identifies states by 64-bit hashes. At 48 million states, the chance that some pair
-  collides is about 6 in 100,000.
+- The driver in `pagefill-cluster`, the write-ahead log's files, and gating by page. The model gates on
+  the whole volume. The [simulation](simulation.md) runs those.
+- Collected slots and retried requests, which are outside the machine. The old models checked their
+  rules, which have since changed in detail; now only the simulation and the fault harness do.
+- A monotonic clock that stops. The driver ends the bucket lease then.
+- `Head` is computed by the model's own copy of the rules of `LogState::apply`.
+- stateright identifies states by 64-bit hashes. At 8 million states, the chance that some pair collides
+  is about 2 in a million.

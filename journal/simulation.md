@@ -151,3 +151,128 @@ the collected seal no sooner.
 The two sync bugs are rare by design: a lost page fails its checksum unless the checksum was lost with
 it, and losing the first sector of the checksums discards the whole file. Five of the 18 need more seeds
 than the 200 of `cargo test`, so a change to leases, collection or syncs calls for the long run.
+
+## Why 200,000 seeds missed the defects of 5647c01
+
+Users' own trials of that commit found half a transaction committed, a write applied twice, a fork
+destroyed and outages that did not end. The simulation had run the same code through two long runs. No
+defect needed a rare interleaving. Each lay outside what the simulation did or checked, mostly because
+it had been written from the same assumptions as the product.
+
+| Defect | Why it was missed | What changed |
+|---|---|---|
+| Half a transaction commits | Clients chained each statement on the one before, so none went on after an error. And no fault failed page reads for 10 s while commits went on | Unconditional pipelines; an outage of layer reads only |
+| An outage is reported as corruption | `integrity_check` ran only on restored files | It runs through the servers, under faults |
+| A committed cursor reports "not applied" | Clients called the node, below the layer that fetches a cursor's chunks | Clients go through the HTTP router |
+| A failed deletion was applied | The harness retried until "not found", and took that for success | "Not found" needs an earlier unknown outcome |
+| A write is applied twice | A deletion waited for the tenant's requests to end | It does not, and one schedule pauses a router in mid-retry |
+| Any 404 means absent | The bucket sent 404 only for absent keys | A proxy's bare 404; forks of deleted sources |
+| A fast clock selects the wrong state | Clocks jumped, but no restore went by time | Restores by timestamp, checked as reads |
+| A suspended host reads stale data | The documents excluded it, and so did the simulation | The monotonic clock stops, and the other two go on |
+| `ENOSPC` from a sync | Syncs failed only with `EIO` | Both, and a disk that fails altogether |
+| A server without the store is not replaced | Faults lasted at most 20 s, and progress was required only after them | A cutoff of 45 s, with a bound while it lasts |
+| Memory grows on a failed disk | Nothing measured memory | An allocator that counts for each process |
+
+### Profiles
+
+Adding these to the one mix was not enough. The old mix with the new clients and checks failed 1 of 300
+seeds on 5647c01. Even a mix of pauses, kills and re-creations did not apply a write twice in 100 seeds:
+that takes a pause of seconds which begins within one commit's round trip. So a seed now first draws a
+profile that aims at one kind, and 30% of those add the general faults too.
+
+Seeds from 0, on the product code of 5647c01:
+
+| Profile | Failed | Reports |
+|---|---|---|
+| `missing-pages` | 138 of 300 | 90 false reports of corruption; 48 partly applied transactions |
+| `cursors` | 16 of 300 | A failed write was applied |
+| `recreation` | 11 of 300 | A write was applied in both tenants |
+| `stray-not-found` | 192 of 300 | 183 live tenants reported absent; 9 stale reads and misreported writes. These end a schedule before a fork can be destroyed |
+| `skewed-clocks` | 145 of 300 | 92 restores too old, 44 too new, 9 refused |
+| `suspends` | 8 of 300 | 7 stale reads; 1 partly applied transaction |
+| `failing-disks` | 30 of 300 | Files that differ from the restore, and corruption |
+| `store-cutoff` | 269 of 300 | No answer in 30 s: 168 with the owner cut off, 101 with the standby |
+| `disk-outage` | 5 of 10 | 2 servers held 320 MB; 3 damaged files |
+| `open-burst` | see below | |
+
+Of the other ways to lose data or stay down, these are outside the simulation: a copied bucket, tokens,
+differing retention flags, a store whose conditions race, `PRAGMA foreign_keys`, the refresh of credentials,
+and a listing of 650,000 objects.
+
+It does not reproduce the burst of opens either, because CPU time is free in it and that collapse came
+from a queue that scanned every tenant. Its first bound, 150 store requests for each open, failed 7 of 10
+seeds on 5647c01 (151 to 278), but the count includes throttled attempts, and the fixed product sent 94 to
+365 and still ended in time. That bound was a guess and was dropped. The bound on time remains. It did catch
+the first version of the replica groups, where 1,000 tenants did not open in 160 s (fixed in 56aa0fe).
+
+### Mechanisms
+
+**Cursors.** The front end spools a large cursor through `tokio::fs`, whose threads would race with the
+simulation's. Calling the node's cursor requests directly would have copied the very code that was wrong.
+While a cursor is open, the pool's one thread is instead held by a task that is released between steps.
+
+**Memory.** Each allocation has a trailer that names its process, and messages and objects are copied at
+the boundary. Two reported leaks of 13 MB were the simulation's own copy of a synced file, made inside the
+server's `fsync`. A sampled backtrace showed that.
+
+**Deletion with requests in flight.** The backup is read just before the deletion. A write in flight that
+it lacks may run in the next tenant of that name, and one that it holds may not.
+
+**Restores in place** remove writes from the table that orders them. The audit restores the state before
+each one and joins the parts, so the checker still needs no search.
+
+**Write-ahead logs** get the same damage as page files, with one exception: a log is made old or damaged
+only once its last batch has a mark in the bucket. Before that no design can tell it from an intact one.
+In `power-failures` all members may lose their logs. The audit then requires the error that names
+`accept-data-loss`, runs that command, and checks that a true earlier state remains. In every other
+profile at most two hosts lose theirs, and every tenant must recover by itself.
+
+## Bugs found in the replica groups and undo
+
+| # | Bug | Rate | Fix |
+|---|---|---|---|
+| 12 | The `ROLLBACK` of an aborted transaction sent a cursor's `step_end` with no `step_begin`. The simulation's client took the rows of the failed step for its whole result | 2 in 550 of `missing-pages` | 527d836 |
+| 13 | With a page memory budget below one fill read, the fill never ended | 6 in 300, a quarter of which had 64 KiB | 527d836 sets a minimum |
+| 14 | **Stale read, and a seal in an epoch that had ended.** The leases had learned to count a suspend, but the 5 s for which a manifest vouches for a free slot had not. A resumed host took a collected slot for the end of the log | 2 in 100 | db0770a |
+| 15 | **A tenant that could never be opened.** Staging a restore in place did not raise the manifest's writer epoch. An owner that had not learned of its successor replaced the staged layers, and the successor's seal then committed a restore that was not there | 2 in 12,000 | 7d62e06 |
+
+Bug 14 is the suspend defect's second instance. The fix of a defect had covered the place that was
+reported, and the fault found the other in the first 100 seeds.
+
+Restores by timestamp of a `replicated` tenant were up to 10 s too old, since a shipped batch was one restore
+point. The check first allowed for that. A batch now has a point for each 250 ms, and the allowance is gone.
+
+### Planted bugs in the new rules
+
+Each was planted alone, by a patch that was not committed. Seeds 0 to 499 of both profiles pass without it.
+
+| Planted bug | Profile | First failing seed | Report |
+|---|---|---|---|
+| Earlier groups are not fenced | `mixed` | 34 | A deleted tenant is read |
+| A fence needs one member | `mixed` | 1 | Stale read |
+| A revocation is ignored | `mixed` | 1 | Stale read |
+| The owner votes without its bucket lease | `mixed` | 276 | Stale read |
+| A PUT without an announcement | `mixed` | 28 | Stale read |
+| A member accepts entries after its promise | `mixed` | 453 | Lost write |
+| A promise does not report the last grant | `mixed` | none in 1,000 | |
+| A follower reveals an entry in doubt | `mixed` | 30 | A state that never existed |
+| A peer reads without the announced entries | `mixed` | 5 | Stale read |
+| An empty disk donates | `power-failures` | 1 | Lost write |
+| An old log is not checked against its mark | `power-failures` | 271 | Lost write |
+| The log is not synced | `power-failures` | 1 | No progress |
+| Two disks suffice | `power-failures` | 8 | Lost write |
+| Entries are released early | `power-failures` | 24 | No progress |
+| A seal leaves out the tail | `power-failures` | 1 | Lost write |
+| A free slot is trusted in a replicated epoch | `power-failures` | 0 | Stale read |
+| A seal repeats shipped entries | `power-failures` | 17 | Malformed log |
+
+The unreported grant needs a read within 30 ms of a grant by the witness alone, during a takeover. The
+[model check](model-check.md) finds it.
+
+### Runs with all profiles
+
+| Code | Seeds | Failed |
+|---|---|---|
+| e725e76 | 10,000 to 17,999 | 0 |
+| Shortly before 9eacdbd, with the `undo` profile | 20,000 to 31,999 | 2, both bug 15 |
+RUNS
