@@ -80,6 +80,8 @@ impl Transport for HostTransport {
         let (cluster, source) = (self.cluster.clone(), self.host_index);
         let destination: usize = address.parse().expect("an address is a host index");
         let exchange = async move {
+            // A killed receiver never frees what it was given, which must not count against the sender.
+            let message = Bytes::copy_from_slice(&{ message });
             // A message goes to the process that was listening when it was sent.
             let server = cluster.find_server(destination);
             cluster.network.transmit(source, destination).await?;
