@@ -275,4 +275,4 @@ The unreported grant needs a read within 30 ms of a grant by the witness alone, 
 |---|---|---|
 | e725e76 | 10,000 to 17,999 | 0 |
 | Shortly before 9eacdbd, with the `undo` profile | 20,000 to 31,999 | 2, both bug 15 |
-RUNS
+| 6935761 | 100,000 to 114,999 | 1, a false leak: messages that a killed server held were charged to their sender |
