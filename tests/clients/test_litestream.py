@@ -101,7 +101,13 @@ class LitestreamTest(TenantTestCase):
         }
         (self.cluster.directory / "litestream.yml").write_text(json.dumps(configuration))
         self.start_process("litestream", [LITESTREAM, "replicate", "-config", "litestream.yml"])
-        wait_until(self.socket_path.exists, "Litestream starts")
+        # Before 0.5.18, a `litestream sync` that precedes the first sync makes it lose commits.
+        local_directories = [path.with_name(f".{path.name}-litestream") for path in replicas]
+        wait_until(
+            lambda: all(any(directory.glob("ltx/0/*.ltx")) for directory in local_directories),
+            "Litestream reads each database",
+        )
+        wait_until(self.socket_path.exists, "Litestream listens")
         for path in replicas:
             self.sync_replica(path)
 
@@ -144,7 +150,7 @@ class LitestreamTest(TenantTestCase):
             self.assertEqual(database.execute("PRAGMA integrity_check").fetchall(), [("ok",)])
 
     def check_replica_has_lost_commits(self, path: Path) -> None:
-        """Litestream 0.5.10 omits commits that race with its checkpoints."""
+        """Litestream can omit a commit that races with a checkpoint, which no test can prevent."""
         self.assertIn("Litestream has lost commits", self.read_log("import"))
         restored_path = path.with_suffix(".litestream")
         arguments = ["restore", "-config", "litestream.yml", "-o", str(restored_path), str(path)]

@@ -59,6 +59,12 @@ async fn run_cutover(fixture: &Fixture, source_name: &str, writer: &mut ReplicaW
     writer.commit("");
 }
 
+fn replace_replica(fixture: &Fixture, directory_name: &str) {
+    let replica_path = fixture.get_path("replica");
+    fs::rename(&replica_path, fixture.get_path("previous")).unwrap();
+    fs::rename(fixture.get_path(directory_name), replica_path).unwrap();
+}
+
 async fn restore_tenant(fixture: &Fixture, tenant: &str) -> std::path::PathBuf {
     expect_success(fixture.build_store_command("restore", &[tenant, tenant])).await;
     fixture.get_path(tenant)
@@ -178,8 +184,7 @@ async fn replaced_replica_is_read_from_its_snapshot_and_a_second_follower_fences
     later.commit("UPDATE items SET value = 7");
     later.commit("DELETE FROM items WHERE id = 1");
     run_cutover(&fixture, "later.db", &mut later).await;
-    fs::rename(fixture.get_path("replica"), fixture.get_path("previous")).unwrap();
-    fs::rename(fixture.get_path("next"), fixture.get_path("replica")).unwrap();
+    replace_replica(&fixture, "next");
     first.wait_for_output("another writer has changed").await;
     assert!(!first.wait_for_exit().await);
     expect_no_tenant(&fixture).await;
@@ -191,6 +196,20 @@ async fn replaced_replica_is_read_from_its_snapshot_and_a_second_follower_fences
         summarize_items(&restore_tenant(&fixture, "acme").await),
         (299, 7, 7)
     );
+}
+
+#[tokio::test]
+async fn running_follower_does_not_continue_with_the_txids_of_another_lineage() {
+    let fixture = Fixture::new().await;
+    ReplicaWriter::new(&fixture, "earlier.db", "replica").commit(INCREMENT);
+    let (follower, _) = FollowProcess::start(&fixture).await;
+    let mut later = ReplicaWriter::new(&fixture, "later.db", "next");
+    later.commit("UPDATE items SET value = 7");
+    run_cutover(&fixture, "later.db", &mut later).await;
+    replace_replica(&fixture, "next");
+    assert!(follower.wait_for_exit().await);
+    let restored_path = restore_tenant(&fixture, "acme").await;
+    assert_eq!(summarize_items(&restored_path), (300, 7, 7));
 }
 
 #[tokio::test]
