@@ -24,8 +24,8 @@ const RESTORE_INTERVAL: Duration = Duration::from_secs(5);
 /// How much later than the true time a commit may be labelled. The store's `Date` header, which is
 /// the servers' common clock, has a resolution of one second.
 const TIMESTAMP_TOLERANCE: Duration = Duration::from_secs(2);
-/// A replicated tenant has a restore point only at the end of each shipped batch.
-const MAX_BATCH_DURATION: Duration = Duration::from_secs(10);
+/// The longest time between the restore points of a replicated tenant under writes.
+const RESTORE_POINT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Restores the latest state, and the state at the current time, in turn and forever. A restore may
 /// fail, but one that succeeds must be as current and as right as any other read.
@@ -38,7 +38,9 @@ pub async fn record_restores(
 ) {
     let timestamp_tolerance = match durability {
         Durability::Bucket => TIMESTAMP_TOLERANCE,
-        Durability::Replicated | Durability::Switched => TIMESTAMP_TOLERANCE + MAX_BATCH_DURATION,
+        Durability::Replicated | Durability::Switched => {
+            TIMESTAMP_TOLERANCE + RESTORE_POINT_INTERVAL
+        }
     };
     for target in ["latest", "timestamp"].into_iter().cycle() {
         tokio::time::sleep(RESTORE_INTERVAL).await;
