@@ -83,26 +83,26 @@ two donors would close that, and would give up the recovery from any one disk.
 
 ## Results
 
-At 6935761, with the scenarios of the commit that adds this text. No violation was found.
+No violation was found.
 
-- 1,000,000 walks, seeds from 0.
-- The searches below. Each has one write, one seal and, where it names a reader, one read, after a
-  first commit. The longest took 63 s on 3 threads of a busy machine.
+- 1,000,000 walks from seed 0 at 6935761, and 500,000 from seed 2,000,000 at 7871ccb.
+- The searches below, with their states at 7871ccb. Each has one write, one seal and, where it names a reader, one read, after a
+  first commit. The longest took 50 s on 3 threads of a busy machine.
 
 | Scenario | `bucket` | `replicated` |
 |---|---|---|
 | A peer reads beside a small or large write, no seal | 1,480 | 2,802 |
 | The same with two small writes | 28,485 | 77,541 |
-| The standby takes over | 1,775 | 12,942 |
-| ... and the owner reads | 202,560 | 3,469,478 |
+| The standby takes over | 1,775 | 7,039 |
+| ... and the owner reads | 202,560 | 1,846,885 |
 | ... twice, the second time under its lease | 1,773,157 | not finished in 75 s |
-| ... the standby reads | 24,688 | 171,477 |
-| ... the witness reads | 122,120 | 1,149,959 |
-| ... an outsider reads | 29,497 | 234,795 |
-| ... two writes | 45,031 | 956,452 |
-| ... 110 ms pass at any point | 221,220 | 922,925 |
-| ... the standby reads, and any server closes the tenant | 160,788 | 786,257 |
-| ... any member restarts, on an intact, empty or old disk | 150,899 | 8,288,995 |
+| ... the standby reads | 24,688 | 84,510 |
+| ... the witness reads | 122,120 | 419,225 |
+| ... an outsider reads | 29,497 | 123,525 |
+| ... two writes | 45,031 | 465,893 |
+| ... 110 ms pass at any point | 221,220 | 879,765 |
+| ... the standby reads, and any server closes the tenant | 160,788 | 376,664 |
+| ... any member restarts, on an intact, empty or old disk | 150,899 | 5,653,826 |
 | Both peers are candidates | 263,501 | not finished in 75 s |
 | An outsider takes over | 25,436 | 76,470 |
 | ... and the owner reads | 2,906,230 | not finished in 80 s |
@@ -160,5 +160,5 @@ Of the 32 bugs in the source, walks from seed 0 found 31, and 30,000 walks witho
   rules, which have since changed in detail; now only the simulation and the fault harness do.
 - A monotonic clock that stops. The driver ends the bucket lease then.
 - `Head` is computed by the model's own copy of the rules of `LogState::apply`.
-- stateright identifies states by 64-bit hashes. At 8 million states, the chance that some pair collides
-  is about 2 in a million.
+- stateright identifies states by 64-bit hashes. At 6 million states, the chance that some pair collides
+  is about 1 in a million.

@@ -276,3 +276,10 @@ The unreported grant needs a read within 30 ms of a grant by the witness alone, 
 | e725e76 | 10,000 to 17,999 | 0 |
 | Shortly before 9eacdbd, with the `undo` profile | 20,000 to 31,999 | 2, both bug 15 |
 | 6935761 | 100,000 to 114,999 | 1, a false leak: messages that a killed server held were charged to their sender |
+| 7871ccb | 200,000 to 219,999 | 0 |
+
+The last run made 696,778 successful writes, 730,870 reads, 2,744 restores in place and 66,291 server stops.
+Its 16,767 power failures took one to five hosts at once, and 13,941 restarts had a wiped or damaged log. In
+148 cases every member's log was lost, and the tenant said so. The longest recovery after the faults took
+10.3 s, against a bound of 20. The longest that three transactions took from the start of one server's loss
+of the store was 23.3 s, against 33. That is slow for a single cut-off server, and was not investigated.
