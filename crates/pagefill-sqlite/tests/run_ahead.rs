@@ -60,6 +60,15 @@ fn execute_in_stock_sqlite(path: &Path, workload: &Workload) -> serde_json::Valu
     serde_json::to_value(session.execute(&workload.requests, Access::ReadWrite)).unwrap()
 }
 
+fn create_database(volume: Arc<Volume>, is_run_ahead_disabled: bool) -> Arc<Database> {
+    let options = DatabaseOptions {
+        limits: Limits::default(),
+        max_transaction_bytes: 1 << 30,
+        is_run_ahead_disabled,
+    };
+    Database::new(volume, options)
+}
+
 impl Fixture {
     async fn new(schema: &str) -> Self {
         let (directory, backend) = (TempDir::new().unwrap(), Arc::<GatedStore>::default());
@@ -94,12 +103,7 @@ impl Fixture {
         .await
         .unwrap();
         volume.maintain_working_set().await.unwrap();
-        let options = DatabaseOptions {
-            limits: Limits::default(),
-            max_transaction_bytes: 1 << 30,
-            is_run_ahead_disabled,
-        };
-        Database::new(volume, options)
+        create_database(volume, is_run_ahead_disabled)
     }
 
     /// Executes `statements` on a new standby, checks the results, and returns the pages that it fetched.
@@ -295,12 +299,28 @@ impl Fixture {
         });
         let database = self.open_standby(false).await;
         self.backend.stall_next_ranges(stalled_count);
-        let observe_reads = async {
-            self.backend.wait_for_ranges(stalled_count).await;
-            self.backend.release_ranges();
-        };
-        tokio::join!(database.prefetch(&workload), observe_reads);
-        database.volume.close(false).await;
+        // A later pass of run-ahead would see some pages arrived and others not, and guess more.
+        tokio::select! {
+            () = database.prefetch(&workload) => panic!("the prefetch ended while its reads were stalled"),
+            () = self.backend.wait_for_ranges(stalled_count) => self.backend.release_ranges(),
+        }
+        let volume = database.volume.clone();
+        let database = create_database(volume.clone(), true);
+        run_blocking(move || {
+            let (mut connection, access) = (
+                database.acquire_connection().unwrap(),
+                WriteAccess::new(&database.volume),
+            );
+            database.execute(
+                &mut connection,
+                &workload,
+                Access::ReadWrite,
+                Some(access),
+                None,
+            );
+        })
+        .await;
+        volume.close(false).await;
         self.backend.count_ranges()
     }
 }
