@@ -306,3 +306,50 @@ The stand-in runs had all 33 kinds of fault, and the SeaweedFS runs 23. Another 
 | a4058e3 | `--first-seed 4100000 --count 8000` | 296,097 | 302,945 | 0 |
 
 The harness's tenants are about 9 MB and its links have no cap, so it reaches neither the unmapping between syncs (over 524,288 pages) nor a queue on a store link. Its data was on tmpfs, where writeback does nothing.
+
+## After the replica groups
+
+The reader wrote none of the servers' code, and worked from the brief and docs/guarantees.md. The protocol's source was read to aim tests and to plant bugs. [fault-workloads.md](fault-workloads.md) describes the new workloads, what they find on 5647c01, and the planted bugs.
+
+### Promises that are new
+
+| # | Promise | Check |
+|---|---|---|
+| P31 | After a rollback that the client did not ask for, nothing of the transaction commits | Harness: transactions that go on after errors |
+| P32 | A definite error from a cursor, a creation or a deletion means not applied | Harness; `lost_replies` |
+| P33 | A write never runs in a later tenant of the same name | Harness; `lost_replies` |
+| P34 | A fork keeps every row of its deleted sources, also under stray 404s | Harness: the chain of forks |
+| P35 | A restore by timestamp does not depend on a server's clock | Harness, to within 2 s, or 2.25 s at `replicated` |
+| P36 | One server without the store, or with a failed disk, keeps no tenant down | Harness, under three kinds of traffic; `availability` |
+| P37 | After faults, groups are whole again, and memory, descriptors and objects are within bounds | Harness |
+| P38 | A `replicated` commit is synced on three disks or is in the bucket | `replica_groups`; every kill in the harness drops the write-ahead log's unsynced writes |
+| P39 | It survives the loss of any two disks, whether they return empty or old | Harness; `replica_groups`, for each surviving role |
+| P40 | With all three lost, requests, `restore` and `fork` fail and name the remedy | `replica_groups` |
+| P41 | The level can change under load, and after a change to `bucket` the bucket alone holds everything | Harness, `--durability switched` |
+| P42 | A hot read after a failure needs no store request, and a commit in doubt holds back only reads that depend on it | `replica_groups`, with the tenant's store requests stalled or failing |
+| P43 | A restore in place or an undeletion is applied exactly once | Harness, `--undo` |
+
+### Runs
+
+Development builds on a shared machine of 32 cores, on tmpfs, at a load average of up to 220. No check failed. The 69 black-box tests passed on f4c392c beside these runs.
+
+| Commit | Arguments of `pagefill-faults run` | Faults | Acknowledged writes | Acknowledged reads | Indeterminate writes | Restores checked | Deletions | Longest recovery |
+|---|---|---|---|---|---|---|---|---|
+| f4c392c | `--seed 300 --cluster-count 6 --fault-count 110 --durability bucket,replicated,switched` | 664, of all 50 kinds | 36,909 | 133,914 | 768 | 933 | 983 | 11.2 s |
+| f4c392c | `--seed 310 --cluster-count 2 --fault-count 100 --server-count 3 --row-count 5000 --durability replicated,bucket --first-byte-ms 30-80 --undo -- --retention 1h --fill-mb-per-s 1` | 202 | 16,017 | 63,389 | 230 | 249 | 289 | 3.9 s |
+| f4c392c | `--seed 320 --cluster-count 2 --fault-count 110 --row-count 5000 --durability replicated,switched`, with 20 kinds aimed at members, links and disks | 221 | 17,386 | 57,918 | 331 | 210 | 362 | 5.8 s |
+| 2efc28e | `--seed 200 --cluster-count 3 --durability bucket,replicated,switched` | 393 | 32,317 | 117,449 | 485 | 390 | 618 | 9.6 s |
+| 2efc28e | As the second row, with seed 210 and 130 faults a cluster | 263 | 18,937 | 72,519 | 306 | 279 | 311 | 4.1 s |
+| 2efc28e | `--seed 220 --cluster-count 2 --server-count 7 --idle-server-count 4 --row-count 5000 --durability replicated,bucket` | 263 | 42,253 | 130,851 | 196 | 321 | 630 | 4.5 s |
+
+In the first run, 77 faults were held until every other server answered. That took at most 8 s after the 3 s for which leases are left to expire. Servers had at most 343 MiB and 667 descriptors after a recovery. Eleven restores failed during faults, each with an error that named its cause. The second run made 145 restores in place and 28 undeletions.
+
+Two earlier runs on the groups failed: one lost all three disks of a group, and one restored by timestamp inside a batch. fault-workloads.md has both, with the changes to the harness. The protocol's author reviewed both changes, and one to `fencing::thawed_owner_…`, which now accepts the deposed owner's unacknowledged write before or after the successor's.
+
+### Not checked
+
+- The limits of 10 s, 60 s and 128 MiB on how far the bucket may be behind. No fault lasts that long.
+- That a change of level fails no request. The harness checks only that no answer is wrong.
+- A server that starts while the store misbehaves, a suspended host, WebSockets, tokens, rolling upgrades, `copy` and imports from Litestream.
+- Any S3 server but the stand-in.
+- A disk that is rolled back by less than 2 s while both other members are lost. The manual excludes it.
