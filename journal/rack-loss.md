@@ -236,7 +236,49 @@ The store client's mechanisms, turned off in `7718eeb`, with two losses each:
 600 servers on 24 hosts, and then 576 on 48, failed repeatedly before any measurement, for reasons that a small cluster does not show.
 
 1. **A shard ran out of descriptors.** Each server's start-up probe sends about 40 requests at once to one prefix, and the gateways kept every connection: 24,000 on one shard, against a limit of 20,000. The last host's servers then exited. I first blamed a burst of handshakes and staggered the starts, and then restarted the servers that exited; neither helped.
-2. **A bound of 128 idle connections made it worse.** Between shards, bursts of copies opened and closed connections until no local port was left. Limited to gateways, it cost each of them a core, and opens timed out. An idle timeout of 8 s replaced it (`044b507`, then `ec12855`).
+2. **A bound of 128 idle connections made it worse.** Between shards, bursts of copies opened and closed connections until no local port was left. Limited to gateways, it cost each of them a core, and opens timed out. An idle timeout of 8 s replaced it (`044b507`, then `ec12855`). That failed too, because one cold join opens over 100 connections and a shard holds the sum of every gateway's recent peak. Gateways now have both the timeout and a bound of 96, which is cheap at six servers a host (`9c1efa6`).
 3. **2,048 concurrent opens** were too many for those hosts. The setup now keeps one in flight for each server, and at least 512.
 4. **The setup of 40,000 tenants of 200 MB moves 340 GB**, 8.4 MB for each tenant's owner and standby, so it needs 7 minutes at 2,000 MB/s. A late setup now skips only the losses that it overlaps.
 5. **Deleting sparse files took over a minute** on ext4 with online discard. It held back the servers' reports, so CPU figures of the first runs lack some hosts, and a killed server kept its port for seconds. Reports are now written first.
+6. **A closed loop of cold joins collects at the slowest shard.** With 576 in flight, that shard got tens of thousands of connections and stopped answering, in two rehearsals. The setup now keeps 128 in flight.
+
+The first of those two also found a defect of the product. Servers whose lease listing failed saw one peer with access to the store and gave up their tenants: 4,002 times, for 106,757 step-downs. With the rule changed to a majority of peers and a second prefix, the same overload caused 256.
+
+No rehearsal reached a measured loss at full scale. The nearest had 192 servers, so the first loss among 600 was the final run.
+
+### The final figures
+
+[docs/fleet.md](../docs/fleet.md) and [docs/performance.md](../docs/performance.md) are of `e674704`, and their "previous release" is `5647c01`. All runs were made at the same time, on 205 machines that share physical hosts. The same baseline was slower there than in the table above (109 / 625 for the mix, against 99 / 367), so compare figures only within a series.
+
+| Request | Target p99 | `5647c01`, 24 servers | `e674704`, 24 servers | 600 servers, 200 MB, first loss | 600 servers, 20 MB, six losses |
+|---|---|---|---|---|---|
+| The ordinary mix, first loss; first two | 200 | 101 / 607; 109 / 625 | 40 / 276; 44 / 541 | 71 / 326 | 70 / 463 |
+| Hot read, first loss; fourth | 40 | 89 / 165; 109 / 535 | 32 / 231; 37 / 649 | 50 / 134 | 53 / 208 |
+| Cold read, third loss | 160 | 160 / 426 | 107 / 303 | 130 / 319 | 120 / 706 |
+| Hot write, first two losses | 150 | 320 / 931 | 127 / 541 | 161 / 362 | 163 / 747 |
+
+Medians fell by a third to two thirds, and every p99 target is missed.
+
+**Repeated losses got worse than before.** Lost tenants whose standby had not loaded, 12 s before each of four losses:
+
+| Build | First | Second | Third | Fourth | Hot read p99 at the fourth |
+|---|---|---|---|---|---|
+| `5647c01`, three runs | 0 | 0 to 29 | 0 to 30 | 29 to 67 | 176, 187, failed |
+| `0d2f97a`, one run | 0 | 3 | 17 | 78 | 45 |
+| `e674704`, three runs | 0 | 0 to 27 | 38 to 116 | 103 to 201 | 553 to 743 |
+
+The slow hot reads were on returned servers that were standbys with no pages yet; an FTS5 lookup then waits nine times. Hints raised a standby's download from 1.2 to 4.5 MB, and a later change bounded index downloads in flight to 8 MiB a server. The rebalancing also moves whole tenants to a returned rack over the same links. These three were not separated, and the two series ran on different machines. The first thing to try is to load standbys before any fill or move.
+
+**The fleet of 200 MB tenants collapsed at its fourth loss.** Failovers from live servers were 2 to 25 in each 10 s until the fifth loss, then over 100, and about 2,000 from the sixth on. Shard 16 was the first to run out of descriptors, seconds after the fourth fault. The servers' machines were then at 95% CPU, with the tunnels taking over a core. Servers of returned racks exited again and again, as their start-up probe timed out. Disks had 16 GB free, but moves "for lack of disk space" were running, since placement counts the pages that paused fills will need. I stopped the run and repeated it with tenants of 20 MB, whose setup is half as long. That run stayed healthy through seven losses, which points to the volume of standby loads and fills, not to the number of servers.
+
+**False failovers are more frequent:** 16 in 12 losses among 24 servers against 2 for `5647c01`, and 1 to 26 for each loss among 600. They cluster on a few machines, such as one with 12 of 25 in 10 s, and the takeover timeout is shorter than it was. I did not trace them to pauses of those machines.
+
+**The hottest tenant overloads.** Its template is `overflow`, whose lists and joins return 400 kB, so it alone moves about 80 MB/s through one machine's tunnel. That is a harsh accident of the size ranking, and part of the noise in every run. In the held-out schema it failed half of its requests, which was not traced; that schema has now been timed, in one campaign and one `cold-open`.
+
+Mistakes in the method:
+
+- One run reported 651 false failovers. A status request of the overloaded tenant had held that loss's measurement for 40 s, so it counted the next two racks' real takeovers; 3 were false. Its fills were not paused either, which the manual notes for the rows of transactions, lists and hot writes.
+- Losses 24 s apart measure recovery as much as the first answer, and the hot and cold reads always came last. Their p99 should be measured again as first losses.
+- `5647c01` failed 3,709 reads of written rows in one run, and the held-out run 3,595, because waiting requests delayed the read-back until the servers had stopped. The long-tailed run failed 145 on its overloaded tenant. Those rows are unchecked.
+- One of the eight clients did not record the fourth loss of the 200 MB fleet, so that sample lacks an eighth of the lost tenants.
+- The run with one read limit for the bucket was dropped to pay for the second large run. No tenant was larger than 2 GB.
