@@ -23,3 +23,9 @@ pagefill-faults open --tenant-count 6000 --server-count 4 --concurrency 2000
 Our checks had missed it because no workload had a queue that long, and a store that slow also fails other things first. A test now reads and seals a log on a store that takes 6 s for every request.
 
 An open still costs about 60 requests, most of them the windows of the owner and the standby. A standby is told where the log ends, so its window is now only that long.
+
+## First writes at 40,000 are still not proportional
+
+Reads after the loss of all disks take 1.8 to 2.0 ms a tenant from 2,500 to 40,000 (`fault-workloads.md`). First writes take 0.9, 1.2 and 2.1 ms, and their CPU time rises from 14 to 48 ms a tenant.
+
+My guess was that owners ask each standby ten times a second whether it has loaded, which is quadratic while thousands wait. `10a0756` backed that off to a quarter of the time already waited. One run at 40,000 then took 79 s against 85 to 100, at 42 ms of CPU a tenant. Two more had not finished after about 150 s, on a host that kept the machine's cores waiting 17 times as long. That shows no gain, and that the phase can slow down sharply when CPU is short. The next commit that touches `replication.rs` removes the change. The phase has not been profiled; each owner also runs three periodic checks twice a second.

@@ -85,14 +85,6 @@ struct StandbyLink {
     load_due_at: Instant,
 }
 
-impl StandbyLink {
-    /// Returns how often to ask whether the standby has loaded. Thousands that load at once take
-    /// long, and asking each of them at a fixed rate would take the CPU time that they need.
-    fn get_poll_interval(&self) -> Duration {
-        (self.load_due_at.elapsed() / 4).clamp(HOT_PAGE_INTERVAL, HEARTBEAT_INTERVAL)
-    }
-}
-
 impl Owner {
     /// Returns the next batch of hot pages, if one is due.
     async fn take_hot_pages(
@@ -144,15 +136,17 @@ impl Owner {
             .unstored_count
             .min(MAX_IN_FLIGHT_COUNT);
         let hot_pages = self.take_hot_pages(replica, link).await;
-        let max_age = match self.replication.is_standby_ready() {
-            true => HEARTBEAT_INTERVAL,
-            false => link.get_poll_interval(),
-        };
+        let is_ready = self.replication.is_standby_ready();
         let is_current = is_answering
             && link.last_update.is_some_and(|(revision, time)| {
-                revision == manifest_revision && time.elapsed() < max_age
+                revision == manifest_revision && time.elapsed() < HEARTBEAT_INTERVAL
             });
-        if is_current && records.is_empty() && hot_pages.is_none() && planned_move.is_none() {
+        if is_ready
+            && is_current
+            && records.is_empty()
+            && hot_pages.is_none()
+            && planned_move.is_none()
+        {
             return;
         }
         let update = Update {
@@ -207,9 +201,8 @@ impl Owner {
             if standby != link.standby {
                 is_after_failure |= (link.standby.as_ref())
                     .is_some_and(|old| node.peers.get_liveness(old) == Liveness::Dead);
-                link.load_due_at = Instant::now();
                 if std::mem::take(&mut is_after_failure) {
-                    link.load_due_at += REBUILD_DELAY + node.draw_spread_delay();
+                    link.load_due_at = Instant::now() + REBUILD_DELAY + node.draw_spread_delay();
                 }
                 *self.replication.report.lock() = None;
                 (link.standby, link.last_update) = (standby, None);
@@ -218,10 +211,9 @@ impl Owner {
                 self.group_check_due.notify_one();
             }
             self.update_standby(&node, &replica, &mut link).await;
-            let is_busy = match self.replication.is_standby_ready() {
-                true => replica.volume.has_unreported_hot_pages(),
-                false => link.standby.is_some() && link.get_poll_interval() < UPDATE_INTERVAL,
-            };
+            let is_busy = link.standby.is_some()
+                && (replica.volume.has_unreported_hot_pages()
+                    || !self.replication.is_standby_ready());
             let interval = match is_busy {
                 true => HOT_PAGE_INTERVAL,
                 false => UPDATE_INTERVAL,
