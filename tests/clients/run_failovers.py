@@ -15,13 +15,15 @@ from cluster import TENANT, TIMEOUT_SECONDS, Cluster, send_request, start_cluste
 SOURCE_DIRECTORY = Path(__file__).parent
 
 
-def run_client(cluster: Cluster, scheme: str, command: list[str]) -> None:
+def run_client(cluster: Cluster, scheme: str, durability: str, command: list[str]) -> None:
     token = cluster.create_token(TENANT)
     cluster.call_tenant_api("PUT", "a")
     # A write gives the tenant an owner; the client then connects to another server.
     requests = [{"type": "sequence", "sql": "PRAGMA user_version = 1"}, {"type": "close"}]
     url = f"http://{cluster.addresses['a']}/t/{TENANT}/v2/pipeline"
     send_request("POST", url, token, {"requests": requests})
+    url = f"http://{cluster.addresses['a']}/admin/v1/tenants/{TENANT}"
+    send_request("PATCH", url, cluster.admin_token, {"durability": durability})
     owner = cluster.get_owner("a")
     gateway = next(node_id for node_id in cluster.addresses if node_id != owner)
     environment = os.environ | {
@@ -41,6 +43,7 @@ def run_client(cluster: Cluster, scheme: str, command: list[str]) -> None:
         cluster.stack.callback(timer.cancel)
         assert client.stdout and client.stdout.readline() == b"failover\n", "no failover request"
         assert cluster.get_owner(gateway) == owner, f"server {owner} is no longer the owner"
+        assert cluster.get_status(gateway)["is_replicating"] == (durability == "replicated")
         cluster.destroy_server(owner)
         client.communicate(b"done\n")
     assert client.returncode == 0, f"the client exited with status {client.returncode}"
@@ -57,9 +60,10 @@ def main(binary: str, rust_client: str) -> None:
         ("Django", "http", [sys.executable, str(SOURCE_DIRECTORY / "django_client.py")]),
         ("Rust libsql", "http", [rust_client]),
     ]:
-        with start_cluster(binary) as cluster:
-            run_client(cluster, scheme, command)
-        print(f"ok: {name} over {scheme}", flush=True)
+        for durability in ["bucket", "replicated"]:
+            with start_cluster(binary) as cluster:
+                run_client(cluster, scheme, durability, command)
+            print(f"ok: {name} over {scheme} at {durability}", flush=True)
 
 
 if __name__ == "__main__":
