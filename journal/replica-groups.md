@@ -70,3 +70,16 @@ The first rule was "my lease has lapsed and *any* of three peers has one". In a 
 | A shipped batch was one merged layer, so `restore --timestamp` could succeed with a state 10 s before the requested time | Fault harness | A batch holds one commit for each 250 ms. Not merging at all would put thousands of layers into a busy tenant's tail |
 | Four corrupt replies for a log's mark made a server start a new log and orphan the intact one | Review | The start fails |
 | The volume discarded announced entries by itself when the epoch changed, which would have dropped a successor's first commit as its seal won | Reading | Only the machine discards |
+
+## Gains and costs
+
+`rack-loss.md` has the series of commits on 24 real servers, one change at a time where they landed apart. The groups alone (`d29abb9`) took the median hot read after a rack loss from 99 to 41 ms. They gained nothing for a hot write until the takeover timeout fell (`takeover-timeout.md`). The commit in the seal, the second call slot of a link and the yielding writer were not timed by themselves.
+
+Tenants that lose only a peer were about as slow in the next 10 s as tenants that lost nothing: writes 94 / 359 ms against 95 / 314, and at `replicated` 46 / 1,118 against 37 / 917. The shared links cost more than the change of group.
+
+## Left open
+
+- **One tenant's `replicated` throughput** is 6,100 to 7,800 commits a second on 32 cores and 4,500 across machines, against 10,000. A profile of the owner on a busy machine was flat, with a quarter of the samples in the kernel's scheduler and wakeups. A commit crosses about fifteen task or thread boundaries.
+- **Interactive transactions** reach 343 to 429 a second on loopback, against 500. Each reads a page that the previous one wrote, so the cycle is one commit and one client round trip.
+- **The bill** at one write a second was 0.20 PUTs and 0.67 GETs a commit, where shipping alone predicts about 0.1 PUTs. Marks add 0.05 in a test of only 30 tenants on three servers. The rest was not attributed.
+- Revocations for a process that has ended are never deleted, as nothing proves that a frozen process will not return.
