@@ -366,10 +366,13 @@ impl Node {
         epoch: Epoch,
     ) -> Result<(Arc<Replica>, Arc<Owner>), Box<Reply>> {
         let found = (self.find_owner(tenant)).filter(|(_, owner)| owner.get_epoch() == epoch);
-        found.ok_or_else(|| {
-            let later_route = (self.get_route(tenant)).filter(|route| route.position.epoch > epoch);
-            later_route.map_or(Reply::Refused, Reply::Route).into()
-        })
+        found.ok_or_else(|| self.redirect_attempt(tenant, epoch).into())
+    }
+
+    /// Returns the reply to an attempt for `epoch` that this server did not execute.
+    pub(crate) fn redirect_attempt(&self, tenant: &TenantName, epoch: Epoch) -> Reply {
+        let later_route = (self.get_route(tenant)).filter(|route| route.position.epoch > epoch);
+        later_route.map_or(Reply::Refused, Reply::Route)
     }
 
     pub(crate) async fn perform_deletion(

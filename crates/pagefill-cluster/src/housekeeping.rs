@@ -79,9 +79,7 @@ impl Node {
             let (owner, size) = (replica.get_owner(), replica.get_size());
             let is_incoming = incoming.remove(&replica.tenant).is_some();
             has_disk_error |= replica.volume.has_disk_error();
-            if is_incoming
-                || owner.is_some_and(|owner| owner.replication.planned_move.lock().is_none())
-            {
+            if is_incoming || owner.is_some_and(|owner| !owner.replication.is_move_planned()) {
                 load.add_tenant(replica.measure_owned_load());
                 continue;
             }

@@ -55,7 +55,7 @@ impl Owner {
             Some(load)
                 if load.accepts_tenants()
                     && load.get_spare_bytes() >= replica.get_size()
-                    && self.replication.planned_move.lock().is_none() =>
+                    && !self.replication.is_move_planned() =>
             {
                 let reply = node
                     .peers
@@ -82,7 +82,7 @@ impl Owner {
     /// Measures the fill's speed, and returns when the fill should stop.
     async fn supervise_fill(&self, node: &Arc<Node>, replica: &Replica) {
         let mut is_paused = self.is_fill_paused.subscribe();
-        while self.replication.planned_move.lock().is_none() {
+        while !self.replication.is_move_planned() {
             let (missing_page_count, started_at) =
                 (replica.volume.count_missing_pages(), Instant::now());
             if timeout(POLL_INTERVAL, is_paused.wait_for(|is_paused| *is_paused))

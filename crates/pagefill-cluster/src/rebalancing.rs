@@ -35,7 +35,7 @@ impl Node {
         mean_cost: Option<u64>,
     ) -> Option<(TenantName, Load)> {
         let mut owned = self.list_owners();
-        owned.retain(|(_, owner)| owner.replication.planned_move.lock().is_none());
+        owned.retain(|(_, owner)| !owner.replication.is_move_planned());
         let tenant_loads: Vec<_> = (owned.iter())
             .map(|(replica, _)| replica.measure_owned_load())
             .collect();

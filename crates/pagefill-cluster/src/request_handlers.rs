@@ -155,11 +155,7 @@ impl Node {
         attempt: Attempt,
     ) -> Result<Reply, RequestError> {
         let arrived_at = Instant::now();
-        let redirect = || {
-            self.get_route(tenant)
-                .filter(|route| route.position.epoch > attempt.epoch)
-                .map_or(Reply::Refused, Reply::Route)
-        };
+        let redirect = || self.redirect_attempt(tenant, attempt.epoch);
         let Some((replica, owner)) = self.find_owner(tenant) else {
             return Ok(redirect());
         };
