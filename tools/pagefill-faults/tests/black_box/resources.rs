@@ -113,18 +113,22 @@ async fn scan_of_50000_missing_pages_takes_hundreds_of_requests() -> Result<()> 
          {} INSERT INTO item SELECT n, n, randomblob(900) FROM series",
         build_series(55_000)
     );
-    let scenario = Scenario::start(build_options(1, "30"), &setup).await?;
+    let scenario = Scenario::start(build_options(1, "4"), &setup).await?;
     scenario.pause_fill().await?;
+    // A fetched page counts as missing until it is in the file, which only a checkpoint awaits.
+    let count_unfetched_pages = async || {
+        scenario.run_actions(&["checkpoint"]).await?;
+        (scenario.get_status().await?.missing_page_count).context("the tenant is closed")
+    };
     let (missing_page_count, get_count) = (
-        scenario.count_missing_pages().await?,
+        count_unfetched_pages().await?,
         scenario.get_store_stats().await?.get_count,
     );
     scenario.execute(SCAN_ITEMS).await?;
+    let fetched_page_count = missing_page_count - count_unfetched_pages().await?;
     let request_count = scenario.get_store_stats().await?.get_count - get_count;
-    let fetched_page_count =
-        missing_page_count - scenario.get_status().await?.missing_page_count.unwrap_or(0);
     ensure!(
-        fetched_page_count >= 40_000 && request_count < 1000,
+        fetched_page_count >= 50_000 && request_count < 1000,
         "{fetched_page_count} pages took {request_count} requests"
     );
     scenario.finish().await
