@@ -1,7 +1,7 @@
 //! Aged SQLite databases whose rows can be recomputed, so that answers need no reference copy.
 
+mod change_feed;
 mod generate;
-mod held_out;
 mod orm;
 mod rows;
 mod schema;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::schema::KeyType;
-use super::{Schema, held_out, orm};
+use super::{Schema, change_feed, orm};
 
 pub const ORDERS_PER_CUSTOMER: u64 = 20;
 pub const ITEMS_PER_ORDER: u64 = 3;
@@ -114,7 +114,7 @@ impl Dataset {
             KeyType::Text => format!("{:032x}", wide_key()).into(),
             KeyType::Blob => wide_key().to_be_bytes().to_vec().into(),
             KeyType::TimeOrderedText => orm::format_key(ordinal, wide_key() as u64).into(),
-            KeyType::HeldOut => held_out::format_key(wide_key()).into(),
+            KeyType::Uuid => change_feed::format_key(wide_key()).into(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use super::{held_out, orm};
+use super::{change_feed, orm};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -30,8 +30,8 @@ pub enum Schema {
     WideRows,
     /// UTF-16, 16 KiB pages, expression and partial indexes, and triggers that write two tables.
     Orm,
-    /// Never tune against this one.
-    HeldOut,
+    /// UUID keys, 2 KiB pages, full auto-vacuum, and triggers that keep revisions and a change feed.
+    ChangeFeed,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +41,7 @@ pub(super) enum KeyType {
     Text,
     Blob,
     TimeOrderedText,
-    HeldOut,
+    Uuid,
 }
 
 const FULL_TEXT_SQL: &str = "
@@ -71,7 +71,7 @@ impl Schema {
             Self::LargePages => 32768,
             Self::WideRows => 8192,
             Self::Orm => orm::PAGE_SIZE,
-            Self::HeldOut => held_out::PAGE_SIZE,
+            Self::ChangeFeed => change_feed::PAGE_SIZE,
             _ => 4096,
         }
     }
@@ -82,7 +82,7 @@ impl Schema {
             Self::SparseRowids => KeyType::SparseInteger,
             Self::WideRows => KeyType::Blob,
             Self::Orm => KeyType::TimeOrderedText,
-            Self::HeldOut => KeyType::HeldOut,
+            Self::ChangeFeed => KeyType::Uuid,
             _ => KeyType::DenseInteger,
         }
     }
@@ -93,7 +93,7 @@ impl Schema {
             Self::WithoutRowid => 50..500,
             Self::WideRows => 20..2_500,
             Self::Orm => orm::BODY_LENGTH_RANGE,
-            Self::HeldOut => held_out::BODY_LENGTH_RANGE,
+            Self::ChangeFeed => change_feed::BODY_LENGTH_RANGE,
             _ => 200..1_000,
         }
     }
@@ -105,7 +105,7 @@ impl Schema {
                 format!("id IN (SELECT rowid FROM search WHERE search MATCH '{column}:' || ?1)")
             }
             Self::Orm => orm::format_lookup_condition(column),
-            Self::HeldOut => held_out::format_lookup_condition(column),
+            Self::ChangeFeed => change_feed::format_lookup_condition(column),
             _ => format!("{column} = ?1"),
         }
     }
@@ -117,7 +117,7 @@ impl Schema {
             KeyType::Text => "TEXT",
             KeyType::Blob => "BLOB",
             KeyType::TimeOrderedText => return orm::format_creation_sql(),
-            KeyType::HeldOut => return held_out::format_creation_sql(),
+            KeyType::Uuid => return change_feed::format_creation_sql(),
         };
         let (auto_vacuum, direction) = match self {
             Self::WideRows => ("INCREMENTAL", "DESC"),

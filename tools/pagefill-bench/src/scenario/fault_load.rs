@@ -1,6 +1,7 @@
 //! The load before and after the fault of the `failover` scenario.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,9 @@ pub struct LoadOptions {
     /// Cold rowid reads per second on surviving, mostly missing tenants, which measure miss latency
     #[arg(long, default_value_t = 0.0)]
     pub miss_rate: f64,
+    /// Send the `ordinary` mix in the background, with cold keys once a tenant has lost its owner
+    #[arg(long)]
+    pub ordinary_traffic: bool,
     /// Afterwards, wait until every lost tenant is complete; the disks must hold them all
     #[arg(long)]
     pub wait_for_hydration: bool,
@@ -55,14 +59,24 @@ impl FaultLoad<'_> {
         (status.owner.as_ref()).is_some_and(|owner| self.lost_node_ids.contains(owner))
     }
 
+    fn plan_background(&self, interval: Range<Instant>) -> Vec<PlannedRequest> {
+        let traffic = &self.options.traffic;
+        if !self.options.ordinary_traffic {
+            return traffic.plan_background(self.tenants, interval.start, interval.end);
+        }
+        let plan_tenant = |(tenant, status)| {
+            let allows_cold_key = move |time| time >= self.fault_time && self.is_lost(status);
+            traffic.plan_ordinary_traffic(tenant, interval.clone(), allows_cold_key)
+        };
+        let tenants = self.tenants.iter().zip(&self.statuses);
+        tenants.flat_map(plan_tenant).collect()
+    }
+
     /// Runs the load. `on_fault` is awaited at `fault_time`, before the first requests are sent.
     pub async fn run(mut self, on_fault: impl Future<Output = Result<()>>) -> Result<Report> {
         let (options, fault_time) = (self.options, self.fault_time);
         let start = fault_time - options.warm_up;
-        let mut schedule =
-            options
-                .traffic
-                .plan_background(self.tenants, start, fault_time + options.duration);
+        let mut schedule = self.plan_background(start..fault_time + options.duration);
         let mut kinds = options
             .kinds
             .iter()

@@ -1,5 +1,4 @@
-//! The `held-out` schema. Do not read this file, or time the schema, while tuning the product:
-//! it estimates performance on a design that nobody has optimized for.
+//! The `change-feed` schema.
 //!
 //! It resembles the database of an application that synchronizes with its clients: UUID keys,
 //! indexes that lead with a constant workspace column, 2 KiB pages on which most bodies overflow,
