@@ -29,6 +29,25 @@ Both changes went in together, in `e8ca6e2`. A rack's loss uses only the first.
 
 The last row is the price of the smaller margin. The p99 of that run stayed at 336 to 488 ms, all of it in tenants with a full-text index, whose writes miss pages several times in a row.
 
+## Whose silence it is
+
+On real machines, failovers from a live server rose from 2 to 16 in 12 rack losses, and clustered on a few machines. There are two ways to get one.
+
+**The owner's host stalls** for longer than the timeout while a write waits. Nothing can tell that from a failure in 45 ms, and the write is answered sooner by the takeover than it would be by waiting. It costs the tenant's open transactions, and cold reads until the tenant is passed back. A longer timeout trades it directly against the first write. I considered having each server report its own recent stalls, to give a margin for each peer. A timer does not see a stall of the network, which is what virtual machines showed, so I did not build it.
+
+**The standby's own link stalls,** or the whole network is slow. The rule for a rack already asked a host elsewhere, but the rule for one server did not. In virtual time, a stall of 40 ms on the standby's link deposed a healthy owner. Under a general overload every ping is late, the margin is capped at 250 ms, and so every waiting write became a takeover. Now both rules wait for a host in a third rack to answer, and then for as long again as it took. Stalls of 40 to 380 ms move nothing, and the usual case pays nothing, as two round trips fit into 30 ms. If no other rack answers, 400 ms and the margin suffice, so that the last server of a cluster still takes over.
+
+The same test now lets a router pass over a silent standby. It had waited 100 ms and the margin, even with the standby's whole rack silent.
+
+| Owner's and standby's racks lost, in virtual time with an instant store | Before | After |
+|---|---|---|
+| First read | 99 ms | 31 ms |
+| First write, which waits out the bucket leases | 2,204 ms | 2,136 ms |
+
+On real machines the margin is added to the first column only. Neither change has been measured by itself there.
+
+If those racks still reach the bucket, but no peer, the same write took 9.4 s. I did not trace it; the likely cause is the isolated standby deposing the witness, which then waits out its backoff of 5 s.
+
 ## A cold write no longer blocks the others
 
 The same runs showed a hot write waiting 474 ms behind a cold one of its tenant. Writers prefetch before they take the write lock, but a miss that run-ahead did not predict was waited for under the lock.

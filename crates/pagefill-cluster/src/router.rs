@@ -146,7 +146,7 @@ impl Node {
                             || route.is_some_and(|route| route.get_standby() == Some(peer)) =>
                     {
                         let threshold = FALLBACK_SUSPICION_TIMEOUT + self.peers.get_jitter_margin();
-                        self.peers.wait_for_silence(peer, threshold).await
+                        self.wait_for_outage(peer, threshold).await
                     }
                     Some(peer) => self.peers.wait_for_suspicion(peer).await,
                     None => sleep(FAILURE_TIMEOUT).await,

@@ -64,7 +64,8 @@ impl Node {
         }
         let probe = async |peer: Option<&NodeIdentity>| {
             let peer = peer.filter(|peer| **peer != self.identity)?;
-            self.probe_owner(peer).await
+            self.probe_for_outage(peer, self.peers.get_takeover_timeout())
+                .await
         };
         let (owner, standby) =
             tokio::join!(biased; probe(route.get_owner()), probe(route.get_standby()));

@@ -18,6 +18,7 @@ use pagefill_format::TenantName;
 use pagefill_hrana::Access;
 use pagefill_store::Store;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 #[derive(Parser)]
 struct Arguments {
@@ -35,6 +36,8 @@ pub struct Network {
     pub silent_ids: Mutex<BTreeSet<String>>,
     /// Calls to these servers arrive 20 to 70 ms late.
     pub slow_ids: Mutex<BTreeSet<String>>,
+    /// Calls to and from these servers are delivered at the given time at the earliest.
+    pub stall_ends: Mutex<BTreeMap<String, Instant>>,
     /// Calls on the control lane take this long, as after a lost packet.
     pub control_delay: Mutex<Duration>,
     bucket: Arc<InMemory>,
@@ -58,6 +61,10 @@ impl Transport for NodeTransport {
         if is_silent(address) || is_silent(&self.id) {
             return std::future::pending().await;
         }
+        let get_stall_end = |id| network.stall_ends.lock().get(id).copied();
+        if let Some(stall_end) = get_stall_end(address).max(get_stall_end(&self.id)) {
+            tokio::time::sleep_until(stall_end).await;
+        }
         if network.slow_ids.lock().contains(address) {
             let delay_ms = 20 + network.messages.lock().len() as u64 % 50;
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
@@ -73,7 +80,7 @@ impl Transport for NodeTransport {
 }
 
 impl Network {
-    /// Starts a server in a rack of its own, with an empty disk.
+    /// Starts a server with an empty disk. Its rack is the part of `id` before any period.
     pub async fn start_node(
         self: &Arc<Self>,
         directory: &Path,
@@ -87,7 +94,7 @@ impl Network {
             "--node-id",
             id,
             "--rack",
-            id,
+            id.split('.').next().unwrap(),
             "--data-dir",
             data_directory,
         ];
