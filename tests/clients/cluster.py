@@ -20,12 +20,17 @@ CREDENTIALS = {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def allocate_addresses(count: int) -> list[str]:
-    with ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in sockets]
+def allocate_addresses(count: int, stack: ExitStack) -> list[str]:
+    """Returns addresses that stay reserved until `stack` closes, also while a server restarts.
+
+    Linux never assigns a bound port to another socket by itself, and lets a server with
+    SO_REUSEADDR listen on it as long as the reserving socket does not listen.
+    """
+    reservations = [stack.enter_context(socket.socket()) for _ in range(count)]
+    for reservation in reservations:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+    return [f"127.0.0.1:{reservation.getsockname()[1]}" for reservation in reservations]
 
 
 def send_request(method: str, url: str, token: str = "", body: object = None) -> bytes:
@@ -58,7 +63,7 @@ class Cluster:
         subprocess.check_output([binary, "keygen", self.key_file])
         self.admin_token = self.create_token("--admin")
 
-        store_address, *addresses = allocate_addresses(7)
+        store_address, *addresses = allocate_addresses(7, stack)
         self.store_url = f"http://{store_address}"
         self.store_flags = f"--store s3://clients --store-endpoint {self.store_url}"
         self.addresses = dict(zip(NODE_IDS, addresses[:3]))

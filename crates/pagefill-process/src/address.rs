@@ -1,9 +1,11 @@
 //! Loopback addresses that concurrent test processes never share.
 
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
 
 use parking_lot::Mutex;
+use tokio::net::TcpSocket;
 
 /// Below the ephemeral range, so no outgoing connection takes a port during a restart.
 const PORT_RANGE: Range<u16> = 10_240..32_000;
@@ -20,6 +22,15 @@ fn bind_port(port: u16) -> Option<TcpListener> {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()
 }
 
+/// The probe does not listen. A child that another thread is spawning holds a copy of it until
+/// `exec`, and a copy that listened would keep the port from its server.
+fn probe_port(port: u16) -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())?;
+    Ok(socket)
+}
+
 impl AddressAllocator {
     const fn new() -> Self {
         Self {
@@ -30,7 +41,7 @@ impl AddressAllocator {
 
     fn allocate_address(&mut self) -> SocketAddr {
         loop {
-            if let Some(port) = self.unused_ports.find(|&port| bind_port(port).is_some()) {
+            if let Some(port) = self.unused_ports.find(|&port| probe_port(port).is_ok()) {
                 return (Ipv4Addr::LOCALHOST, port).into();
             }
             let mut first_ports: Vec<_> = PORT_RANGE.step_by(BLOCK_LENGTH.into()).collect();
@@ -65,5 +76,13 @@ mod tests {
             .map(|index| allocators[index % 20].allocate_address())
             .collect();
         assert_eq!(addresses.len(), 1000);
+    }
+
+    #[test]
+    fn probe_detects_a_listener_and_does_not_prevent_one() {
+        let port = allocate_address().port();
+        let _probe = probe_port(port).unwrap();
+        let _listener = bind_port(port).expect("the open probe leaves the port usable");
+        assert!(probe_port(port).is_err());
     }
 }
