@@ -118,6 +118,10 @@ async fn redundant_files_change_nothing() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn missing_middle_change_file_is_an_error_and_not_an_older_state() -> Result<()> {
     let mut scenario = Scenario::start_paused(1).await?;
+    // A background compaction that is published would make the deleted record redundant.
+    scenario
+        .set_store_faults(&[build_fault_point(FaultKind::Down, "PUT", "/manifest")])
+        .await?;
     update_scattered_rows(&scenario, 0).await?;
     scenario.deployment.wipe_servers().await?;
     let (bucket, records) = (
@@ -140,6 +144,7 @@ async fn missing_middle_change_file_is_an_error_and_not_an_older_state() -> Resu
         restore_result.is_err(),
         "restore accepted a log without {key}"
     );
+    scenario.set_store_faults(&[]).await?;
     scenario.deployment.start_stopped_servers().await?;
     scenario
         .require_unanswered_read("SELECT sum(tag) FROM item", &format!("{key} is missing"))
