@@ -292,6 +292,16 @@ impl Deployment {
     }
 }
 
+impl Drop for Deployment {
+    /// Reports a stand-in that has exited, which its clients cannot tell from an injected outage.
+    fn drop(&mut self) {
+        let stand_in = self.stand_in.as_ref();
+        if let Some(status) = stand_in.and_then(|store| store.process.get_exit_status()) {
+            eprintln!("the stand-in store ended early with {status}");
+        }
+    }
+}
+
 /// Lets this process have as many connections as the hard limit allows.
 pub fn raise_descriptor_limit() -> Result<()> {
     let limit = getrlimit(Resource::Nofile);
