@@ -1,21 +1,19 @@
 //! Executes a pipeline on this server, and holds its response at the output gate.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
-use futures::future::OptionFuture;
+use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::{RequestId, Txid};
-use pagefill_hrana::{Intent, StreamRequest, classify_requests};
-use pagefill_sqlite::{Connection, Workload};
-use tokio::{
-    sync::OwnedSemaphorePermit,
-    time::{Instant, timeout},
-};
+use pagefill_hrana::{Intent, StreamRequest, classify_requests, may_read_after_commit};
+use pagefill_sqlite::{Connection, MissStatistics, Workload};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     ErrorKind, Node, RequestError,
+    admission::Permits,
     commit::get_upload_allowance,
     group::ConfirmationError,
-    job::Job,
+    job::{Job, Outcome},
     message::{Pipeline, Reply},
     owner::{DURABILITY_TIMEOUT, Owner, SteppedDown},
     replica::Replica,
@@ -23,7 +21,15 @@ use crate::{
     streams::{Baton, report_expired_stream},
 };
 
-const BYTES_PER_ADMISSION: usize = 256 << 10;
+/// What a follower has done with a read while its group was confirming the state.
+enum EarlyRun {
+    /// Holds the generation and txid of the volume before the run. If the confirmed state has the
+    /// same, the run has read that state or a later one.
+    Finished((u64, Txid), Box<Outcome>),
+    Prefetched(Permits, MissStatistics),
+    /// The grant or the connection failed, perhaps only because the state was stale.
+    Skipped,
+}
 
 pub(crate) enum GateError {
     SteppedDown,
@@ -78,6 +84,7 @@ async fn create_owner_job(
         baton: pipeline.baton,
         access: pipeline.grant.access,
         connection,
+        may_abort: false,
     })
 }
 
@@ -120,30 +127,66 @@ pub(crate) async fn wait_for_dependency(
 }
 
 impl Node {
-    /// Refuses at once when too many requests are waiting, in the tenant or on the server.
-    /// A large request counts as several, which bounds the memory of those that wait.
-    pub(crate) fn admit_request(
+    /// Runs `job`, and fetches the pages that it misses.
+    async fn run_with_prefetch(
         &self,
-        replica: &Replica,
-        byte_count: usize,
-    ) -> Result<[OwnedSemaphorePermit; 2], RequestError> {
-        let permit_count = 1 + (byte_count / BYTES_PER_ADMISSION) as u32;
-        replica.request_count.fetch_add(1, Relaxed);
-        let refuse = |scope: &str| {
-            ErrorKind::Overloaded.with_message(format!("too many requests are waiting {scope}"))
-        };
-        let tenant_permit = replica
-            .admission
-            .clone()
-            .try_acquire_many_owned(permit_count)
-            .map_err(|_| refuse("in this tenant"))?;
-        Ok([
-            tenant_permit,
-            self.admission
-                .clone()
-                .try_acquire_many_owned(permit_count)
-                .map_err(|_| refuse("on this server"))?,
-        ])
+        job: Job,
+        pipeline: &Pipeline,
+    ) -> Result<Outcome, RequestError> {
+        if job.replica.volume.count_missing_pages() == 0 {
+            return self.run_job(job).await;
+        }
+        let (replica, workload) = (job.replica.clone(), job.workload.clone());
+        // A commit cannot be aborted, so the pages of later statements are fetched in advance.
+        if job.connection.is_some() || may_read_after_commit(&workload.requests) {
+            let misses = match job.needs_write_lock() {
+                true => replica.database.prefetch(&workload).await,
+                false => MissStatistics::default(),
+            };
+            return self.run_prefetched_job(job, misses).await;
+        }
+        let outcome = self.run_job(job.create_abortable_copy()).await?;
+        if !outcome.is_aborted {
+            return Ok(outcome);
+        }
+        let _permits = self.admit_cold_request(&replica, pipeline.requests.len())?;
+        let misses = replica.database.prefetch(&workload).await;
+        self.run_prefetched_job(job, misses).await
+    }
+
+    /// Runs `job`, which waits for any page that is still missing, and adds its prefetch's `misses`.
+    async fn run_prefetched_job(
+        &self,
+        job: Job,
+        misses: MissStatistics,
+    ) -> Result<Outcome, RequestError> {
+        let mut outcome = self.run_job(job).await?;
+        outcome.misses += misses;
+        Ok(outcome)
+    }
+
+    /// Runs a follower's abortable `job` on a state that may be stale, or fetches the pages that it misses.
+    async fn run_before_confirmation(
+        &self,
+        job: Job,
+        pipeline: &Pipeline,
+    ) -> Result<EarlyRun, RequestError> {
+        let (replica, workload) = (&job.replica.clone(), job.workload.clone());
+        if self.check_grant(replica, pipeline.grant).is_err() {
+            return Ok(EarlyRun::Skipped);
+        }
+        let state = (
+            replica.volume.get_generation(),
+            replica.volume.get_head_txid(),
+        );
+        Ok(match self.run_job(job).await {
+            Ok(outcome) if outcome.is_aborted => {
+                let permits = self.admit_cold_request(replica, pipeline.requests.len())?;
+                EarlyRun::Prefetched(permits, replica.database.prefetch(&workload).await)
+            }
+            Ok(outcome) => EarlyRun::Finished(state, outcome.into()),
+            Err(_) => EarlyRun::Skipped,
+        })
     }
 
     /// Returns `None` if nothing was executed because `owner` has stepped down.
@@ -157,32 +200,23 @@ impl Node {
     ) -> Result<Option<Reply>, RequestError> {
         self.check_grant(replica, pipeline.grant)?;
         let job = create_owner_job(replica, owner, pipeline, request_id).await?;
-        let needs_write_lock = job.needs_write_lock();
-        if needs_write_lock {
+        if job.needs_write_lock() {
             match owner.check_write_backlog(replica).await {
                 Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
                 result => result?,
             }
-            // Writers fetch their pages concurrently, and only then queue for the write lock.
-            replica.database.prefetch(&job.workload).await;
-            owner.wait_until_settled().await?;
+            let settlement = owner.wait_until_settled();
+            (self.overlap_prefetch(replica, Some(&job.workload), settlement)).await?;
         }
         let (is_read_only, started_at) = (job.workload.intent == Intent::ReadOnly, Instant::now());
         let confirm = || replica.driver.confirm_read(replica);
         let confirm_early = OptionFuture::from(is_read_only.then(confirm));
-        let run = async {
-            let outcome = match needs_write_lock {
-                true => owner.run_write_job(job).await,
-                false => self.run_job(job).await,
-            };
-            (outcome, Instant::now())
-        };
+        let run = async { (self.run_with_prefetch(job, pipeline).await, Instant::now()) };
         let (confirmation, (outcome, executed_at)) = tokio::join!(biased; confirm_early, run);
         let outcome = match outcome {
             Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
             outcome => outcome?,
         };
-        self.meter.record_cost(&replica.tenant, outcome.cost);
         let has_committed = outcome.has_committed;
         let gate = async {
             // A commit proves ownership by becoming durable. Anything else needs a confirmation.
@@ -226,31 +260,40 @@ impl Node {
             (follower.is_owner_needed, follower.last_use) = (true, Instant::now());
         }
         replica.follower_wakeup.notify_one();
-        let confirmation = replica.driver.confirm_read(replica);
-        let generation = match self
-            .overlap_prefetch(replica, Some(&workload), confirmation)
-            .await
-        {
-            _ if replica.is_deleted() || replica.closing.is_cancelled() => return Ok(None),
-            Ok(generation) => generation,
-            Err(ConfirmationError::NeedsOwner) => return Ok(Some(Reply::NeedsOwner)),
-            Err(ConfirmationError::Storage(error)) => return Err(error.into()),
-        };
-        self.check_grant(replica, pipeline.grant)?;
-        let (started_at, baton, access) = (Instant::now(), pipeline.baton, pipeline.grant.access);
         let job = Job {
             replica: replica.clone(),
             owner: None,
             workload,
-            baton,
-            access,
+            baton: pipeline.baton,
+            access: pipeline.grant.access,
             connection: None,
+            may_abort: false,
         };
-        let outcome = match self.run_job(job).await {
+        let confirm = async {
+            let confirmation = replica.driver.confirm_read(replica).await;
+            confirmation.map(|generation| (generation, replica.volume.get_head_txid()))
+        };
+        let early_run =
+            (self.run_before_confirmation(job.create_abortable_copy(), pipeline)).map(Ok);
+        let ((generation, txid), early_run) = match tokio::try_join!(biased; confirm, early_run) {
+            _ if replica.is_deleted() || replica.closing.is_cancelled() => return Ok(None),
+            Ok(results) => results,
+            Err(ConfirmationError::NeedsOwner) => return Ok(Some(Reply::NeedsOwner)),
+            Err(ConfirmationError::Storage(error)) => return Err(error.into()),
+        };
+        self.check_grant(replica, pipeline.grant)?;
+        let started_at = Instant::now();
+        let result = match early_run? {
+            EarlyRun::Finished(state, outcome) if state == (generation, txid) => Ok(*outcome),
+            EarlyRun::Finished(..) | EarlyRun::Skipped => {
+                self.run_with_prefetch(job, pipeline).await
+            }
+            EarlyRun::Prefetched(_permits, misses) => self.run_prefetched_job(job, misses).await,
+        };
+        let outcome = match result {
             Err(_) if generation != replica.volume.get_generation() => return Ok(None),
             outcome => outcome?,
         };
-        self.meter.record_cost(&replica.tenant, outcome.cost);
         let executed_at = Instant::now();
         let is_durable = outcome.dependency_txid <= replica.driver.get_durable_txid();
         if outcome.is_expired || generation != replica.volume.get_generation() {

@@ -18,6 +18,8 @@ use crate::{
 pub(crate) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
 /// After this many writers the write lock is released, for those that wait for it elsewhere.
 const MAX_WRITER_BATCH_LENGTH: usize = 64;
+/// A writer that was overtaken this often keeps the write lock while it waits, so that it ends.
+const MAX_YIELD_COUNT: usize = 4;
 
 /// One run of a pipeline on a blocking thread.
 pub(crate) struct Job {
@@ -28,9 +30,14 @@ pub(crate) struct Job {
     pub baton: Baton,
     pub access: Access,
     pub connection: Option<Connection>,
+    /// Whether the run ends at its first miss, if it has not committed. Needs a new stream.
+    pub may_abort: bool,
 }
 
+#[derive(Default)]
 pub(crate) struct Outcome {
+    /// The run ended at a miss without any effect. Only `cost` is set.
+    pub is_aborted: bool,
     pub body: Bytes,
     /// A stream with state, and its identifier in the response's baton.
     pub stream: Option<(RequestId, Connection)>,
@@ -48,7 +55,19 @@ type QueuedWriter = Arc<Mutex<Option<(Job, oneshot::Sender<Result<Outcome, Reque
 pub(crate) struct WriterQueue(Mutex<VecDeque<QueuedWriter>>);
 
 impl Job {
-    fn holds_write_lock(&self) -> bool {
+    /// Returns a run of the same pipeline on a new stream, which ends at its first miss.
+    pub fn create_abortable_copy(&self) -> Self {
+        Self {
+            replica: self.replica.clone(),
+            owner: self.owner.clone(),
+            workload: self.workload.clone(),
+            connection: None,
+            may_abort: true,
+            ..*self
+        }
+    }
+
+    pub fn holds_write_lock(&self) -> bool {
         (self.connection.as_ref()).is_some_and(Connection::holds_write_lock)
     }
 
@@ -66,27 +85,37 @@ impl Job {
             let size_quota_bytes = self.replica.log.lock_head().manifest.size_quota_bytes;
             owner.write_access.with_size_quota(size_quota_bytes)
         });
-        let mut may_yield = write_guard.is_some()
+        let may_yield = write_guard.is_some()
             && self.connection.is_none()
             && matches!(self.workload.requests.last(), Some(StreamRequest::Close));
+        let measure_cpu_time_us = || (read_thread_cpu_time() - initial_cpu_time).as_micros() as u64;
+        let mut run_count = 0;
         let (connection, execution, row_counts) = loop {
             let mut connection = match self.connection.take() {
                 Some(connection) => connection,
                 None => database.acquire_connection()?,
             };
             connection.session.set_counters(self.baton.counters);
-            if std::mem::take(&mut may_yield) {
+            if self.may_abort {
+                connection.allow_abort();
+            } else if may_yield && run_count < MAX_YIELD_COUNT {
                 connection.allow_yield();
             }
+            run_count += 1;
             let (access, guard) = (write_access.clone(), write_guard.take());
             let execution =
                 database.execute(&mut connection, &self.workload, self.access, access, guard);
             let row_counts = connection.session.take_row_counts();
-            if !execution.is_overtaken {
+            if !execution.is_discarded {
                 break (connection, execution, row_counts);
             }
             database.release_connection(connection);
             *write_guard = execution.write_guard;
+            if self.may_abort {
+                let mut outcome = Outcome::default();
+                (outcome.is_aborted, outcome.cost.cpu_time_us) = (true, measure_cpu_time_us());
+                return Ok(outcome);
+            }
         };
         let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
         let stream_id = session.has_stream_state().then(|| {
@@ -124,6 +153,7 @@ impl Job {
         };
         *write_guard = execution.write_guard;
         Ok(Outcome {
+            is_aborted: false,
             body,
             stream,
             dependency_txid: execution.dependency_txid,
@@ -131,7 +161,7 @@ impl Job {
             is_expired: execution.is_expired,
             misses: execution.misses,
             cost: ExecutionCost {
-                cpu_time_us: (read_thread_cpu_time() - initial_cpu_time).as_micros() as u64,
+                cpu_time_us: measure_cpu_time_us(),
                 read_row_count: row_counts.read_row_count,
                 written_row_count: row_counts.written_row_count,
             },
@@ -190,14 +220,27 @@ impl Owner {
 }
 
 impl Node {
+    /// Runs `job` once, and meters it.
     pub(crate) async fn run_job(&self, job: Job) -> Result<Outcome, RequestError> {
+        let replica = job.replica.clone();
         // The holder of the write lock takes no permit, as the holders of permits may be waiting for it.
-        let threads = job.replica.threads.clone();
-        let _permits = if job.holds_write_lock() {
-            None
-        } else {
-            Some((threads.acquire().await, self.threads.acquire().await))
+        let needs_permits = !job.holds_write_lock();
+        let may_block = !job.may_abort && replica.volume.count_missing_pages() > 0;
+        let _cold_permits = match needs_permits && may_block {
+            true => Some(self.acquire_cold_thread(&replica).await),
+            false => None,
         };
-        run_blocking(move || job.run(&mut None)).await
+        let outcome = match job.owner.clone().filter(|_| job.needs_write_lock()) {
+            Some((owner, _)) => owner.run_write_job(job).await?,
+            None => {
+                let permits = match needs_permits {
+                    true => Some(self.acquire_thread(&replica).await),
+                    false => None,
+                };
+                run_blocking(move || (job.run(&mut None), permits).0).await?
+            }
+        };
+        self.meter.record_cost(&replica.tenant, outcome.cost);
+        Ok(outcome)
     }
 }

@@ -6,6 +6,7 @@
 //! `docs/guarantees.md` states the protocol.
 
 mod admin;
+mod admission;
 mod collection;
 mod commit;
 mod error;

@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     ErrorKind, Failover, KeySource, NodeOptions, RequestError, Transport, VersionError,
+    admission::RequestLimits,
     group::GroupDriver,
     keys::KeyRing,
     leases::BucketLease,
@@ -42,9 +43,6 @@ use crate::{
     wire::Message,
 };
 
-const MAX_REQUEST_COUNT: usize = 8192;
-/// A query that waits for a page occupies a thread. The runtime needs this many blocking threads, and some more.
-const MAX_SQL_THREAD_COUNT: usize = 768;
 const MAX_LARGE_COMPACTION_COUNT: usize = 2;
 /// After the handovers, peers have this long to learn the new routes from this server.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(200);
@@ -108,8 +106,7 @@ pub struct Node {
     /// The number of failovers to this server, and the latest of them.
     pub(crate) failovers: Mutex<(u64, VecDeque<Failover>)>,
     pub(crate) meter: UsageMeter,
-    pub(crate) admission: Arc<Semaphore>,
-    pub(crate) threads: Semaphore,
+    pub(crate) limits: RequestLimits,
     pub(crate) large_compactions: Semaphore,
     pub(crate) background_limits: Arc<BackgroundLimits>,
     pub(crate) joined: CancellationToken,
@@ -227,8 +224,7 @@ impl Node {
             write_version: AtomicU32::default(),
             eviction: SetOnce::new(),
             failovers: Mutex::default(),
-            admission: Semaphore::new(MAX_REQUEST_COUNT).into(),
-            threads: Semaphore::new(MAX_SQL_THREAD_COUNT),
+            limits: RequestLimits::for_server(),
             large_compactions: Semaphore::new(MAX_LARGE_COMPACTION_COUNT),
             background_limits,
             joined: CancellationToken::new(),

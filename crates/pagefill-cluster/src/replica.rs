@@ -18,21 +18,17 @@ use pagefill_storage::{Log, LogHead, LogObserver, StorageError, TenantBucket};
 use pagefill_store::Priority;
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, Semaphore},
-    time::Instant,
-};
+use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Node, RequestError, follower::FollowerState, group::GroupDriver, message::Route, owner::Owner,
+    Node, RequestError, admission::RequestLimits, follower::FollowerState, group::GroupDriver,
+    message::Route, owner::Owner,
 };
 
 /// Requests that arrive within this time of a probe share the next one.
 const PROBE_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_PROBED_GROWTH: u64 = 16;
-const MAX_REQUESTS_PER_TENANT: usize = 1024;
-const MAX_THREADS_PER_TENANT: usize = 128;
 
 type Probe = Shared<BoxFuture<'static, Result<(), StorageError>>>;
 
@@ -66,8 +62,7 @@ pub(crate) struct Replica {
     pub last_slow_request_log: Mutex<Option<Instant>>,
     pub request_count: AtomicU64,
     pub requests_per_second: AtomicU64,
-    pub admission: Arc<Semaphore>,
-    pub threads: Arc<Semaphore>,
+    pub limits: RequestLimits,
     pub closing: CancellationToken,
 }
 
@@ -249,8 +244,7 @@ impl Node {
             last_slow_request_log: Mutex::default(),
             request_count: 0.into(),
             requests_per_second: 0.into(),
-            admission: Semaphore::new(MAX_REQUESTS_PER_TENANT).into(),
-            threads: Semaphore::new(MAX_THREADS_PER_TENANT).into(),
+            limits: RequestLimits::for_tenant(),
             closing: self.stopping.child_token(),
         });
         replica

@@ -53,6 +53,26 @@ pub fn classify_requests(requests: &[StreamRequest]) -> Intent {
     }
 }
 
+/// Returns whether `requests`, on a new stream, may read a page after they have committed a write.
+pub fn may_read_after_commit(requests: &[StreamRequest]) -> bool {
+    let (mut is_in_transaction, mut has_written, mut has_later_read) = (false, false, false);
+    let mut has_committed = false;
+    StoredSql::default().visit_statements(requests, |sql, _| {
+        for kind in split_statements(sql).map(classify_statement) {
+            match kind {
+                StatementKind::Begin | StatementKind::BeginReadOnly | StatementKind::BeginWrite => {
+                    is_in_transaction = true
+                }
+                StatementKind::End => is_in_transaction = false,
+                _ => has_later_read |= has_committed,
+            }
+            has_written |= kind.is_write();
+            has_committed |= has_written && !is_in_transaction;
+        }
+    });
+    has_later_read
+}
+
 #[derive(Default)]
 struct Classifier {
     stored_sql: StoredSql,

@@ -34,7 +34,7 @@ pub use client_patterns::{
 };
 pub use counters::Counters;
 pub use error::{CommitState, Error, FileFailure, LostResult};
-pub use intent::{Intent, classify_requests};
+pub use intent::{Intent, classify_requests, may_read_after_commit};
 pub use limits::Limits;
 pub use protocol::*;
 pub use sandbox::Access;

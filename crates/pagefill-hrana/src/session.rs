@@ -87,44 +87,28 @@ impl Session {
         executor.access = Access::ReadWrite;
         executor.sandbox.lock().pacer = Default::default();
         executor.sandbox.lock().should_stop = Some(should_stop.clone());
-        let mut stored_sql = stored.clone();
         let mut has_written = false;
-        let no_arguments = Stmt::default();
-        for request in requests {
-            stored_sql.apply_request(request);
-            let stmts = match request {
-                StreamRequest::Execute { stmt } => vec![(&stmt.source, stmt)],
-                StreamRequest::Batch { batch } | StreamRequest::SpoolBatch { batch } => batch
-                    .steps
-                    .iter()
-                    .map(|step| (&step.stmt.source, &step.stmt))
-                    .collect(),
-                StreamRequest::Sequence(source) => vec![(source, &no_arguments)],
-                _ => continue,
-            };
-            for (source, stmt) in stmts {
-                let sql = stored_sql.resolve(source).unwrap_or_default();
-                for statement in split_statements(sql).take_while(|_| !should_stop()) {
-                    let kind = classify_statement(statement);
-                    match kind {
-                        StatementKind::Read => {}
-                        StatementKind::RowWrite | StatementKind::SchemaWrite => {
-                            if !std::mem::replace(&mut has_written, true) {
-                                let _ = executor.set_lenient(true);
-                            }
-                            // An error in an earlier statement may have ended the transaction.
-                            if executor.connection.is_autocommit()
-                                && executor.run_internal_sql("BEGIN").is_err()
-                            {
-                                continue;
-                            }
+        stored.visit_statements(requests, |sql, stmt| {
+            for statement in split_statements(sql).take_while(|_| !should_stop()) {
+                let kind = classify_statement(statement);
+                match kind {
+                    StatementKind::Read => {}
+                    StatementKind::RowWrite | StatementKind::SchemaWrite => {
+                        if !std::mem::replace(&mut has_written, true) {
+                            let _ = executor.set_lenient(true);
                         }
-                        _ => continue,
+                        // An error in an earlier statement may have ended the transaction.
+                        if executor.connection.is_autocommit()
+                            && executor.run_internal_sql("BEGIN").is_err()
+                        {
+                            continue;
+                        }
                     }
-                    let _ = executor.execute_statement(statement, kind, stmt, None);
+                    _ => continue,
                 }
+                let _ = executor.execute_statement(statement, kind, stmt, None);
             }
-        }
+        });
         if has_written && !executor.connection.is_autocommit() && !should_stop() {
             // A full-text index writes its pending terms at a commit, and at a savepoint too.
             let _ = executor.run_internal_sql("SAVEPOINT flush");

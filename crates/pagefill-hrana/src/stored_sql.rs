@@ -1,7 +1,7 @@
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use crate::{Error, SqlSource, StreamRequest};
+use crate::{Error, SqlSource, Stmt, StreamRequest};
 
 const MAX_TEXT_COUNT: usize = 1000;
 const MAX_TOTAL_BYTES: usize = 32 << 20;
@@ -53,6 +53,33 @@ impl StoredSql {
                 "SQL_SOURCE_INVALID",
                 "exactly one of sql and sql_id is required",
             )),
+        }
+    }
+
+    /// Calls `visit` with each SQL text that `requests` may execute, and with its arguments.
+    pub fn visit_statements<'a>(
+        &self,
+        requests: &'a [StreamRequest],
+        mut visit: impl FnMut(&str, &'a Stmt),
+    ) {
+        static NO_ARGUMENTS: LazyLock<Stmt> = LazyLock::new(Stmt::default);
+        let mut stored_sql = self.clone();
+        for request in requests {
+            stored_sql.apply_request(request);
+            let mut visit_source = |source, stmt| {
+                if let Ok(sql) = stored_sql.resolve(source) {
+                    visit(sql, stmt);
+                }
+            };
+            match request {
+                StreamRequest::Execute { stmt } => visit_source(&stmt.source, stmt),
+                StreamRequest::Batch { batch } | StreamRequest::SpoolBatch { batch } => {
+                    (batch.steps.iter())
+                        .for_each(|step| visit_source(&step.stmt.source, &step.stmt))
+                }
+                StreamRequest::Sequence(source) => visit_source(source, &NO_ARGUMENTS),
+                _ => {}
+            }
         }
     }
 

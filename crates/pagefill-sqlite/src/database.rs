@@ -10,7 +10,7 @@ use pagefill_hrana::{Access, Limits, Session, StreamResult, set_temporary_file_t
 use pagefill_storage::run_blocking;
 use pagefill_volume::{Change, Volume};
 use parking_lot::Mutex;
-use tokio::sync::OwnedMutexGuard;
+use tokio::{sync::OwnedMutexGuard, time::Instant};
 
 use crate::{
     FileError, MissStatistics, Workload,
@@ -23,7 +23,7 @@ use crate::{
 
 const MAX_IDLE_CONNECTION_COUNT: usize = 8;
 /// Deeper chains of dependent pages are left to the live connection.
-const MAX_PREFETCH_ROUND_COUNT: usize = 5;
+const MAX_PREFETCH_ROUND_COUNT: u32 = 5;
 
 #[derive(Clone, Debug)]
 pub struct DatabaseOptions {
@@ -92,8 +92,9 @@ pub struct Execution {
     pub dependency_txid: Txid,
     /// The volume or its owner changed under the request, so its results are not to be used.
     pub is_expired: bool,
-    /// Another writer committed while the request had yielded the lock. It had no effect, and must run again.
-    pub is_overtaken: bool,
+    /// The request was aborted at a miss, or another writer committed while it had yielded the lock.
+    /// It had no effect, and must run again on a new stream.
+    pub is_discarded: bool,
     pub misses: MissStatistics,
 }
 
@@ -111,22 +112,28 @@ impl Database {
 
     /// Fetches the pages that `workload` is going to need, as far as run-ahead can tell. It takes no
     /// lock and needs no current state, so it can overlap a catch-up, a takeover or another writer.
-    pub async fn prefetch(self: &Arc<Self>, workload: &Arc<Workload>) {
-        for _ in 0..MAX_PREFETCH_ROUND_COUNT {
-            if self.volume.count_missing_pages() == 0 {
-                return;
-            }
+    pub async fn prefetch(self: &Arc<Self>, workload: &Arc<Workload>) -> MissStatistics {
+        let mut statistics = MissStatistics::default();
+        while statistics.wait_count < MAX_PREFETCH_ROUND_COUNT
+            && self.volume.count_missing_pages() > 0
+        {
+            let started_at = Instant::now();
             let misses = self.run_ahead.run_pass(workload).await;
+            statistics.run_ahead_time += started_at.elapsed();
             let is_bounded = misses.scan.is_none() && !misses.is_over_miss_budget;
-            let has_misses = !misses.list_missed_pages().is_empty();
-            if has_misses {
-                self.warm_connection();
+            if !is_bounded || misses.list_missed_pages().is_empty() {
+                break;
             }
-            let round = self.run_ahead.fetch_round(Some(workload), misses);
-            if !(is_bounded && has_misses && round.await) {
-                return;
+            self.warm_connection();
+            let started_at = Instant::now();
+            let is_fetched = self.run_ahead.fetch_round(Some(workload), misses).await;
+            statistics.wait_count += 1;
+            statistics.wait_time += started_at.elapsed();
+            if !is_fetched {
+                break;
             }
         }
+        statistics
     }
 
     /// Opens the first connection in the background, while its request waits for the store.
@@ -221,8 +228,13 @@ impl Database {
         }
         set_temporary_file_tenant(self.volume.get_tenant().as_str().into());
         let results = connection.session.execute(&workload.requests, access);
+        if connection.file.lock().lock_state == LockState::Aborted {
+            // An open transaction would keep the write lock.
+            connection.session.reset();
+        }
         let depends_on_allocation = connection.session.depends_on_allocation();
         let mut file = connection.file.lock();
+        let lock_state = std::mem::replace(&mut file.lock_state, LockState::Kept);
         Execution {
             results,
             changes: file.take_changes(),
@@ -233,14 +245,19 @@ impl Database {
             },
             dependency_txid: file.dependency.finish_request(depends_on_allocation),
             is_expired: file.is_expired,
-            is_overtaken: std::mem::replace(&mut file.lock_state, LockState::Kept)
-                == LockState::Overtaken,
+            is_discarded: matches!(lock_state, LockState::Aborted | LockState::Overtaken),
             misses: file.misses.reset(None),
         }
     }
 }
 
 impl Connection {
+    /// Makes the next request end at its first miss. That request must begin a stream, so that it
+    /// can run again.
+    pub fn allow_abort(&self) {
+        self.file.lock().lock_state = LockState::MayAbort;
+    }
+
     /// Lets the next request give up the write lock while it waits for a page. That request must be
     /// a whole stream, so that it can run again.
     pub fn allow_yield(&self) {

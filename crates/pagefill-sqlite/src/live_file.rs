@@ -29,11 +29,16 @@ const MAX_PAGE_CACHE_AGE: Duration = Duration::from_secs(5);
 /// A scan contributes this many pages to the hot set, so that it cannot displace the rest.
 const MAX_HOT_PAGES_PER_TRANSACTION: usize = 256;
 
-/// Whether a request gives up the write lock while it waits for a page, so that other writers go on.
+/// What a request does about a missing page, so that other requests go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LockState {
+    /// It waits, and keeps the write lock.
     Kept,
-    /// It does so if it has not committed yet.
+    /// It ends, if it has not committed yet.
+    MayAbort,
+    /// It has missed a page. The request reads and commits nothing more, and must run again.
+    Aborted,
+    /// It gives up the write lock while it waits, if it has not committed yet.
     MayYield,
     /// It goes on without the lock, which fetches exactly the pages that it needs.
     Yielded,
@@ -155,6 +160,9 @@ impl LiveFile {
 
     /// Fails if SQLite has gone on after a failed read.
     fn check_reads(&self) -> Result<(), FileError> {
+        if self.lock_state == LockState::Aborted {
+            return Err(FileError::Aborted);
+        }
         let error = self.last_error.as_ref().filter(|_| self.has_failed_read);
         error.cloned().map_or(Ok(()), Err)
     }
@@ -210,8 +218,16 @@ impl DatabaseFile for LiveFile {
                 match snapshot.read_page(page_number, page)? {
                     Some(txid) => break txid,
                     None => {
-                        if self.lock_state == LockState::MayYield && self.changes.is_empty() {
-                            (self.write_guard, self.lock_state) = (None, LockState::Yielded);
+                        match self.lock_state {
+                            _ if !self.changes.is_empty() => {}
+                            LockState::MayAbort => {
+                                self.lock_state = LockState::Aborted;
+                                return Err(FileError::Aborted);
+                            }
+                            LockState::MayYield => {
+                                (self.write_guard, self.lock_state) = (None, LockState::Yielded);
+                            }
+                            _ => {}
                         }
                         self.misses.fetch_page(page_number)?
                     }

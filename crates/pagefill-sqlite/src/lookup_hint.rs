@@ -38,25 +38,12 @@ pub(crate) struct JoinKey {
 
 /// Returns each statement of `workload` with its SQL text.
 fn list_statements(workload: &Workload) -> Vec<(String, &Stmt)> {
-    let (mut stored_sql, mut statements) = (workload.stored_sql.clone(), Vec::new());
-    for request in &workload.requests {
-        stored_sql.apply_request(request);
-        let stmts = match request {
-            StreamRequest::Execute { stmt } => vec![stmt],
-            StreamRequest::Batch { batch } | StreamRequest::SpoolBatch { batch } => {
-                batch.steps.iter().map(|step| &step.stmt).collect()
-            }
-            _ => continue,
-        };
-        for stmt in stmts
-            .into_iter()
-            .take(MAX_STATEMENT_COUNT - statements.len())
-        {
-            let sql = stored_sql.resolve(&stmt.source).ok();
-            let sql = sql.filter(|sql| sql.len() <= MAX_SQL_BYTES);
-            statements.extend(sql.map(|sql| (sql.to_owned(), stmt)));
+    let mut statements = Vec::new();
+    (workload.stored_sql).visit_statements(&workload.requests, |sql, stmt| {
+        if statements.len() < MAX_STATEMENT_COUNT && sql.len() <= MAX_SQL_BYTES {
+            statements.push((sql.to_owned(), stmt));
         }
-    }
+    });
     statements
 }
 

@@ -1,6 +1,7 @@
 //! Decides what else to fetch when a live connection misses a page.
 
 use std::{
+    ops::AddAssign,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -30,6 +31,14 @@ pub struct MissStatistics {
     pub wait_count: u32,
     pub wait_time: Duration,
     pub run_ahead_time: Duration,
+}
+
+impl AddAssign for MissStatistics {
+    fn add_assign(&mut self, other: Self) {
+        self.wait_count += other.wait_count;
+        self.wait_time += other.wait_time;
+        self.run_ahead_time += other.run_ahead_time;
+    }
 }
 
 /// The state of one request's misses.

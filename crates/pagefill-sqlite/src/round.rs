@@ -62,7 +62,8 @@ async fn fetch_misses(volume: Arc<Volume>, misses: PredictedMisses) -> bool {
 impl RunAhead {
     pub async fn run_pass(self: &Arc<Self>, workload: &Arc<Workload>) -> PredictedMisses {
         let (run_ahead, workload) = (self.clone(), workload.clone());
-        run_blocking(move || run_ahead.speculate(&workload, Budget::INITIAL)).await
+        let permit = self.pass_permits.clone().acquire_owned().await;
+        run_blocking(move || (run_ahead.speculate(&workload, Budget::INITIAL), permit).0).await
     }
 
     /// Fetches the pages of `misses`, and meanwhile starts to fetch those that they lead to.

@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Instant};
 use pagefill_hrana::{Intent, Session, Stmt, StoredSql, StreamRequest};
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::{
     DatabaseOptions, FileError,
@@ -17,7 +18,8 @@ use crate::{
     vfs::{DatabaseFile, invalidate_page_cache, open_connection},
 };
 
-const MAX_IDLE_SPECULATOR_COUNT: usize = 2;
+/// Also the limit on concurrent passes of prefetches, so that none of them parses the schema again.
+const MAX_IDLE_SPECULATOR_COUNT: usize = 3;
 const MAX_WRITTEN_BYTES: u64 = 16 << 20;
 
 /// The statements of one request.
@@ -93,6 +95,7 @@ pub(crate) struct RunAhead {
     pub volume: Arc<Volume>,
     options: DatabaseOptions,
     idle_speculators: Mutex<Vec<Speculator>>,
+    pub pass_permits: Arc<Semaphore>,
 }
 
 impl RunAhead {
@@ -101,6 +104,7 @@ impl RunAhead {
             volume,
             options,
             idle_speculators: Mutex::default(),
+            pass_permits: Semaphore::new(MAX_IDLE_SPECULATOR_COUNT).into(),
         }
     }
 

@@ -45,6 +45,8 @@ pub enum FileError {
     TemporaryFile(String),
     #[error("SQLite made an unsupported call: {0}")]
     Unsupported(&'static str),
+    #[error("the request has missed a page, and will run again")]
+    Aborted,
     #[error("run-ahead has reached a limit")]
     SpeculationEnded,
     #[error("cannot open a connection: {0}")]

@@ -301,7 +301,7 @@ impl Fixture {
         self.backend.stall_next_ranges(stalled_count);
         // A later pass of run-ahead would see some pages arrived and others not, and guess more.
         tokio::select! {
-            () = database.prefetch(&workload) => panic!("the prefetch ended while its reads were stalled"),
+            _ = database.prefetch(&workload) => panic!("the prefetch ended while its reads were stalled"),
             () = self.backend.wait_for_ranges(stalled_count) => self.backend.release_ranges(),
         }
         let volume = database.volume.clone();
@@ -482,7 +482,7 @@ async fn writer_that_waits_for_a_page_lets_another_commit_and_then_commits_nothi
                 Some(access),
                 Some(guard),
             );
-            (execution.changes.len(), execution.is_overtaken)
+            (execution.changes.len(), execution.is_discarded)
         }))
     };
     // With no other writer, a request that has yielded commits without running again.
@@ -496,6 +496,42 @@ async fn writer_that_waits_for_a_page_lets_another_commit_and_then_commits_nothi
     assert_eq!(cold_writer.await.unwrap(), (0, true));
     let rerun = run_writer(&[COLD_UPDATE, HOT_UPDATE]);
     assert_eq!(rerun.await.unwrap(), (2, false));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_aborted_request_fetches_and_commits_nothing_and_returns_the_write_lock() {
+    const COLD_READ: &str = "SELECT name FROM products WHERE id = 30000";
+    const HOT_UPDATE: &str = "UPDATE regions SET name = 'hot' WHERE id = 5";
+    let fixture = Fixture::new(SCHEMA).await;
+    let database = fixture.open_standby(false).await;
+    fixture.backend.stall_next_ranges(0);
+    let cases: [(&[&str], bool); 5] = [
+        (&[COLD_READ, HOT_UPDATE], true),
+        (&["BEGIN", HOT_UPDATE, COLD_READ, "COMMIT"], true),
+        (&["BEGIN IMMEDIATE", HOT_UPDATE, COLD_READ], true),
+        (&[HOT_UPDATE], false),
+        // After a commit the request can only wait.
+        (&["DELETE FROM regions WHERE id = 5", COLD_READ], false),
+    ];
+    for (statements, is_aborted) in cases {
+        let (database, workload) = (database.clone(), create_workload(statements));
+        let execution = run_blocking(move || {
+            let access = WriteAccess::new(&database.volume);
+            let guard = block_on(access.lock()).unwrap();
+            let mut connection = database.acquire_connection().unwrap();
+            connection.allow_abort();
+            let (access, guard) = (Some(access), Some(guard));
+            let execution =
+                database.execute(&mut connection, &workload, Access::ReadWrite, access, guard);
+            database.release_connection(connection);
+            execution
+        })
+        .await;
+        assert_eq!(execution.is_discarded, is_aborted, "{statements:?}");
+        assert_eq!(execution.changes.is_empty(), is_aborted, "{statements:?}");
+        assert!(execution.write_guard.is_some(), "{statements:?}");
+        assert!(!is_aborted || fixture.backend.count_ranges() == 0);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -45,6 +45,24 @@ fn intent_depends_on_statements_and_on_close() {
 }
 
 #[test]
+fn only_a_statement_after_a_committed_write_may_read_after_a_commit() {
+    for (sql, expected) in [
+        ("SELECT 1; SELECT 2; DELETE FROM t", false),
+        ("BEGIN; DELETE FROM t; SELECT 1; COMMIT; ROLLBACK", false),
+        ("BEGIN; SELECT 1; COMMIT; DELETE FROM t", false),
+        ("DELETE FROM t; DELETE FROM u", true),
+        ("BEGIN IMMEDIATE; DELETE FROM t; COMMIT; SELECT 1", true),
+    ] {
+        let requests = [StreamRequest::Sequence(sql.into())];
+        assert_eq!(
+            pagefill_hrana::may_read_after_commit(&requests),
+            expected,
+            "{sql}"
+        );
+    }
+}
+
+#[test]
 fn intent_resolves_sql_stored_in_the_same_pipeline() {
     for (sql_id, sql, expected) in [
         (1, "SELECT 1", Intent::ReadOnly),

@@ -1,0 +1,114 @@
+//! Bounds the requests and threads of a tenant and of the server.
+//!
+//! Invariant: requests that wait for the store hold only a part of each limit, so a request whose
+//! pages are local neither queues behind them nor is refused because of them.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::{ErrorKind, Node, RequestError, replica::Replica};
+
+const BYTES_PER_PERMIT: usize = 256 << 10;
+
+/// One permit of the tenant and one of the server.
+pub(crate) type Permits = [OwnedSemaphorePermit; 2];
+
+pub(crate) struct RequestLimits {
+    requests: Arc<Semaphore>,
+    /// The admitted requests that have missed a page.
+    cold_requests: Arc<Semaphore>,
+    threads: Arc<Semaphore>,
+    /// The threads that may block on a missing page.
+    cold_threads: Arc<Semaphore>,
+}
+
+impl RequestLimits {
+    fn new(request_count: usize, thread_count: usize) -> Self {
+        Self {
+            requests: Semaphore::new(request_count).into(),
+            cold_requests: Semaphore::new(request_count * 3 / 4).into(),
+            threads: Semaphore::new(thread_count).into(),
+            cold_threads: Semaphore::new(thread_count * 3 / 4).into(),
+        }
+    }
+
+    pub fn for_tenant() -> Self {
+        Self::new(1024, 128)
+    }
+
+    /// The runtime needs this many blocking threads, and some more.
+    pub fn for_server() -> Self {
+        Self::new(8192, 768)
+    }
+}
+
+impl Node {
+    /// A large request takes several permits, which bounds the memory of those that wait.
+    fn try_acquire_permits(
+        &self,
+        replica: &Replica,
+        select: fn(&RequestLimits) -> &Arc<Semaphore>,
+        byte_count: usize,
+        activity: &str,
+    ) -> Result<Permits, RequestError> {
+        let acquire = |limits, scope: &str| {
+            let permit_count = 1 + (byte_count / BYTES_PER_PERMIT) as u32;
+            let permit = select(limits).clone().try_acquire_many_owned(permit_count);
+            permit.map_err(|_| {
+                ErrorKind::Overloaded
+                    .with_message(format!("too many requests are {activity} {scope}"))
+            })
+        };
+        Ok([
+            acquire(&replica.limits, "in this tenant")?,
+            acquire(&self.limits, "on this server")?,
+        ])
+    }
+
+    async fn acquire_permits(
+        &self,
+        replica: &Replica,
+        select: fn(&RequestLimits) -> &Arc<Semaphore>,
+    ) -> Permits {
+        let acquire = async |limits| {
+            let permit = select(limits).clone().acquire_owned().await;
+            permit.expect("the semaphore is never closed")
+        };
+        [acquire(&replica.limits).await, acquire(&self.limits).await]
+    }
+
+    /// Refuses at once when too many requests are waiting, in the tenant or on the server.
+    pub(crate) fn admit_request(
+        &self,
+        replica: &Replica,
+        byte_count: usize,
+    ) -> Result<Permits, RequestError> {
+        replica.request_count.fetch_add(1, Relaxed);
+        self.try_acquire_permits(replica, |limits| &limits.requests, byte_count, "waiting")
+    }
+
+    /// Refuses an admitted request that has missed a page, when too many others have.
+    pub(crate) fn admit_cold_request(
+        &self,
+        replica: &Replica,
+        byte_count: usize,
+    ) -> Result<Permits, RequestError> {
+        let activity = "waiting for the object store";
+        self.try_acquire_permits(
+            replica,
+            |limits| &limits.cold_requests,
+            byte_count,
+            activity,
+        )
+    }
+
+    pub(crate) async fn acquire_thread(&self, replica: &Replica) -> Permits {
+        (self.acquire_permits(replica, |limits| &limits.threads)).await
+    }
+
+    /// Must precede `acquire_thread` for a job that may block on a missing page.
+    pub(crate) async fn acquire_cold_thread(&self, replica: &Replica) -> Permits {
+        (self.acquire_permits(replica, |limits| &limits.cold_threads)).await
+    }
+}

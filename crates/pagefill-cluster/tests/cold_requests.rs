@@ -1,0 +1,89 @@
+//! Requests that wait for the store must not delay or displace those whose pages are local. Time is virtual.
+
+mod support;
+
+use std::{sync::Arc, time::Duration};
+
+use pagefill_cluster::{ErrorKind, Node, Operation};
+use pagefill_format::TenantName;
+use pagefill_storage::import_database;
+use pagefill_store::Store;
+use support::{Network, execute_sql, start_cluster};
+use tokio::task::JoinSet;
+
+const HOT_READ: &str = "SELECT length(body) FROM item WHERE id = 1";
+const HOT_WRITE: &str = "UPDATE item SET version = version + 1 WHERE id = 1";
+
+fn set_read_latency(network: &Network, latency: Duration) {
+    for store in network.stores.lock().values() {
+        store.config_mut(|config| config.wait_get_per_call = latency);
+    }
+}
+
+/// Imports a tenant with one row in each page, and opens it with only the row of `HOT_READ` local.
+async fn open_sparse_tenant(
+    directory: &std::path::Path,
+    network: &Network,
+    node: &Node,
+) -> TenantName {
+    let (tenant, path) = ("app".parse().unwrap(), directory.join("source.db"));
+    let schema = "PRAGMA page_size = 512;
+        CREATE TABLE item (id INTEGER PRIMARY KEY, version INTEGER, body BLOB);
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
+        INSERT INTO item SELECT n, 2, randomblob(400) FROM series;";
+    let connection = rusqlite::Connection::open(&path).unwrap();
+    connection.execute_batch(schema).unwrap();
+    let store = Store::from_object_store(network.stores.lock()["0"].clone(), Default::default());
+    import_database(&store, &tenant, &path, &|_, _| {})
+        .await
+        .unwrap();
+    // The fill must be paused before its first read ends.
+    set_read_latency(network, Duration::from_millis(50));
+    node.run_operation(&tenant, Operation::PauseFill)
+        .await
+        .unwrap();
+    set_read_latency(network, Duration::ZERO);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    execute_sql(node, &tenant, HOT_WRITE).await.unwrap();
+    tenant
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_requests_are_answered_while_cold_ones_fill_their_limit() {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 3).await;
+    let tenant = open_sparse_tenant(directory.path(), &network, &nodes[0]).await;
+    let owner = nodes[0].get_tenant_status(&tenant).await.unwrap().owner;
+    let owner: &Arc<Node> = &nodes[owner.unwrap().parse::<usize>().unwrap()];
+
+    // Virtual time stands still while a thread is blocked, so no request may block one on a page.
+    let latency = Duration::from_secs(2);
+    set_read_latency(&network, latency);
+    let (started_at, mut requests) = (tokio::time::Instant::now(), JoinSet::new());
+    for index in 0..1000 {
+        let (owner, tenant, id) = (owner.clone(), tenant.clone(), 1000 + 15 * index);
+        let sql = match index % 5 {
+            0 => format!("UPDATE item SET version = 3 WHERE id = {id}"),
+            _ => format!("SELECT version FROM item WHERE id = {id}"),
+        };
+        requests.spawn(async move { execute_sql(&owner, &tenant, &sql).await });
+    }
+    for _ in 768..1000 {
+        let error = requests.join_next().await.unwrap().unwrap().unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+        assert!(
+            error.to_string().contains("waiting for the object store"),
+            "{error}"
+        );
+    }
+    for sql in [HOT_READ, HOT_WRITE, HOT_READ] {
+        let response = execute_sql(owner, &tenant, sql).await.unwrap();
+        assert!(!response.contains("error"), "{response}");
+    }
+    assert!(started_at.elapsed() < latency && requests.try_join_next().is_none());
+
+    set_read_latency(&network, Duration::ZERO);
+    for response in requests.join_all().await {
+        assert!(!response.unwrap().contains("error"));
+    }
+}
