@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use super::clock::Clock;
 use super::hosts::{START_TIMEOUT, wait_for_store};
 use super::loss::measure_loss;
+use super::standbys::measure_standby_reload;
 use super::timetable::LEAD_TIME;
 use super::{Arguments, BUCKET, ServerPlan};
 use crate::catalog::{Catalog, describe_tenant_with_median};
@@ -154,12 +155,17 @@ pub async fn run(
     };
     let origin = clock.locate_offset(Duration::ZERO).await?;
     client.open_tenants(origin).await?;
-    let losses = join_all(
-        arguments
-            .losses
-            .iter()
-            .map(|loss| measure_loss(&client, loss)),
-    );
+    let losses = join_all(arguments.losses.iter().map(async |loss| {
+        let reload = async {
+            match arguments.standby_poll_interval {
+                Some(interval) => measure_standby_reload(&client, loss, interval).await,
+                None => Ok(Report::default()),
+            }
+        };
+        let (mut report, reload_report) = tokio::try_join!(measure_loss(&client, loss), reload)?;
+        report.merge(reload_report);
+        anyhow::Ok(report)
+    }));
     let (mut report, loss_reports) = tokio::join!(client.send_ordinary_traffic(origin), losses);
     for (loss, result) in arguments.losses.iter().zip(loss_reports) {
         match result {

@@ -104,6 +104,8 @@ impl Host<'_> {
     pub async fn run_shard(&self, index: usize) -> Result<Report> {
         let arguments = self.arguments;
         let end_time = self.clock.locate_offset(arguments.get_end()).await?;
+        let directory = (self.options.store_directory.clone())
+            .unwrap_or(self.options.work_directory.join("store"));
         let _shard =
             self.start_store(&format!("shard-{index}"), arguments.base_port, |command| {
                 command
@@ -113,7 +115,7 @@ impl Host<'_> {
                         self.options.get_total_mb_per_s()
                     ))
                     .arg("--dir")
-                    .arg(self.options.work_directory.join("store"));
+                    .arg(directory);
             })?;
         let mut report = Report::default();
         for loss in &arguments.losses {

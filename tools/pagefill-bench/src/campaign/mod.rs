@@ -7,6 +7,7 @@ mod client;
 mod clock;
 mod hosts;
 mod loss;
+mod standbys;
 mod timetable;
 
 use std::net::IpAddr;
@@ -82,6 +83,9 @@ pub struct Arguments {
     /// Holds the first requests back to allow for clock error; they are still timed from the fault
     #[arg(long, default_value = "3ms", value_parser = humantime::parse_duration)]
     first_request_delay: Duration,
+    /// Times the new standbys after each loss by listing all tenants this often, which loads a large fleet
+    #[arg(long, value_parser = humantime::parse_duration)]
+    standby_poll_interval: Option<Duration>,
     #[command(flatten)]
     traffic: TrafficOptions,
     #[command(flatten, next_help_heading = "Phases of --steady-state")]
