@@ -27,11 +27,9 @@ use crate::tokens::Tokens;
 use crate::traffic::{PlannedRequest, Sample, run_schedule};
 
 const SECOND: Duration = Duration::from_secs(1);
-/// Untimed requests in flight over all clients, or one for each server if that is more.
-const MIN_SETUP_CONCURRENCY: usize = 512;
-/// Cold joins in flight over all clients. Each is about 100 store requests, and in a closed loop
-/// all of them collect at the slowest shard, which needs a descriptor for each.
-const JOIN_CONCURRENCY: usize = 128;
+/// A cold join counts as this many requests of `--setup-concurrency`. Each is about 100 store requests,
+/// and in a closed loop all of them collect at the slowest shard, which needs a descriptor for each.
+const JOIN_WEIGHT: usize = 4;
 const DEFAULT_TEMPLATES: [&str; 6] = [
     "orders:200MB",
     "text-keys:200MB",
@@ -127,7 +125,7 @@ pub async fn run(
     tracing::info!("every server answers");
     let tenants = create_tenants(options, arguments, index).await?;
     let tokens = Tokens::create(options, &arguments.key_file, &tenants).await?;
-    let concurrency = MIN_SETUP_CONCURRENCY
+    let concurrency = (arguments.setup_concurrency)
         .max(plans.len())
         .div_ceil(arguments.client_hosts.len());
     let servers = Servers::new(urls, options, &tokens)?.with_max_concurrency(concurrency);
@@ -211,7 +209,8 @@ impl Client<'_> {
             .into_iter()
             .partition(|request| request.kind == RequestKind::Join);
         self.servers.send_untimed(&others).await?;
-        let concurrency = JOIN_CONCURRENCY.div_ceil(self.arguments.client_hosts.len());
+        let concurrency = (self.arguments.setup_concurrency)
+            .div_ceil(JOIN_WEIGHT * self.arguments.client_hosts.len());
         self.servers
             .clone()
             .with_max_concurrency(concurrency)

@@ -83,6 +83,9 @@ pub struct Arguments {
     /// Holds the first requests back to allow for clock error; they are still timed from the fault
     #[arg(long, default_value = "3ms", value_parser = humantime::parse_duration)]
     first_request_delay: Duration,
+    /// Untimed requests in flight over all clients, or one for each server if that is more
+    #[arg(long, default_value_t = 512)]
+    setup_concurrency: usize,
     /// Times the new standbys after each loss by listing all tenants this often, which loads a large fleet
     #[arg(long, value_parser = humantime::parse_duration)]
     standby_poll_interval: Option<Duration>,
