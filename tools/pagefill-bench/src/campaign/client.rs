@@ -199,6 +199,9 @@ impl Client<'_> {
             |step| tracing::info!("{step} at second {:.0}", origin.elapsed().as_secs_f64());
         log_step("started to open the tenants");
         self.servers.open_tenants(&self.tenants, true).await?;
+        if self.arguments.standby_poll_interval.is_some() {
+            (self.servers.wait_for_standbys(&self.tenants, START_TIMEOUT)).await?;
+        }
         log_step("opened the tenants");
         let traffic = &self.arguments.traffic;
         let mut requests: Vec<_> = (self.tenants.iter())
