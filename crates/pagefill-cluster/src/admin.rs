@@ -17,6 +17,7 @@ use crate::{
     owner::{DURABILITY_TIMEOUT, Owner, SteppedDown},
     placement::GroupPeers,
     replica::Replica,
+    replication::StandbyState,
     wire::{Message, Response},
 };
 
@@ -186,6 +187,7 @@ impl Node {
                 owned_tenant_count: load.owned_count,
                 standby_tenant_count: load.standby_count,
                 owned_bytes: load.owned_bytes,
+                missing_bytes: load.missing_bytes,
                 failover_count,
                 recent_failovers,
             }
@@ -293,12 +295,9 @@ impl Node {
     pub(crate) fn describe_tenant(&self, replica: &Replica, owner: &Owner) -> TenantStatus {
         let (volume, fill) = (replica.volume.get_status(), owner.fill.lock().clone());
         let route = replica.get_route();
-        let standby = owner
-            .replication
-            .report
-            .lock()
-            .clone()
-            .filter(|(_, report)| report.is_ready);
+        let standby = owner.replication.standby.lock().clone();
+        let standby_has_hot_pages = standby.as_ref().is_some_and(|state| state.has_hot_pages);
+        let standby = standby.filter(StandbyState::is_loaded);
         TenantStatus {
             owner: Some(self.identity.id.clone()),
             txid: route.txid,
@@ -306,8 +305,9 @@ impl Node {
                 .ownership
                 .as_ref()
                 .and_then(|ownership| Some(ownership.witness.as_ref()?.id.clone())),
-            standby_bytes: standby.as_ref().map_or(0, |(_, report)| report.disk_bytes),
-            standby: standby.map(|(standby, _)| standby.id),
+            standby_bytes: standby.as_ref().map_or(0, |state| state.report.disk_bytes),
+            standby: standby.map(|state| state.identity.id),
+            standby_has_hot_pages,
             state: if volume.is_complete {
                 TenantState::Complete
             } else {

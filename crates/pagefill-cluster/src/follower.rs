@@ -18,6 +18,7 @@ use crate::{
     replica::Replica,
     replication::HEARTBEAT_INTERVAL,
     takeover::TakeoverCause,
+    working_set::OwnerReader,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -118,7 +119,7 @@ impl Replica {
     }
 
     /// Keeps the working set local, and the file within a standby's budget unless the tenant is coming here.
-    async fn run_standby_upkeep(self: Arc<Self>) {
+    async fn run_standby_upkeep(self: Arc<Self>, node: Arc<Node>) {
         loop {
             let (is_move_planned, may_trim) = {
                 let follower = self.follower.lock();
@@ -127,7 +128,10 @@ impl Replica {
                 (follower.is_move_planned(), may_trim)
             };
             let upkeep = async {
-                self.volume.maintain_working_set().await?;
+                let owner = (self.get_route().get_owner().cloned())
+                    .map(|owner| OwnerReader::new(&node, &self.tenant, owner));
+                let peer = owner.as_ref().map(|owner| owner as _);
+                self.volume.maintain_working_set_from(peer).await?;
                 self.follower.lock().is_ready = true;
                 let is_move_cancelled = async {
                     while self.follower.lock().is_move_planned() {
@@ -221,6 +225,7 @@ impl Node {
             replica.upkeep_due.notify_one();
         }
         Ok(Reply::Standby(StandbyReport {
+            is_current,
             is_ready,
             disk_bytes: replica.volume.measure_disk_usage(),
             missing_page_count: replica.volume.count_missing_pages(),
@@ -306,7 +311,9 @@ impl Node {
             }
             upkeep = is_standby.then(|| {
                 upkeep.take().unwrap_or_else(|| {
-                    AbortOnDropHandle::new(tokio::spawn(replica.clone().run_standby_upkeep()))
+                    AbortOnDropHandle::new(tokio::spawn(
+                        replica.clone().run_standby_upkeep(self.clone()),
+                    ))
                 })
             });
             let cause = match route.get_owner() {

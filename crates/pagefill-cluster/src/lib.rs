@@ -53,6 +53,7 @@ mod usage;
 mod version;
 mod wal;
 mod wire;
+mod working_set;
 
 pub use error::{ErrorKind, RequestError};
 pub use failure_detector::Liveness;

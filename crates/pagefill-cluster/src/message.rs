@@ -1,11 +1,14 @@
 //! Messages between servers.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use pagefill_format::{
-    Durability, Epoch, LogState, NodeIdentity, Ownership, Position, RequestId, TenantName, Txid,
+    Durability, Epoch, LayerId, LogState, NodeIdentity, Ownership, PageNumber, Position, RequestId,
+    TenantName, Txid,
 };
 use pagefill_protocol::{MemberId, Tail};
-use pagefill_volume::HotPageBatch;
+use pagefill_volume::PageBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -100,7 +103,7 @@ pub(crate) struct Update {
     pub records: Vec<(Position, Bytes)>,
     pub in_flight_count: u64,
     pub manifest_revision: u64,
-    pub hot_pages: Option<HotPageBatch>,
+    pub hot_pages: Option<PageBatch>,
     /// The standby is to become the owner, and so fills its whole file.
     pub is_move_planned: bool,
     pub is_owner_complete: bool,
@@ -108,9 +111,19 @@ pub(crate) struct Update {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StandbyReport {
+    /// It has the route's position, so it can check hot pages.
+    pub is_current: bool,
+    /// It has loaded the indexes, interior pages and hints.
     pub is_ready: bool,
     pub disk_bytes: u64,
     pub missing_page_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum WorkingSetRead {
+    /// A byte range of a layer, within its index or its hints.
+    Blocks(LayerId, Range<u64>),
+    Pages(Vec<PageNumber>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -151,6 +164,7 @@ pub(crate) enum TenantRequest {
     Delete(Attempt),
     Restore(Attempt, pagefill_storage::RestoreTarget),
     GetRoute,
+    ReadWorkingSet(WorkingSetRead),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -202,4 +216,6 @@ pub(crate) enum Reply {
         recent_failovers: Vec<Failover>,
     },
     Routes(Vec<(TenantName, Route)>),
+    Blocks(Bytes),
+    Pages(PageBatch),
 }

@@ -41,6 +41,7 @@ use crate::{
     tcp::{TcpTransport, bind_listener},
     wal::WriteAheadLog,
     wire::Message,
+    working_set::MAX_PEER_READ_COUNT,
 };
 
 const MAX_LARGE_COMPACTION_COUNT: usize = 2;
@@ -108,6 +109,7 @@ pub struct Node {
     pub(crate) meter: UsageMeter,
     pub(crate) limits: RequestLimits,
     pub(crate) large_compactions: Semaphore,
+    pub(crate) peer_reads: Semaphore,
     pub(crate) background_limits: Arc<BackgroundLimits>,
     pub(crate) joined: CancellationToken,
     pub(crate) draining: CancellationToken,
@@ -225,6 +227,7 @@ impl Node {
             eviction: SetOnce::new(),
             failovers: Mutex::default(),
             limits: RequestLimits::for_server(),
+            peer_reads: Semaphore::new(MAX_PEER_READ_COUNT),
             large_compactions: Semaphore::new(MAX_LARGE_COMPACTION_COUNT),
             background_limits,
             joined: CancellationToken::new(),
@@ -432,6 +435,7 @@ impl Node {
                     .map_or(Reply::Refused, Reply::Donation)
             }
             TenantRequest::Follow(update) => self.apply_update(tenant, update).await?,
+            TenantRequest::ReadWorkingSet(read) => self.read_working_set(tenant, read).await,
             TenantRequest::AnnounceRoute(route) => {
                 self.learn_route(tenant, route);
                 Reply::Done

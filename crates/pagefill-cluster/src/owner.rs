@@ -150,6 +150,7 @@ impl Owner {
             self.replication.update_due.notify_one();
             self.group_check_due.notify_one();
         }
+        self.replication.observe_manifest(head.manifest.revision);
     }
 
     async fn wait_for_value<T>(

@@ -1,23 +1,30 @@
 //! The owner's side of a standby: keeping it current, and moving the tenant to it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use pagefill_format::{NodeIdentity, Position};
 use pagefill_protocol::MAX_IN_FLIGHT_COUNT;
 use pagefill_storage::run_blocking;
-use pagefill_volume::HotPageBatch;
+use pagefill_volume::PageBatch;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use crate::{
-    Liveness, Node,
+    Node,
     message::{Reply, StandbyReport, TenantRequest, Update},
     owner::Owner,
     replica::Replica,
+    working_set::record_sent_bytes,
 };
 
 /// A failover's first requests go before those of the new standby.
@@ -38,12 +45,27 @@ pub(crate) struct PlannedMove {
     pub max_missing_page_count: u64,
 }
 
+/// A standby that has answered an update.
+#[derive(Clone)]
+pub(crate) struct StandbyState {
+    pub identity: NodeIdentity,
+    pub report: StandbyReport,
+    /// It has acknowledged every page that was hot when it became the standby.
+    pub has_hot_pages: bool,
+}
+
+impl StandbyState {
+    pub fn is_loaded(&self) -> bool {
+        self.report.is_ready && self.has_hot_pages
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Replication {
     records: Mutex<(Vec<(Position, Bytes)>, usize)>,
+    manifest_revision: AtomicU64,
     pub update_due: Notify,
-    /// The standby and its last reply.
-    pub report: Mutex<Option<(NodeIdentity, StandbyReport)>>,
+    pub standby: Mutex<Option<StandbyState>>,
     pub planned_move: Mutex<Option<PlannedMove>>,
 }
 
@@ -55,11 +77,18 @@ impl Replication {
         self.update_due.notify_one();
     }
 
-    fn is_standby_ready(&self) -> bool {
-        self.report
-            .lock()
-            .as_ref()
-            .is_some_and(|(_, report)| report.is_ready)
+    pub fn observe_manifest(&self, revision: u64) {
+        if self.manifest_revision.swap(revision, Relaxed) != revision {
+            self.update_due.notify_one();
+        }
+    }
+
+    fn test_standby(&self, test: impl FnOnce(&StandbyState) -> bool) -> bool {
+        self.standby.lock().as_ref().is_some_and(test)
+    }
+
+    pub fn is_standby_loaded(&self) -> bool {
+        self.test_standby(StandbyState::is_loaded)
     }
 
     pub fn is_move_planned(&self) -> bool {
@@ -86,25 +115,30 @@ struct StandbyLink {
 }
 
 impl Owner {
-    /// Returns the next batch of hot pages, if one is due.
+    /// Returns the next batch of hot pages, if one is due, and whether it leaves none unreported.
     async fn take_hot_pages(
         &self,
         replica: &Replica,
         link: &mut StandbyLink,
-    ) -> Option<HotPageBatch> {
+    ) -> (Option<PageBatch>, bool) {
         if link.last_update.is_none() {
             replica.volume.reset_hot_page_reports();
         }
-        // Hot pages wait for a standby that has caught up and can check them.
-        let is_batch_due =
-            link.last_batch.elapsed() >= HOT_PAGE_INTERVAL && self.replication.is_standby_ready();
-        if !(is_batch_due && replica.volume.has_unreported_hot_pages()) {
-            return None;
+        let can_check_pages =
+            |state: &StandbyState| state.report.is_current || state.report.is_ready;
+        if link.last_batch.elapsed() < HOT_PAGE_INTERVAL
+            || !self.replication.test_standby(can_check_pages)
+        {
+            return (None, false);
+        }
+        if !replica.volume.has_unreported_hot_pages() {
+            return (None, true);
         }
         let volume = replica.volume.clone();
-        let batch = run_blocking(move || volume.take_hot_page_batch()).await;
+        let (batch, has_more) = run_blocking(move || volume.take_hot_page_batch()).await;
+        record_sent_bytes(batch.count_bytes());
         link.last_batch = Instant::now();
-        Some(batch)
+        (Some(batch), !has_more)
     }
 
     async fn update_standby(
@@ -135,13 +169,12 @@ impl Owner {
             .get_status()
             .unstored_count
             .min(MAX_IN_FLIGHT_COUNT);
-        let hot_pages = self.take_hot_pages(replica, link).await;
-        let is_ready = self.replication.is_standby_ready();
+        let (hot_pages, is_hot_set_sent) = self.take_hot_pages(replica, link).await;
         let is_current = is_answering
             && link.last_update.is_some_and(|(revision, time)| {
                 revision == manifest_revision && time.elapsed() < HEARTBEAT_INTERVAL
             });
-        if is_ready
+        if self.replication.is_standby_loaded()
             && is_current
             && records.is_empty()
             && hot_pages.is_none()
@@ -178,51 +211,83 @@ impl Owner {
             return;
         };
         link.last_update = Some((manifest_revision, Instant::now()));
-        *self.replication.report.lock() = Some((standby.clone(), report));
+        let state = StandbyState {
+            identity: standby.clone(),
+            report,
+            has_hot_pages: is_hot_set_sent
+                || self.replication.test_standby(|state| state.has_hot_pages),
+        };
         let is_move_due = planned_move.is_some_and(|planned| {
-            report.is_ready && report.missing_page_count <= planned.max_missing_page_count
+            state.is_loaded() && report.missing_page_count <= planned.max_missing_page_count
         });
+        *self.replication.standby.lock() = Some(state);
         if is_move_due && let Err(error) = self.hand_over(node, replica, &standby).await {
             tracing::warn!(tenant = %replica.tenant, %error, "abandoning a move");
             *self.replication.planned_move.lock() = None;
         }
     }
 
+    /// Returns when the standby may need an update.
+    async fn wait_for_update(&self, node: &Node, replica: &Replica, link: &StandbyLink) {
+        let wait_for_timer = async {
+            if link.standby.is_none() {
+                return std::future::pending().await;
+            }
+            let last_update = link.last_update.map(|(_, time)| time);
+            let is_busy =
+                replica.volume.has_unreported_hot_pages() || !self.replication.is_standby_loaded();
+            if !is_busy
+                && !self.replication.is_move_planned()
+                && let Some(time) = last_update
+            {
+                // A whole number of ticks, so that the heartbeats of all tenants share wakeups.
+                let remaining_time = HEARTBEAT_INTERVAL.saturating_sub(time.elapsed());
+                let tick_count = remaining_time.div_duration_f64(UPDATE_INTERVAL) as u32;
+                let due_at = node.get_next_tick(UPDATE_INTERVAL) + UPDATE_INTERVAL * tick_count;
+                let hot_pages = replica.volume.wait_for_unreported_hot_pages();
+                if timeout_at(due_at, hot_pages).await.is_err() {
+                    return;
+                }
+            }
+            let interval = match is_busy {
+                true => HOT_PAGE_INTERVAL,
+                false => UPDATE_INTERVAL,
+            };
+            sleep_until(node.get_next_tick(interval)).await
+        };
+        tokio::select! {
+            biased;
+            () = self.replication.update_due.notified() => {}
+            () = wait_for_timer => {}
+        }
+    }
+
     pub async fn run_replication(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
         let mut link = StandbyLink {
-            standby: None,
+            standby: replica.get_peers().standby,
             last_update: None,
             last_batch: Instant::now(),
             load_due_at: Instant::now(),
         };
-        let mut is_after_failure = self.predecessor.is_some();
+        // The replacement of a failed standby needs no delay here: its group change has had one.
+        if self.predecessor.is_some() {
+            link.load_due_at += REBUILD_DELAY + node.draw_spread_delay();
+        }
+        let mut download = None;
         loop {
             let standby = replica.get_peers().standby;
             if standby != link.standby {
-                is_after_failure |= (link.standby.as_ref())
-                    .is_some_and(|old| node.peers.get_liveness(old) == Liveness::Dead);
-                if std::mem::take(&mut is_after_failure) {
-                    link.load_due_at = Instant::now() + REBUILD_DELAY + node.draw_spread_delay();
-                }
-                *self.replication.report.lock() = None;
+                *self.replication.standby.lock() = None;
                 (link.standby, link.last_update) = (standby, None);
             }
             if self.replication.is_move_planned() {
                 self.group_check_due.notify_one();
             }
+            if link.standby.is_some() {
+                replica.keep_snapshot_sections(&mut download);
+            }
             self.update_standby(&node, &replica, &mut link).await;
-            let is_busy = link.standby.is_some()
-                && (replica.volume.has_unreported_hot_pages()
-                    || !self.replication.is_standby_ready());
-            let interval = match is_busy {
-                true => HOT_PAGE_INTERVAL,
-                false => UPDATE_INTERVAL,
-            };
-            _ = timeout_at(
-                node.get_next_tick(interval),
-                self.replication.update_due.notified(),
-            )
-            .await;
+            self.wait_for_update(&node, &replica, &link).await;
         }
     }
 }

@@ -39,8 +39,10 @@ impl fmt::Display for NodeState {
 pub struct TenantStatus {
     pub name: TenantName,
     pub owner: Option<String>,
-    /// Named once it has loaded its indexes and interior pages.
+    /// Named once it has loaded its working set.
     pub standby: Option<String>,
+    /// Whether a standby, named or still loading, has been sent the hot pages.
+    pub standby_has_hot_pages: bool,
     pub witness: Option<String>,
     pub durability: Durability,
     /// Whether commits are acknowledged from the group's disks. At the `replicated` level they go
@@ -76,6 +78,7 @@ impl TenantStatus {
             name,
             owner: None,
             standby: None,
+            standby_has_hot_pages: false,
             witness: None,
             durability: Durability::Bucket,
             is_replicating: false,
@@ -136,6 +139,8 @@ pub struct NodeStatus {
     pub owned_tenant_count: u64,
     pub standby_tenant_count: u64,
     pub owned_bytes: u64,
+    /// The disk space that its running fills still need.
+    pub missing_bytes: u64,
     pub failover_count: u64,
     pub recent_failovers: Vec<Failover>,
 }

@@ -45,7 +45,7 @@ pub use fork::fork_tenant;
 pub use frame_run::FrameRun;
 pub use image::{plan_reads, upload_layer, write_pages};
 pub use incremental_import::{ChangedFile, IMPORT_RESERVATION_TIMEOUT, IncrementalImport};
-pub use layer::{BulkRead, Layer, SubtreeExtent};
+pub use layer::{BlockSource, BulkRead, Layer, SectionDownload, SubtreeExtent};
 pub use lease_clock::LeaseStart;
 pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, Notice, ReceiptLookup};
 pub use restore::{BackupReport, restore_database};

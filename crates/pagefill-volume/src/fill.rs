@@ -9,11 +9,11 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use pagefill_format::{PageSource, Txid, btree::DatabaseHeader, get_standby_budget};
-use pagefill_storage::{Layer, LayerStack, plan_reads, run_blocking};
+use pagefill_storage::{Layer, LayerStack, SectionDownload, plan_reads, run_blocking};
 use pagefill_store::Priority;
 use roaring::{MultiOps, RoaringBitmap};
 
-use crate::{BackgroundLimits, Volume, VolumeError, fetch::check_unassigned_pages};
+use crate::{BackgroundLimits, Volume, VolumeError, WorkingSetPeer, fetch::check_unassigned_pages};
 
 const READS_PER_VOLUME: usize = 128;
 const SPARSE_GAP_BYTES: u64 = 16 << 10;
@@ -116,7 +116,11 @@ impl Volume {
         self: &Arc<Self>,
         stack: &LayerStack,
         pages: RoaringBitmap,
+        peer: Option<&dyn WorkingSetPeer>,
     ) -> Result<(), VolumeError> {
+        if let Some(peer) = peer {
+            self.copy_peer_pages(peer, &pages).await?;
+        }
         let (assignments, unassigned_pages) = self.assign_absent_pages(stack, pages);
         let plan_layer = |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
             let frames = layer
@@ -181,28 +185,50 @@ impl Volume {
         pages
     }
 
+    fn plan_download<'a>(&'a self, peer: Option<&'a dyn WorkingSetPeer>) -> SectionDownload<'a> {
+        SectionDownload {
+            directory: self.file.get_parent_directory(),
+            peer: peer.map(|peer| peer as _),
+            read_limit: &self.limits.maintenance_reads,
+            priority: Priority::Maintenance,
+        }
+    }
+
+    async fn copy_indexes(&self, peer: Option<&dyn WorkingSetPeer>) -> Result<(), VolumeError> {
+        let (stack, download) = (self.get_base_stack(), self.plan_download(peer));
+        let layers = stack.layers.iter();
+        try_join_all(layers.map(|layer| layer.download_index(download))).await?;
+        Ok(())
+    }
+
     /// Copies the page index of every layer to the disk.
     pub async fn download_indexes(&self) -> Result<(), VolumeError> {
-        let (stack, directory) = (self.get_base_stack(), self.file.get_parent_directory());
-        Ok(try_join_all(stack.layers.iter().map(|layer| {
-            layer.download_index(
-                directory,
-                &self.limits.maintenance_reads,
-                Priority::Maintenance,
-            )
-        }))
-        .await
-        .map(drop)?)
+        self.copy_indexes(None).await
+    }
+
+    pub fn has_snapshot_sections(&self) -> bool {
+        self.state.read().base.stack.layers[0].has_local_sections()
+    }
+
+    /// Copies the snapshot's index and hints to the disk. A complete volume needs them only for its peers.
+    pub async fn download_snapshot_sections(&self) -> Result<(), VolumeError> {
+        let (stack, download) = (self.get_base_stack(), self.plan_download(None));
+        stack.layers[0].download_index(download).await?;
+        Ok(stack.layers[0].download_hints(download).await?)
     }
 
     /// Copies what makes a miss one round trip, and then what makes misses rare.
-    async fn copy_working_set(self: &Arc<Self>, stack: &LayerStack) -> Result<(), VolumeError> {
+    async fn copy_working_set(
+        self: &Arc<Self>,
+        stack: &LayerStack,
+        peer: Option<&dyn WorkingSetPeer>,
+    ) -> Result<(), VolumeError> {
         if self.has_disk_error() {
             // Pages that cannot be written would only displace those that queries have staged.
             self.run_write(Self::flush_staged_pages).await?;
         }
-        self.download_indexes().await?;
-        self.copy_pages(stack, self.list_essential_pages(stack))
+        self.copy_indexes(peer).await?;
+        self.copy_pages(stack, self.list_essential_pages(stack), peer)
             .await?;
         // Most hot pages come from the owner, in a batch or a commit, and may not be on the disk yet.
         let hot_pages = self.hot_set.lock().list_pages();
@@ -217,22 +243,25 @@ impl Volume {
                 .filter(|page| !is_in_memory(*page))
                 .collect()
         };
-        self.copy_pages(stack, hot_pages).await?;
-        let (directory, reads) = (
-            self.file.get_parent_directory(),
-            &self.limits.maintenance_reads,
-        );
-        Ok(stack.layers[0]
-            .download_hints(directory, reads, Priority::Maintenance)
-            .await?)
+        self.copy_pages(stack, hot_pages, peer).await?;
+        let download = self.plan_download(peer);
+        Ok(stack.layers[0].download_hints(download).await?)
     }
 
-    /// Brings the page indexes, interior pages and hot set up to date.
+    /// Brings the page indexes, interior pages, hot set and hints up to date from the bucket.
     pub async fn maintain_working_set(self: &Arc<Self>) -> Result<(), VolumeError> {
+        self.maintain_working_set_from(None).await
+    }
+
+    /// Like `maintain_working_set`, but reads from the bucket only what `peer` does not supply.
+    pub async fn maintain_working_set_from(
+        self: &Arc<Self>,
+        peer: Option<&dyn WorkingSetPeer>,
+    ) -> Result<(), VolumeError> {
         let stack = self.get_base_stack();
         match self.count_missing_pages() {
             0 => Ok(()),
-            _ => match self.copy_working_set(&stack).await {
+            _ => match self.copy_working_set(&stack, peer).await {
                 Err(error) => self.recover_from_collection(&stack, error).await,
                 Ok(()) => Ok(()),
             },

@@ -1,7 +1,8 @@
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use pagefill_format::PageNumber;
 use roaring::{MultiOps, RoaringBitmap};
+use tokio::sync::Notify;
 
 const GENERATION_COUNT: usize = 4;
 
@@ -14,6 +15,8 @@ pub(crate) struct HotSet {
     older: VecDeque<RoaringBitmap>,
     /// Pages that entered the current generation and were not yet reported to the standby.
     pub unreported: RoaringBitmap,
+    /// Notified when pages become unreported.
+    pub report_due: Arc<Notify>,
     /// Unreported pages that wait for a checkpoint, as a commit has changed them.
     deferred: RoaringBitmap,
     /// Unreported pages that have waited once.
@@ -34,6 +37,7 @@ impl HotSet {
                 self.current_length = 0;
             }
         }
+        self.notify_reporter();
     }
 
     /// Removes up to `max_count` unreported pages, and returns those that need not wait for a checkpoint.
@@ -57,6 +61,13 @@ impl HotSet {
     pub fn resume_deferred_pages(&mut self) {
         self.unreported |= &self.deferred;
         self.resumed |= std::mem::take(&mut self.deferred);
+        self.notify_reporter();
+    }
+
+    fn notify_reporter(&self) {
+        if !self.unreported.is_empty() {
+            self.report_due.notify_one();
+        }
     }
 
     /// Returns the size that the set has once its current generation is full. It never falls.

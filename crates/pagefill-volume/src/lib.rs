@@ -18,6 +18,7 @@ mod hot_set;
 mod limits;
 mod local_file;
 mod memory;
+mod peer;
 mod scan;
 mod snapshot;
 mod staging;
@@ -27,8 +28,9 @@ mod volume;
 pub use descent::Edge;
 pub use error::VolumeError;
 pub use fetch::FetchOptions;
-pub use hot_pages::HotPageBatch;
+
 pub use limits::{BackgroundLimits, ResourceBudget};
+pub use peer::{PageBatch, WorkingSetPeer};
 pub use scan::{Scan, ScanDirection};
 pub use snapshot::{Change, Snapshot};
 pub use volume::{Volume, VolumeStatus};

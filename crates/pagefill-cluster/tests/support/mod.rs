@@ -40,7 +40,7 @@ pub struct Network {
     pub stall_ends: Mutex<BTreeMap<String, Instant>>,
     /// Calls on the control lane take this long, as after a lost packet.
     pub control_delay: Mutex<Duration>,
-    bucket: Arc<InMemory>,
+    pub bucket: Arc<InMemory>,
     /// Each server's path to the shared store.
     pub stores: Mutex<BTreeMap<String, Arc<ThrottledStore<Arc<InMemory>>>>>,
 }

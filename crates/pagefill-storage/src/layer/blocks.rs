@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use pagefill_format::{
     FormatError, LayerId,
     page_index::{BLOCK_BYTES, IndexBlock},
@@ -23,6 +23,24 @@ use crate::{StorageError, image::create_unlinked_file, run_blocking};
 pub(super) const BLOCK_READ_BYTES: u64 = 256 * BLOCK_BYTES;
 const SECTION_READ_BYTES: u64 = 64 * BLOCK_BYTES;
 pub(super) const BLOCK_READ_CONCURRENCY: usize = 16;
+
+/// Another server that may have a local copy of a section. What it returns is verified.
+pub trait BlockSource: Sync {
+    /// Returns the result of `Layer::read_local_blocks` on that server.
+    fn read_blocks(&self, layer_id: LayerId, range: Range<u64>) -> BoxFuture<'_, Option<Bytes>>;
+}
+
+/// How sections are copied to the disk.
+#[derive(Clone, Copy)]
+pub struct SectionDownload<'a> {
+    /// Receives an unlinked file for each section.
+    pub directory: &'a Path,
+    /// Is asked for each range before the bucket.
+    pub peer: Option<&'a dyn BlockSource>,
+    /// Each byte in flight from the bucket holds a permit.
+    pub read_limit: &'a Semaphore,
+    pub priority: Priority,
+}
 
 pub(super) struct BlockSection {
     pub range: Range<u64>,
@@ -110,32 +128,52 @@ impl Layer {
         Ok(())
     }
 
-    /// Copies `section` to an unlinked file in `directory`. Each byte in flight holds a permit of `read_limit`.
+    /// Returns `range` of the layer, unverified, if the local copy of one section holds it. It reads the disk.
+    pub fn read_local_blocks(&self, range: Range<u64>) -> Option<Bytes> {
+        let mut sections = [&self.hints, &self.index].into_iter();
+        let section = sections
+            .find(|section| section.range.start <= range.start && range.end <= section.range.end)?;
+        let mut bytes = vec![0; range.end.checked_sub(range.start)? as usize];
+        let offset = range.start - section.range.start;
+        section.file.get()?.read_exact_at(&mut bytes, offset).ok()?;
+        Some(bytes.into())
+    }
+
+    /// Reads whole blocks of `section` from the peer, or from the bucket unless the peer's are intact.
+    async fn download_blocks(
+        &self,
+        section: &BlockSection,
+        range: Range<u64>,
+        download: SectionDownload<'_>,
+    ) -> Result<Bytes, StorageError> {
+        let (id, length) = (self.get_id(), range.end - range.start);
+        let first_index = (range.start - section.range.start) / BLOCK_BYTES;
+        if let Some(peer) = download.peer
+            && let Some(bytes) = peer.read_blocks(id, range.clone()).await
+            && bytes.len() as u64 == length
+            && section.verify_blocks(id, first_index, &bytes).is_ok()
+        {
+            return Ok(bytes);
+        }
+        let _read = download.read_limit.acquire_many(length as u32).await;
+        self.read_blocks(section, range, download.priority).await
+    }
+
     pub(super) async fn download_section(
         &self,
         section: &BlockSection,
-        directory: &Path,
-        read_limit: &Semaphore,
-        priority: Priority,
+        download: SectionDownload<'_>,
     ) -> Result<(), StorageError> {
         if section.is_downloaded() || section.range.is_empty() {
             return Ok(());
         }
-        let file = Arc::new(create_unlinked_file(directory).await?);
+        let file = Arc::new(create_unlinked_file(download.directory).await?);
         let copy_blocks = async |range: Range<u64>| {
-            let (_read, offset) = (
-                read_limit
-                    .acquire_many((range.end - range.start) as u32)
-                    .await,
-                range.start - section.range.start,
-            );
-            let (bytes, file) = (
-                self.read_blocks(section, range, priority).await?,
-                file.clone(),
-            );
+            let (offset, file) = (range.start - section.range.start, file.clone());
+            let bytes = self.download_blocks(section, range, download).await?;
             run_blocking(move || file.write_all_at(&bytes, offset))
                 .await
-                .map_err(StorageError::for_path(directory))
+                .map_err(StorageError::for_path(download.directory))
         };
         stream::iter(section.split_range())
             .map(Ok)

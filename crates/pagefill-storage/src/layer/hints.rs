@@ -1,16 +1,12 @@
 //! Searches the local copy of a snapshot's lookup hints. A search never makes a request.
 
-use std::path::Path;
-
 use pagefill_format::{
     PageNumber,
     hint::{Fingerprint, Hint, HintCodec},
     page_index::{BLOCK_BYTES, BLOCK_PAYLOAD_BYTES},
 };
-use pagefill_store::Priority;
-use tokio::sync::Semaphore;
 
-use super::Layer;
+use super::{Layer, SectionDownload};
 use crate::StorageError;
 
 impl Layer {
@@ -22,14 +18,13 @@ impl Layer {
         self.hints.is_downloaded()
     }
 
-    /// Copies the hints to an unlinked file in `directory`. Each byte in flight holds a permit of `read_limit`.
-    pub async fn download_hints(
-        &self,
-        directory: &Path,
-        read_limit: &Semaphore,
-        priority: Priority,
-    ) -> Result<(), StorageError> {
-        (self.download_section(&self.hints, directory, read_limit, priority)).await
+    /// Returns whether `download_index` and `download_hints` have nothing left to do.
+    pub fn has_local_sections(&self) -> bool {
+        self.is_index_local() && (self.has_local_hints() || self.hints.range.is_empty())
+    }
+
+    pub async fn download_hints(&self, download: SectionDownload<'_>) -> Result<(), StorageError> {
+        self.download_section(&self.hints, download).await
     }
 
     /// Returns the hints of `source_leaf` that have one of `fingerprints`, which ascend.

@@ -1,6 +1,6 @@
 //! Locates pages through a layer's page index, which is in memory, in a local file or in the bucket.
 
-use std::{collections::BTreeMap, ops::Range, path::Path};
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -10,10 +10,9 @@ use pagefill_format::{
 };
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
-use tokio::sync::Semaphore;
 
 use super::{
-    Layer,
+    Layer, SectionDownload,
     blocks::{BLOCK_READ_BYTES, BLOCK_READ_CONCURRENCY},
 };
 use crate::{StorageError, reads::coalesce_ranges};
@@ -44,16 +43,10 @@ impl Layer {
         self.index.range.start >= self.descriptor.trailer_offset || self.index.is_downloaded()
     }
 
-    /// Copies the index to an unlinked file in `directory`, so that later lookups need no request.
-    /// Each byte in flight holds a permit of `read_limit`.
-    pub async fn download_index(
-        &self,
-        directory: &Path,
-        read_limit: &Semaphore,
-        priority: Priority,
-    ) -> Result<(), StorageError> {
+    /// Copies the index to the disk, so that later lookups need no request.
+    pub async fn download_index(&self, download: SectionDownload<'_>) -> Result<(), StorageError> {
         if !self.is_index_local() {
-            (self.download_section(&self.index, directory, read_limit, priority)).await?;
+            self.download_section(&self.index, download).await?;
             self.cached_blocks.lock().clear();
         }
         Ok(())

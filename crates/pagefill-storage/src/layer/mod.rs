@@ -25,7 +25,10 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
 use self::blocks::BlockSection;
-pub use self::index::BulkRead;
+pub use self::{
+    blocks::{BlockSource, SectionDownload},
+    index::BulkRead,
+};
 use crate::{
     FrameRun, StorageError, TenantBucket,
     bucket::{report_corruption, retry_corrupt_read},

@@ -167,7 +167,7 @@ async fn standby_fetches_no_hot_page_that_a_commit_will_bring() {
     let present_count = standby.volume.count_present_pages();
     let report_hot_pages = async || {
         assert!(server.volume.has_unreported_hot_pages());
-        (standby.volume).accept_hot_pages(server.volume.take_hot_page_batch());
+        (standby.volume).accept_hot_pages(server.volume.take_hot_page_batch().0);
         standby.volume.maintain_working_set().await.unwrap();
     };
 

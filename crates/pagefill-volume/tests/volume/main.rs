@@ -8,6 +8,7 @@ mod model;
 #[allow(dead_code)]
 #[path = "../../../pagefill-storage/tests/fuzz/mutation.rs"]
 mod mutation;
+mod peer;
 mod resources;
 mod scan;
 mod server;

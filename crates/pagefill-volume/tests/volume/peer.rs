@@ -1,0 +1,126 @@
+//! A working set that is copied from another volume.
+
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt, ready};
+use pagefill_format::{LayerId, PageNumber};
+use pagefill_storage::{BlockSource, CompactionGoal, Layer};
+use pagefill_volume::{PageBatch, Volume, WorkingSetPeer};
+
+use crate::{server::*, support::*};
+
+type Damage = fn(&mut Vec<u8>);
+
+struct LocalPeer<'a> {
+    volume: &'a Volume,
+    damage_blocks: Damage,
+    block_read_count: AtomicUsize,
+    page_bytes: AtomicUsize,
+}
+
+impl<'a> LocalPeer<'a> {
+    fn new(server: &'a Server, damage_blocks: Damage) -> Self {
+        Self {
+            volume: &server.volume,
+            damage_blocks,
+            block_read_count: 0.into(),
+            page_bytes: 0.into(),
+        }
+    }
+}
+
+impl BlockSource for LocalPeer<'_> {
+    fn read_blocks(&self, layer_id: LayerId, range: Range<u64>) -> BoxFuture<'_, Option<Bytes>> {
+        let bytes = self.volume.read_local_blocks(layer_id, range).map(|bytes| {
+            self.block_read_count.fetch_add(1, Relaxed);
+            let mut bytes = bytes.to_vec();
+            (self.damage_blocks)(&mut bytes);
+            bytes.into()
+        });
+        ready(bytes).boxed()
+    }
+}
+
+impl WorkingSetPeer for LocalPeer<'_> {
+    fn read_pages(&self, page_numbers: Vec<PageNumber>) -> BoxFuture<'_, Option<PageBatch>> {
+        let batch = self.volume.read_page_batch(page_numbers);
+        self.page_bytes.fetch_add(batch.count_bytes(), Relaxed);
+        ready(Some(batch)).boxed()
+    }
+}
+
+async fn start_loaded_follower(owner: &Owner) -> Server {
+    let server = Server::start_follower(owner, &Disk::new()).await;
+    server.volume.maintain_working_set().await.unwrap();
+    server
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_blocks_of_a_peer_are_read_from_the_bucket() {
+    let owner = create_owner(100_000).await;
+    let source = start_loaded_follower(&owner).await;
+    let snapshot = source.log.lock_head().stack.layers[0].clone();
+    let damages: [Damage; 3] = [
+        |bytes| bytes[100] ^= 1,
+        |bytes| bytes.truncate(4096),
+        Vec::clear,
+    ];
+    for damage in damages {
+        let standby = Server::start_follower(&owner, &Disk::new()).await;
+        let peer = LocalPeer::new(&source, damage);
+        let load = standby.volume.maintain_working_set_from(Some(&peer));
+        load.await.unwrap();
+        assert!(peer.block_read_count.load(Relaxed) > 0);
+        let copy = standby.log.lock_head().stack.layers[0].clone();
+        // `locate_page` reads only the local index, and skips a damaged block.
+        let locate_pages = |layer: &Layer| {
+            Vec::from_iter(
+                layer
+                    .pages
+                    .iter()
+                    .filter_map(|page| layer.locate_page(page)),
+            )
+        };
+        assert!(!locate_pages(&snapshot).is_empty());
+        assert!(locate_pages(&copy) == locate_pages(&snapshot));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_at_an_earlier_transaction_supplies_no_page_that_has_changed_since() {
+    let mut owner = create_owner(20_000).await;
+    let source = start_loaded_follower(&owner).await;
+    let page_count = owner.get_pages().count_pages();
+    let write = (owner.get_pages()).generate_write(page_count as usize / 2, page_count);
+    owner.commit(&write, 1).await;
+    owner.compact(CompactionGoal::Tail).await;
+
+    let standby = Server::start_follower(&owner, &Disk::new()).await;
+    let peer = LocalPeer::new(&source, |_| ());
+    let load = standby.volume.maintain_working_set_from(Some(&peer));
+    load.await.unwrap();
+    assert!(peer.page_bytes.load(Relaxed) > 0);
+    standby.check_reads(&owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_outside_the_local_sections_and_pages_returns_nothing() {
+    let owner = create_owner(20_000).await;
+    let server = start_loaded_follower(&owner).await;
+    let layer_id = server.log.lock_head().stack.layers[0].get_id();
+    for (start, end) in [
+        (0, 4096),
+        (0, u64::MAX),
+        (u64::MAX, 0),
+        (u64::MAX, u64::MAX),
+    ] {
+        assert_eq!(server.volume.read_local_blocks(layer_id, start..end), None);
+    }
+    let read_pages = |page_numbers| server.volume.read_page_batch(page_numbers).count_bytes();
+    assert_eq!(read_pages(vec![0, PageNumber::MAX]), 0);
+    assert_eq!(read_pages(vec![1; 10_000]), 1 << 20);
+}
