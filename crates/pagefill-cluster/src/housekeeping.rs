@@ -33,12 +33,15 @@ impl Replica {
 
     pub fn measure_owned_load(&self) -> Load {
         let (volume, owned_bytes) = (&self.volume, self.get_size());
+        // A paused fill needs no space, and a move would only resume it on another server.
+        let is_paused = (self.get_owner()).is_some_and(|owner| *owner.is_fill_paused.borrow());
         Load {
             owned_count: 1,
             owned_bytes,
             requests_per_second: self.requests_per_second.load(Relaxed),
             missing_bytes: match volume.has_disk_error() {
                 true => owned_bytes,
+                false if is_paused => 0,
                 false => volume.page_size.to_byte_count(volume.count_missing_pages()),
             },
             ..Load::default()

@@ -36,7 +36,7 @@ pub struct Load {
     pub standby_count: u64,
     /// The full size of the tenants for which the server is the standby.
     pub standby_bytes: u64,
-    /// What the fills of the owned tenants have yet to write.
+    /// What the fills of the owned tenants have yet to write, unless they are paused.
     pub missing_bytes: u64,
     /// The disk space that fills may use, including that of files which are about to be trimmed.
     pub available_bytes: u64,
