@@ -73,7 +73,7 @@ The first rule was "my lease has lapsed and *any* of three peers has one". In a 
 
 ## Gains and costs
 
-`rack-loss.md` has the series of commits on 24 real servers, one change at a time where they landed apart. The groups alone (`d29abb9`) took the median hot read after a rack loss from 99 to 41 ms. They gained nothing for a hot write until the takeover timeout fell (`takeover-timeout.md`). The commit in the seal, the second call slot of a link and the yielding writer were not timed by themselves.
+`rack-loss.md` has the series of commits on 24 real servers, one change at a time where they landed apart. The groups alone (`d29abb9`) took the median hot read after a rack loss from 99 to 41 ms. They gained nothing for a hot write until the takeover timeout fell (`takeover-timeout.md`). The commit in the seal saves one store round trip by itself: in virtual time, with a store of 55 ms, the first write after a silent rack loss takes 78 ms with it and 133 without (`tests/detection.rs`). The second call slot of a link and the yielding writer were not timed by themselves.
 
 Tenants that lose only a peer were about as slow in the next 10 s as tenants that lost nothing: writes 94 / 359 ms against 95 / 314, and at `replicated` 46 / 1,118 against 37 / 917. The shared links cost more than the change of group.
 

@@ -141,3 +141,20 @@ async fn stalled_control_connection_causes_no_failover() {
     let after = nodes[0].get_tenant_status(&tenant).await.unwrap();
     assert_eq!((after.owner, after.epoch), (before.owner, before.epoch));
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_write_after_a_rack_loss_waits_for_one_store_request() {
+    const STORE_LATENCY: Duration = Duration::from_millis(55);
+    let fixture = Fixture::start().await;
+    for store in fixture.network.stores.lock().values() {
+        store.config_mut(|config| {
+            (config.wait_get_per_call, config.wait_put_per_call) = (STORE_LATENCY, STORE_LATENCY)
+        });
+    }
+    let router = fixture.silence_racks(&[&fixture.owner]);
+    let duration = fixture.time_statement(router, INSERT).await;
+    assert!(
+        (STORE_LATENCY..2 * STORE_LATENCY).contains(&duration),
+        "{duration:?}"
+    );
+}
