@@ -63,6 +63,9 @@ pub struct StoreArgs {
     // durable; turn it on for disposable data. See journal/stand-in-store.md.
     #[arg(long, env = "PAGEFILL_NO_FSYNC")]
     pub no_fsync: bool,
+    /// Append a line to this file for each request that this process serves: the method and the key or LIST prefix
+    #[arg(long, env = "PAGEFILL_ACCESS_LOG", value_name = "FILE")]
+    pub access_log: Option<PathBuf>,
     /// URLs of all shards, in the same order on every process
     #[arg(long, env = "PAGEFILL_SHARDS", value_delimiter = ',')]
     pub shards: Vec<String>,
@@ -106,6 +109,7 @@ impl Config {
             total_mb_per_s: 0.0,
             link_shares: vec![NonZeroU32::MIN],
             no_fsync: true,
+            access_log: None,
             shards: Vec::new(),
             shard: None,
         }

@@ -3,8 +3,16 @@
 //! The process that owns the key applies everything except the client's link, which belongs to the
 //! process that the client connected to. An error from a handler closes the connection.
 
-use std::{collections::HashMap, io, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    fs::File,
+    io::{self, Write},
+    net::IpAddr,
+    sync::Arc,
+    time::Duration,
+};
 
+use anyhow::Context;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hyper::{
@@ -45,6 +53,7 @@ pub struct Service {
     /// Keyed by client id and by whether the client's requests are forwarded.
     clients: Mutex<HashMap<(String, bool), Arc<Client>>>,
     counters: Mutex<Stats>,
+    access_log: Option<File>,
 }
 
 fn create_response(
@@ -83,7 +92,12 @@ impl Service {
         } else {
             0.0
         };
+        let open_access_log = |path: &std::path::Path| {
+            (File::options().create(true).append(true).open(path))
+                .with_context(|| format!("cannot open --access-log {}", path.display()))
+        };
         Ok(Self {
+            access_log: (config.access_log.as_deref().map(open_access_log)).transpose()?,
             api: Api::new(Shards::new(&config, storage)?),
             faults: FaultTable::default(),
             read_limits: RateLimits::new(&config, false),
@@ -239,9 +253,13 @@ impl Service {
         body: Incoming,
         client: Arc<Client>,
     ) -> io::Result<Response<HttpBody>> {
+        let (method, key) = (request.operation.get_method(), split_path(&request.path).1);
+        if let Some(mut file) = self.access_log.as_ref() {
+            file.write_all(format!("{method} {}\n", key.escape_debug()).as_bytes())?;
+        }
         let faults = self.faults.select_faults(&FaultTarget {
-            method: request.operation.get_method(),
-            key: split_path(&request.path).1,
+            method,
+            key,
             client_id: &client.id,
             is_conditional: request.is_conditional(),
             is_bulk_delete: request.operation == Operation::DeleteObjects,

@@ -9,7 +9,7 @@ use pagefill_bench::campaign;
 use pagefill_bench::environment::{Environment, Options};
 use pagefill_bench::report::Report;
 use pagefill_bench::scenario::{
-    cold_open, commit, failover, fill, footprint, miss_under_fill, scan,
+    bill, cold_open, commit, failover, fill, footprint, miss_under_fill, scan,
 };
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -44,6 +44,8 @@ enum Command {
     Fill(fill::Arguments),
     /// Times commits, interactive transactions and reads beside writes, and counts store requests
     Commit(commit::Arguments),
+    /// Counts the store requests of tenants that each write once a second, and prices them for a fleet
+    Bill(bill::Arguments),
     /// Measures the memory of servers that own many tenants and are standbys for as many
     Memory(footprint::MemoryArguments),
     /// Measures the CPU and store requests of idle servers, and the effect of a stall
@@ -76,6 +78,7 @@ async fn run_command(
         }
         Command::Fill(arguments) => return fill::run(options, &arguments).await,
         Command::Commit(arguments) => return commit::run(options, &arguments).await,
+        Command::Bill(arguments) => return bill::run(options, &arguments).await,
         Command::Memory(arguments) => return footprint::measure_memory(options, &arguments).await,
         Command::Idle(arguments) => return footprint::measure_idle(options, &arguments).await,
         Command::Campaign(arguments) => {

@@ -1,5 +1,6 @@
 //! One module for each measurement.
 
+pub mod bill;
 pub mod cold_open;
 pub mod commit;
 pub mod failover;
