@@ -8,17 +8,17 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
-use pagefill_format::{TenantName, Txid};
-use pagefill_server::TimeArgument;
+use pagefill_format::TenantName;
 use pagefill_storage::{
-    BackupReport, Progress, RestoreTarget, StorageError, TenantBucket, fork_tenant,
-    list_registered_tenants, restore_database, verify_shipped_state, verify_tenant,
+    BackupReport, Progress, StorageError, TenantBucket, fork_tenant, list_registered_tenants,
+    restore_database, verify_shipped_state, verify_tenant,
 };
 use pagefill_store::{Priority, Store, StoreOptions, Tuning};
 use serde_json::json;
 
 use crate::import_source::{FILE_SUFFIXES, append_suffix};
 use crate::output::{create_progress_bar, format_bytes, print_result};
+use crate::target::BackupTargetOptions;
 
 const VERIFY_CONCURRENCY: usize = 16;
 
@@ -72,36 +72,6 @@ impl BackupOptions {
 }
 
 #[derive(Args)]
-#[group(multiple = false)]
-struct TargetOptions {
-    /// State after this transaction [default: the latest]
-    #[arg(long, value_name = "N")]
-    txid: Option<Txid>,
-
-    /// State at this time, such as `2027-01-07T13:05:00Z`, `1799327100` or `10m ago`
-    #[arg(long, value_name = "TIME")]
-    timestamp: Option<TimeArgument>,
-
-    /// Last state in the bucket, also if a replicated tenant's servers hold later commits
-    #[arg(long)]
-    shipped: bool,
-}
-
-impl TargetOptions {
-    async fn resolve_target(&self, store: &Store) -> Result<RestoreTarget> {
-        Ok(match (self.txid, self.timestamp) {
-            (Some(txid), _) => RestoreTarget::Txid(txid),
-            (None, Some(time)) => {
-                store.synchronize_clock().await?;
-                RestoreTarget::Timestamp(time.resolve(store.get_unix_time_ms()))
-            }
-            (None, None) if self.shipped => RestoreTarget::Shipped,
-            (None, None) => RestoreTarget::Latest,
-        })
-    }
-}
-
-#[derive(Args)]
 pub struct RestoreArgs {
     /// Tenant to read
     tenant: TenantName,
@@ -110,7 +80,7 @@ pub struct RestoreArgs {
     file: PathBuf,
 
     #[command(flatten)]
-    target: TargetOptions,
+    target: BackupTargetOptions,
 
     #[command(flatten)]
     options: BackupOptions,
@@ -155,7 +125,7 @@ pub struct ForkArgs {
     tenant: TenantName,
 
     #[command(flatten)]
-    target: TargetOptions,
+    target: BackupTargetOptions,
 
     #[command(flatten)]
     options: BackupOptions,

@@ -17,6 +17,7 @@ mod output;
 mod process;
 mod serve;
 mod settings;
+mod target;
 mod token;
 mod undo;
 mod usage;

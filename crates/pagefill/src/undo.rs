@@ -3,24 +3,13 @@
 use anyhow::{Result, ensure};
 use clap::Args;
 use pagefill_cluster::Restoration;
-use pagefill_format::{Epoch, TenantName, Txid};
+use pagefill_format::{Epoch, TenantName};
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::admin_client::AdminOptions;
 use crate::output::{create_table, print_line, print_result};
-
-#[derive(Args)]
-#[group(multiple = false)]
-struct TargetOptions {
-    /// State after this transaction
-    #[arg(long, value_name = "N")]
-    txid: Option<Txid>,
-
-    /// State at this time, such as `2027-01-07T13:05:00Z`, `1799327100` or `10m ago`
-    #[arg(long, value_name = "TIME")]
-    timestamp: Option<String>,
-}
+use crate::target::TargetOptions;
 
 #[derive(Args)]
 pub struct RestorePointsArgs {
