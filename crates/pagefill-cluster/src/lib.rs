@@ -42,6 +42,7 @@ mod request_log;
 mod router;
 mod routes;
 mod settings;
+mod shared_wait;
 mod shipping;
 mod status;
 mod streams;

@@ -27,6 +27,7 @@ use crate::{
     message::{Reply, Request},
     placement::{Candidate, Load, are_partners},
     registry::Registry,
+    shared_wait::SharedWaits,
     wire::{Header, Message, Rejection, Response, encode_message},
 };
 
@@ -76,6 +77,10 @@ pub(crate) struct Peers {
     transport: Arc<dyn Transport>,
     pub registry: Arc<Registry>,
     detection: Mutex<Detection>,
+    /// Keyed by incarnation and threshold.
+    silence_waits: SharedWaits<(u64, Duration)>,
+    /// The waits of healthy groups for a defect of a peer, keyed by incarnation.
+    pub defect_waits: SharedWaits<u64>,
     /// The protocol version of each incarnation that does not support this server's highest.
     lower_versions: Mutex<HashMap<u64, u32>>,
 }
@@ -95,6 +100,8 @@ impl Peers {
             transport,
             registry,
             detection: Mutex::default(),
+            silence_waits: SharedWaits::default(),
+            defect_waits: SharedWaits::default(),
             lower_versions: Mutex::default(),
         })
     }
@@ -389,18 +396,41 @@ impl Peers {
         if *peer == self.identity {
             return std::future::pending().await;
         }
-        let mut health = self.watch_health(peer);
-        let mut delay = FIRST_PING_DELAY.max(threshold / 16);
-        loop {
-            let started_at = Instant::now();
-            let silence = health.wait_for(|health| health.silence >= threshold);
-            if timeout(delay, silence).await.is_ok() {
-                return self.start_ping(peer, DOWN_PING_INTERVAL);
-            }
-            // A ping that another waiter started meanwhile serves this one too.
-            self.start_ping(peer, started_at.elapsed());
-            delay = PING_INTERVAL.max(delay);
+        let delay = FIRST_PING_DELAY.max(threshold / 16);
+        if self.wait_or_ping(peer, threshold, delay, delay).await {
+            return;
         }
+        // Whole milliseconds, so that waiters agree although the jitter margin moves.
+        let threshold = Duration::from_millis(threshold.as_millis() as u64);
+        let create_wait = || {
+            let (peers, peer, delay) = (self.clone(), peer.clone(), PING_INTERVAL.max(delay));
+            async move { while !peers.wait_or_ping(&peer, threshold, delay, delay / 2).await {} }
+        };
+        let key = (peer.incarnation, threshold);
+        self.silence_waits.join_wait(key, create_wait).await
+    }
+
+    /// Returns true if `peer` reaches `threshold` of silence within `delay`. Otherwise pings it,
+    /// unless a ping started less than `max_ping_age` ago.
+    async fn wait_or_ping(
+        self: &Arc<Self>,
+        peer: &NodeIdentity,
+        threshold: Duration,
+        delay: Duration,
+        max_ping_age: Duration,
+    ) -> bool {
+        let mut health = self.watch_health(peer);
+        let silence = health.wait_for(|health| health.silence >= threshold);
+        let is_silent = timeout(delay, silence).await.is_ok();
+        self.start_ping(
+            peer,
+            if is_silent {
+                DOWN_PING_INTERVAL
+            } else {
+                max_ping_age
+            },
+        );
+        is_silent
     }
 
     /// Like `wait_for_silence`, but does not take an old failure for a current one.
