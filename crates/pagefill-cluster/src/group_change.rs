@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use pagefill_format::{Durability, NodeIdentity, Ownership, Seal, Successor};
 use pagefill_protocol::SealMode;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
     Mechanism, Node,
@@ -22,6 +22,8 @@ use crate::{
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A healthy group is checked when something happens to it, and after this for too many retried requests.
+const HEALTHY_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// A failed peer is replaced after this, which a short stall does not reach, plus a random share of the spread.
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(1500);
 /// A rack holds more peers in a larger cluster. The spread is 6 s for 600 servers.
@@ -108,6 +110,41 @@ enum Defect {
     Planned,
 }
 
+impl Node {
+    /// Returns why `peer` should leave its groups as of its last ping, and starts the next when that is due.
+    fn inspect_peer(&self, peer: &NodeIdentity) -> Option<Defect> {
+        let defect = match self.peers.get_load(peer) {
+            _ if self.peers.get_liveness(peer) == Liveness::Dead => Some(Defect::FailedPeer),
+            Some(load) if load.is_draining => Some(Defect::Planned),
+            Some(load) if load.is_cut_off => Some(Defect::FailedPeer),
+            _ => None,
+        };
+        let ping_interval = defect.map_or(HEARTBEAT_INTERVAL, |_| CHECK_INTERVAL / 2);
+        self.peers.start_ping(peer, ping_interval);
+        defect
+    }
+
+    /// Returns once `peer` has a defect. All groups with that peer share one periodic check.
+    async fn wait_for_defect(self: &Arc<Self>, peer: Option<&NodeIdentity>) {
+        let Some(peer) = peer else {
+            return std::future::pending().await;
+        };
+        let create_wait = || {
+            let (node, peer) = (self.clone(), peer.clone());
+            async move {
+                while node.inspect_peer(&peer).is_none() {
+                    sleep_until(node.get_next_tick(CHECK_INTERVAL)).await;
+                }
+            }
+        };
+        (self
+            .peers
+            .defect_waits
+            .join_wait(peer.incarnation, create_wait))
+        .await
+    }
+}
+
 impl Owner {
     /// Returns whether the seal that names `ownership` has won.
     async fn change_group(
@@ -183,20 +220,9 @@ impl Owner {
             .then_some(Defect::FailedPeer);
         let mut keep_working_peer = |peer: &Option<NodeIdentity>| {
             let peer = peer.as_ref()?;
-            node.peers.start_ping(peer, HEARTBEAT_INTERVAL);
-            let candidate = node
-                .peers
-                .list_candidates(std::slice::from_ref(peer))
-                .pop()?;
-            let peer_defect = match candidate.load {
-                _ if candidate.liveness == Liveness::Dead => Defect::FailedPeer,
-                Some(load) if load.is_draining => Defect::Planned,
-                Some(load) if load.is_cut_off => Defect::FailedPeer,
-                _ => return Some(peer.clone()),
-            };
-            node.peers.start_ping(peer, CHECK_INTERVAL / 2);
-            defect = defect.max(Some(peer_defect));
-            None
+            let peer_defect = node.inspect_peer(peer);
+            defect = defect.max(peer_defect);
+            peer_defect.is_none().then(|| peer.clone())
         };
         let mut kept = GroupPeers {
             standby: keep_working_peer(&current.standby),
@@ -290,11 +316,27 @@ impl Owner {
                 self.change_group(&replica, ownership, None).await;
                 sleep(CHECK_INTERVAL / 10).await;
             }
-            _ = timeout_at(
-                node.get_next_tick(CHECK_INTERVAL),
-                self.group_check_due.notified(),
-            )
-            .await;
+            let check_due = self.group_check_due.notified();
+            if defect.is_some() || is_unsettled || self.replication.is_move_planned() {
+                _ = timeout_at(node.get_next_tick(CHECK_INTERVAL), check_due).await;
+                continue;
+            }
+            let is_complete = current.count_racks_and_servers(&node.identity) == (3, 3);
+            let is_improvable = may_grow && !is_complete;
+            let deadline = match is_improvable && node.get_members().len() > 1 {
+                true => improve_at.max(node.get_next_tick(CHECK_INTERVAL)),
+                false => Instant::now() + HEALTHY_CHECK_INTERVAL,
+            };
+            // A clone, so that the next round still sees the change.
+            let mut later_members = members.clone();
+            tokio::select! {
+                biased;
+                () = check_due => {}
+                () = node.wait_for_defect(current.standby.as_ref()) => {}
+                () = node.wait_for_defect(current.witness.as_ref()) => {}
+                Ok(()) = later_members.changed(), if is_improvable => {}
+                () = sleep_until(deadline) => {}
+            }
         }
     }
 }

@@ -78,16 +78,23 @@ impl Node {
             ..Load::default()
         };
         let mut has_disk_error = false;
+        let (mut owned_count, mut standby_count, mut missing_page_count) = (0u64, 0u64, 0);
         for replica in self.list_replicas() {
             let (owner, size) = (replica.get_owner(), replica.get_size());
             let is_incoming = incoming.remove(&replica.tenant).is_some();
             has_disk_error |= replica.volume.has_disk_error();
+            let is_standby = owner.is_none() && replica.is_current_standby(&self.identity);
+            standby_count += u64::from(is_standby);
+            if owner.is_some() {
+                owned_count += 1;
+                missing_page_count += replica.volume.count_missing_pages();
+            }
             if is_incoming || owner.is_some_and(|owner| !owner.replication.is_move_planned()) {
                 load.add_tenant(replica.measure_owned_load());
                 continue;
             }
             load.available_bytes += replica.count_excess_bytes();
-            if replica.is_current_standby(&self.identity) {
+            if is_standby {
                 load.standby_count += 1;
                 load.standby_bytes += size;
             }
@@ -101,6 +108,9 @@ impl Node {
         if has_disk_error {
             load.available_bytes = 0;
         }
+        metrics::gauge!("pagefill_owned_tenants").set(owned_count as f64);
+        metrics::gauge!("pagefill_standby_tenants").set(standby_count as f64);
+        metrics::gauge!("pagefill_missing_pages").set(missing_page_count as f64);
         *self.load.lock() = (load, Some(Instant::now()));
         load
     }
@@ -121,19 +131,7 @@ impl Node {
         loop {
             for _ in 0..RATE_INTERVAL.as_millis() / LOAD_INTERVAL.as_millis() {
                 sleep_until(self.get_next_tick(LOAD_INTERVAL)).await;
-                let load = self.measure_load();
                 self.update_load();
-                metrics::gauge!("pagefill_owned_tenants").set(load.owned_count as f64);
-                metrics::gauge!("pagefill_standby_tenants").set(load.standby_count as f64);
-                let owned = self
-                    .list_replicas()
-                    .into_iter()
-                    .filter(|replica| replica.get_owner().is_some());
-                metrics::gauge!("pagefill_missing_pages").set(
-                    owned
-                        .map(|replica| replica.volume.count_missing_pages())
-                        .sum::<u64>() as f64,
-                );
             }
             for replica in self.list_replicas() {
                 let request_count = replica.request_count.swap(0, Relaxed);

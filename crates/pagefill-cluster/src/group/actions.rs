@@ -90,7 +90,11 @@ impl GroupDriver {
             }
         }
         if let Some(owner) = replica.as_ref().and_then(|replica| replica.get_owner()) {
-            let is_settled = state.machine.get_status().is_settled;
+            let status = state.machine.get_status();
+            if status.is_refused {
+                owner.group_check_due.notify_one();
+            }
+            let is_settled = status.is_settled;
             (owner.is_settled)
                 .send_if_modified(|value| std::mem::replace(value, is_settled) != is_settled);
         }
