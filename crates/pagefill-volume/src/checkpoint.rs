@@ -101,7 +101,7 @@ impl Volume {
             self.hot_set.lock().resume_deferred_pages();
         }
         if is_written {
-            self.pages_arrived.notify_waiters();
+            self.page_waiters.notify_waiters();
         } else {
             self.announce_staged_pages();
             self.pages_lost.notify_one();

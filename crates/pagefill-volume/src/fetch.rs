@@ -83,7 +83,7 @@ impl Volume {
     /// Wakes the readers and the flush of newly staged pages, and enforces the memory budget.
     pub(crate) fn announce_staged_pages(&self) {
         self.limits.evict_staged_pages();
-        self.pages_arrived.notify_waiters();
+        self.page_waiters.notify_waiters();
         self.flush_due.notify_one();
     }
 
@@ -111,9 +111,12 @@ impl Volume {
         })?;
         let mut state = self.state.write();
         pages.retain(|(page_number, _)| state.accepts_page(layer_id, *page_number));
+        let page_numbers = Vec::from_iter(pages.iter().map(|(page_number, _)| *page_number));
         state.staged.insert_pages(pages);
         drop(state);
-        self.announce_staged_pages();
+        self.limits.evict_staged_pages();
+        self.page_waiters.notify_pages(&page_numbers);
+        self.flush_due.notify_one();
         Ok(())
     }
 
@@ -256,24 +259,6 @@ impl Volume {
         };
         let indexed_reads = try_join_all(assignments.into_iter().map(fetch_from_layer));
         tokio::try_join!(biased; try_join_all(descents), indexed_reads).map(drop)
-    }
-
-    /// Returns once no page of `pages` needs a fetch, whoever fetches it.
-    pub async fn wait_for_pages(&self, mut pages: &[PageNumber]) {
-        loop {
-            let arrival = self.pages_arrived.notified();
-            {
-                let state = self.state.read();
-                pages = &pages[pages
-                    .iter()
-                    .take_while(|page_number| !state.needs_fetch(**page_number))
-                    .count()..];
-            }
-            if pages.is_empty() {
-                return;
-            }
-            arrival.await;
-        }
     }
 
     /// Makes `pages` readable, or fails with the cause.

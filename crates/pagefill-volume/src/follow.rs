@@ -60,7 +60,7 @@ impl LogObserver for Volume {
                 None => {
                     state.reset_base(target);
                     self.pages_lost.notify_one();
-                    self.pages_arrived.notify_waiters();
+                    self.page_waiters.notify_waiters();
                     self.sync_due.notify_one();
                 }
             }

@@ -4,6 +4,7 @@
 //! they are durable and no reader needs the base. An absent page is fetched from the layers of the
 //! base, so a backup page can never replace a newer write.
 
+mod arrival;
 mod checkpoint;
 mod descent;
 mod disk_task;

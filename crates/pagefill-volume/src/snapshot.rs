@@ -67,18 +67,6 @@ impl Volume {
         }
     }
 
-    /// Returns once some page of `pages` needs no fetch, whoever fetches it.
-    pub async fn wait_for_any_page(&self, pages: &[PageNumber]) {
-        let are_all_absent = |state: &State| pages.iter().all(|page| state.needs_fetch(*page));
-        loop {
-            let arrival = self.pages_arrived.notified();
-            if !are_all_absent(&self.state.read()) {
-                return;
-            }
-            arrival.await;
-        }
-    }
-
     /// Returns the txid that wrote the page, or 0 for a base version; `None` if it must be fetched.
     /// The lock is released before the disk is read, so the caller checks its snapshot afterwards.
     pub(crate) fn read_local_page(

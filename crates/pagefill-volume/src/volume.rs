@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     BackgroundLimits, VolumeError,
+    arrival::PageWaiters,
     descent::RecentParts,
     fetch::PendingReads,
     hot_set::HotSet,
@@ -37,8 +38,7 @@ pub struct Volume {
     pub(crate) recent_parts: RecentParts,
     pub(crate) hot_set: Mutex<HotSet>,
     pub(crate) limits: Arc<BackgroundLimits>,
-    /// Notified when pages become readable.
-    pub(crate) pages_arrived: Notify,
+    pub(crate) page_waiters: PageWaiters,
     /// Notified when a flush has written pages or failed.
     pub(crate) pages_flushed: Notify,
     pub(crate) checkpoint_due: Notify,
@@ -116,7 +116,7 @@ impl Volume {
             recent_parts: RecentParts::default(),
             hot_set: Mutex::default(),
             limits,
-            pages_arrived: Notify::new(),
+            page_waiters: PageWaiters::default(),
             pages_flushed: Notify::new(),
             checkpoint_due: Notify::new(),
             flush_due: Notify::new(),
