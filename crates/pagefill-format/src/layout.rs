@@ -3,7 +3,7 @@
 //! Layout is a hint. The walk tolerates absent, stale and malformed pages, and the encoder stores
 //! whatever the walk did not reach in page-number order.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use roaring::RoaringBitmap;
 
@@ -23,6 +23,10 @@ const BOOT_LEVEL_BYTES_PER_CHILD: usize = 4 << 10;
 const MAX_BOOT_OVERFLOW_BYTES_PER_TREE: usize = 128 << 10;
 /// Statistics tables are read whole when a connection loads the schema.
 const MAX_STATISTICS_PAGE_COUNT: usize = 256;
+/// The shadow tables by which an FTS5 index is recognized.
+const FULL_TEXT_SUFFIXES: [&[u8]; 3] = [b"_data", b"_idx", b"_config"];
+/// The segment directory of a full-text index is in the boot pages up to this size.
+const MAX_DIRECTORY_BYTES: usize = 512 << 10;
 /// SQLite balances this many siblings together.
 const EDGE_LEAF_COUNT: usize = 3;
 const MIN_SMALL_TREE_FAN_OUT: usize = 16;
@@ -88,6 +92,20 @@ impl TreeReader<'_> {
             &pages,
             |page| visited.insert(page),
         ));
+        pages
+    }
+
+    /// Returns the pages below `root`, or none if they are more than `max_page_count`.
+    fn list_small_tree(&self, root: PageNumber, max_page_count: usize) -> Vec<PageNumber> {
+        let mut visited = RoaringBitmap::from([root]);
+        let (mut pages, mut level) = (Vec::new(), vec![root]);
+        for _ in 0..self.measure_height(root) {
+            level = self.descend(&level, &mut visited);
+            pages.extend(&level);
+            if pages.len() > max_page_count {
+                return Vec::new();
+            }
+        }
         pages
     }
 
@@ -164,7 +182,7 @@ pub fn list_tree_level(
 #[derive(Debug, Default)]
 pub(crate) struct Layout {
     pub(crate) usable_size: usize,
-    /// Header, schema, statistics, roots and the small upper interior levels.
+    /// Header, schema, statistics, full-text directories, roots and the small upper interior levels.
     pub(crate) boot_pages: Vec<PageNumber>,
     /// The lowest interior pages of every tree, in key order.
     pub(crate) subtree_roots: Vec<PageNumber>,
@@ -200,12 +218,31 @@ impl Layout {
         };
         let mut visited: RoaringBitmap = layout.boot_pages.iter().collect();
         let entries = list_schema_entries(&reader, &layout.boot_pages);
+        let names: HashSet<_> = entries.iter().map(|entry| &entry.name).collect();
         for entry in &entries {
             let root = entry.root;
             if !visited.insert(root) {
                 continue;
             }
-            if entry.name.starts_with(b"sqlite_stat") {
+            let is_full_text_table = |suffix: &[u8]| {
+                let name = entry.name.strip_suffix(suffix);
+                name.is_some_and(|name| {
+                    FULL_TEXT_SUFFIXES
+                        .iter()
+                        .all(|suffix| names.contains(&[name, suffix].concat()))
+                })
+            };
+            // Every full-text lookup reads the list of segments, and then their directory.
+            if is_full_text_table(b"_data") {
+                let leaves = reader.list_edge_leaves(root, reader.measure_height(root));
+                layout
+                    .boot_pages
+                    .extend(leaves.first().filter(|leaf| **leaf != root));
+            } else if is_full_text_table(b"_idx") {
+                layout
+                    .boot_pages
+                    .extend(reader.list_small_tree(root, MAX_DIRECTORY_BYTES / page_size));
+            } else if entry.name.starts_with(b"sqlite_stat") {
                 let pages = reader.list_tree(root).into_iter();
                 (layout.boot_pages).extend(pages.take(MAX_STATISTICS_PAGE_COUNT));
             }

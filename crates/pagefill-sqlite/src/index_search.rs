@@ -1,7 +1,8 @@
 //! Recognizes a scan that only a placeholder causes.
 //!
 //! When a write does not find the entry to delete in an index on an expression or a virtual column,
-//! SQLite searches the whole index for it. The true leaf would have had the entry.
+//! SQLite searches the whole index for it. That follows a placeholder for the index leaf, which lacks
+//! the entry, and one for the row, whose key is in no leaf.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +15,6 @@ const FIRST_SCANNED_CHILD_INDEX: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct IndexSearchDetector {
-    missed_roots: BTreeSet<PageNumber>,
     searched_roots: BTreeSet<PageNumber>,
     /// The parent and child index of the last read.
     last_read: (PageNumber, usize),
@@ -22,7 +22,8 @@ pub(crate) struct IndexSearchDetector {
 
 impl IndexSearchDetector {
     /// Returns whether the page is in an index that this pass has begun to search from its start.
-    pub fn observe_read(&mut self, location: &Location, is_present: bool) -> bool {
+    /// `has_placeholder` says whether the pass has read one before.
+    pub fn observe_read(&mut self, location: &Location, has_placeholder: bool) -> bool {
         if location
             .parent
             .parse()
@@ -35,11 +36,10 @@ impl IndexSearchDetector {
         if location.child_index == FIRST_SCANNED_CHILD_INDEX
             && last_read == (parent, FIRST_SCANNED_CHILD_INDEX - 1)
             && (location.iter_ancestry().skip(1)).all(|ancestor| ancestor.child_index == 0)
-            && self.missed_roots.contains(&root)
+            && has_placeholder
         {
             self.searched_roots.insert(root);
         }
-        self.missed_roots.extend((!is_present).then_some(root));
         self.searched_roots.contains(&root)
     }
 }

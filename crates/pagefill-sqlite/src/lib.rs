@@ -8,6 +8,7 @@ mod auto_vacuum;
 mod chain;
 mod database;
 mod dependency;
+mod full_text;
 mod heap;
 mod index_search;
 mod live_file;

@@ -9,7 +9,10 @@ use pagefill_format::{
     btree::{BtreePage, INDEX_LEAF, MAX_TREE_HEIGHT, TABLE_LEAF, shorten_record},
 };
 
-use crate::tree_tracker::{Location, TreeTracker};
+use crate::{
+    full_text::{EMPTY_SEGMENT_PAGE_RECORD, iter_segment_starts},
+    tree_tracker::{Location, TreeTracker},
+};
 
 const LEAF_HEADER_BYTES: usize = 8;
 /// Enough rows for a typical LIMIT, so that it does not run on through further placeholders.
@@ -69,6 +72,10 @@ fn choose_rowids(location: &Location, tracker: &TreeTracker, capacity: usize) ->
         .filter(|rowid| (first..=last).contains(rowid))
         .take(capacity)
         .collect();
+    if tracker.is_in_full_text_index(location) {
+        let count = TYPICAL_ROW_COUNT.min((capacity - rowids.len()) / 2);
+        rowids.extend(iter_segment_starts(first, last).take(count));
+    }
     // Keys cluster, so a wide range most likely holds those at its ends. The last page has no upper end.
     let ends = (0..TYPICAL_ROW_COUNT as i64).flat_map(|offset| {
         let from_last = divider.map(|last| last.saturating_sub(offset));
@@ -106,11 +113,15 @@ pub(crate) fn write_tree_placeholder(
     location: &Location,
     tracker: &TreeTracker,
     true_record: Option<&[u8]>,
+    is_write: bool,
 ) -> Option<()> {
     let parent = location.parent.parse()?;
     if parent.is_table() {
         // A virtual table fails on a NULL in its storage, but accepts a copy of another row.
-        let sample = tracker.get_sample_record(location);
+        let sample = match tracker.is_in_full_text_index(location) && !is_write {
+            true => Some(&EMPTY_SEGMENT_PAGE_RECORD[..]),
+            false => tracker.get_sample_record(location),
+        };
         let record = sample.or(true_record).unwrap_or(&NULL_RECORD);
         let capacity = (page.len() / 2 / (record.len() + MAX_CELL_OVERHEAD_BYTES)).max(1);
         let length = encode_varint(record.len() as u64);

@@ -252,7 +252,9 @@ impl Trace {
         }
         let location = self.tracker.locate(page_number);
         if let Some(location) = location.as_ref().filter(|_| self.is_write)
-            && self.index_searches.observe_read(location, is_present)
+            && self
+                .index_searches
+                .observe_read(location, !self.missed_pages.is_empty())
         {
             page.fill(0);
             return write_index_placeholder(&mut page[..self.usable_size], location, 1)
@@ -345,6 +347,7 @@ impl Trace {
                     &location,
                     &self.tracker,
                     record.as_deref(),
+                    self.is_write,
                 )
                 .ok_or(FileError::SpeculationEnded)?;
             }

@@ -1,7 +1,7 @@
 //! Works out, from the pages that a connection has read, where in its B-tree the next page is.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     sync::Arc,
 };
 
@@ -11,7 +11,7 @@ use pagefill_format::{
     hint::Fingerprint,
 };
 
-use crate::lookup_hint::JoinKey;
+use crate::{full_text::is_first_full_text_leaf, lookup_hint::JoinKey};
 
 /// More than SQLite's page cache holds, so the parent of any page that it asks for is still known.
 const MAX_NODE_COUNT: usize = 1024;
@@ -84,6 +84,7 @@ pub(crate) struct TreeTracker {
     recent_leaves: BTreeMap<PageNumber, VecDeque<(PageNumber, Vec<u8>)>>,
     /// By root page, an opaque record from the leaf of that table that was read last.
     sample_records: HashMap<PageNumber, Vec<u8>>,
+    full_text_roots: BTreeSet<PageNumber>,
 }
 
 /// Returns the longest record of a table page, if it holds blobs and NULLs only.
@@ -103,6 +104,10 @@ impl TreeTracker {
         self.sample_records
             .get(&location.get_root())
             .map(Vec::as_slice)
+    }
+
+    pub fn is_in_full_text_index(&self, location: &Location) -> bool {
+        self.full_text_roots.contains(&location.get_root())
     }
 
     pub fn locate(&mut self, page_number: PageNumber) -> Option<Location> {
@@ -144,6 +149,8 @@ impl TreeTracker {
         {
             self.sample_records
                 .insert(location.get_root(), record.to_vec());
+            (self.full_text_roots)
+                .extend(is_first_full_text_leaf(parsed).then(|| location.get_root()));
         }
         // The depth limit is SQLite's own, and keeps a cyclic tree from making a long chain.
         if parsed.is_interior()

@@ -268,3 +268,32 @@ async fn overflow_chains_take_no_round_trip_of_their_own() {
     };
     tenant.check_lookups("id", true, limit).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_text_lookup_reads_all_segments_in_one_round_trip() {
+    let file = NamedTempFile::new().unwrap();
+    let connection = rusqlite::Connection::open(&file).unwrap();
+    let mut sql = "PRAGMA synchronous = OFF;
+        CREATE VIRTUAL TABLE search USING fts5(word, content = '');
+        INSERT INTO search (search, rank) VALUES ('automerge', 0), ('pgsz', 1000);"
+        .to_owned();
+    for (index, row_count) in [20_000, 3, 20_000, 3, 3, 20_000, 3].into_iter().enumerate() {
+        sql += &format!(
+            "WITH RECURSIVE series (n) AS (SELECT {index}00001 UNION ALL SELECT n + 1 FROM series LIMIT {row_count})
+             INSERT INTO search (rowid, word) SELECT n, printf('%x', n * 2654435761 % 4294967291) FROM series;"
+        );
+    }
+    connection.execute_batch(&sql).unwrap();
+    let (store, pages) = (create_slow_store(LATENCY), Pages::read(file.path(), 4096));
+    let tenant = Tenant {
+        owner: Owner::import(&store, "app", pages, DAY).await,
+        file,
+        row_count: 0,
+    };
+    for rowid in [5, 100_002, 211_111, 519_999] {
+        let word = rowid * 2_654_435_761_u64 % 4_294_967_291;
+        let sql = format!("SELECT rowid FROM search WHERE search MATCH '{word:x}'");
+        let cost = tenant.measure_query(&sql, false).await;
+        assert_eq!(cost.round_trip_count, 2, "{sql}: {cost:?}");
+    }
+}

@@ -551,3 +551,37 @@ async fn a_conditional_update_fetches_the_pages_of_its_trigger_with_its_row() {
     );
     assert_eq!(fixture.count_prefetch_reads(stmt, 2).await, 2);
 }
+
+const WORKSPACE_SCHEMA: &str = "PRAGMA page_size = 1024;
+    CREATE TABLE tasks (id INTEGER PRIMARY KEY, code TEXT, rank INTEGER, body BLOB,
+        workspace TEXT AS (iif(rank < 0, 'sandbox', 'production')) VIRTUAL);
+    CREATE UNIQUE INDEX tasks_by_code ON tasks (workspace, code);
+    CREATE INDEX tasks_by_rank ON tasks (workspace, rank);
+    CREATE TRIGGER audit AFTER UPDATE ON tasks BEGIN SELECT 1; END;
+    WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
+    INSERT INTO tasks SELECT n, printf('code-%d', n * 7919 % 20011), n * 7919 % 20011, randomblob(400) FROM series;";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_constant_first_column_of_an_index_has_no_hint() {
+    let fixture = Fixture::new(WORKSPACE_SCHEMA).await;
+    let sql = "SELECT body FROM tasks WHERE workspace = 'production' AND code = 'code-4321'";
+    let stmt = Stmt::new(sql, Vec::new());
+    assert_eq!(fixture.count_prefetch_reads(stmt, 2).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_key_of_a_placeholder_row_causes_no_scan_of_a_local_index_leaf() {
+    let fixture = Fixture::new(WORKSPACE_SCHEMA).await;
+    let database = fixture.open_standby(false).await;
+    // Every placeholder row has the same key, so the first update makes its index leaf local.
+    for id in [5000, 10_000, 15_000] {
+        let sql = format!("UPDATE tasks SET rank = rank + 1 WHERE id = {id}");
+        fixture.backend.stall_next_ranges(0);
+        let misses = database.prefetch(&create_workload(&[&sql])).await;
+        let read_count = fixture.backend.count_ranges();
+        assert!(
+            misses.wait_count > 0 && read_count <= 4,
+            "{sql}: {read_count} reads"
+        );
+    }
+}

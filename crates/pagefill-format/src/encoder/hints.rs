@@ -179,7 +179,8 @@ impl LayerEncoder {
             budget_bytes = remainder;
             match subject {
                 Subject::Index(index) => sources.extend(
-                    (index.leaves.iter()).map(|leaf| (leaf.0, HintSource::Index(index, leaf))),
+                    (index.leaves.iter())
+                        .map(|leaf| (leaf.page_number, HintSource::Index(index, leaf))),
                 ),
                 Subject::Rows(table) => sources.extend(
                     (table.list_row_hints().into_iter())

@@ -92,8 +92,13 @@ impl TableDirectory {
     }
 }
 
-/// A leaf of an index, and the record of the interior cell after it.
-pub(super) type IndexLeaf = (PageNumber, Option<Vec<u8>>);
+pub(super) struct IndexLeaf {
+    pub page_number: PageNumber,
+    /// The record of the interior cell after the leaf.
+    divider: Option<Vec<u8>>,
+    /// Its index among the leaves, in key order.
+    leaf_index: usize,
+}
 
 /// One entry of an index.
 pub(super) struct IndexedRow {
@@ -119,8 +124,14 @@ impl<'a> IndexReader<'a> {
         table: &'a TableDirectory,
         tree: (PageNumber, usize),
     ) -> Option<Self> {
+        let leaves = list_leaves(reader, tree, |_, cell| cell.local_payload.to_vec());
+        let create_leaf = |(leaf_index, (page_number, divider))| IndexLeaf {
+            page_number,
+            divider,
+            leaf_index,
+        };
         let mut index = Self {
-            leaves: list_leaves(reader, tree, |_, cell| cell.local_payload.to_vec()),
+            leaves: leaves.into_iter().enumerate().map(create_leaf).collect(),
             reader,
             table,
             key_position: 0,
@@ -150,7 +161,7 @@ impl<'a> IndexReader<'a> {
                     table_leaf: self.find_row(entry)?.1,
                     row_key: Fingerprint::from_column(*entry.iter().nth_back(self.key_position)?),
                     index_key: Fingerprint::from_column(*entry.first()?),
-                    index_leaf: leaf.0,
+                    index_leaf: leaf.page_number,
                 })
             };
             self.with_entries(leaf, |entries| {
@@ -171,12 +182,14 @@ impl<'a> IndexReader<'a> {
     ) -> T {
         let read_page = |page: BtreePage| {
             let records = page.iter_cells().map(|cell| cell.local_payload);
-            let records = records.chain(leaf.1.as_deref());
+            let records = records.chain(leaf.divider.as_deref());
             read(&Vec::from_iter(
                 records.map(|record| iter_columns(record).collect()),
             ))
         };
-        self.reader.with_page(leaf.0, read_page).unwrap_or_default()
+        self.reader
+            .with_page(leaf.page_number, read_page)
+            .unwrap_or_default()
     }
 
     fn find_row(&self, entry: &[Column]) -> Option<(RowKey, PageNumber)> {
@@ -197,16 +210,40 @@ impl<'a> IndexReader<'a> {
         })
     }
 
-    /// Groups `entries` by one column, and those of a group that is too large by the next.
-    fn add_hints(&self, entries: &[Vec<Column>], column_index: usize, hints: &mut Vec<Hint>) {
+    /// Counts the leaves next to `leaf` in which every entry starts with `prefix`, up to `MAX_LEAVES_PER_HINT` on each side.
+    fn count_covered_leaves(&self, leaf: &IndexLeaf, prefix: &[Column]) -> usize {
+        let has_prefix = |leaf: &&IndexLeaf| {
+            let columns = iter_columns(leaf.divider.as_deref().unwrap_or_default());
+            columns.take(prefix.len()).eq(prefix.iter().copied())
+        };
+        // A leaf is covered if the dividers on both of its sides have the prefix.
+        let count_leaves = |leaves: &mut dyn Iterator<Item = &IndexLeaf>| {
+            let dividers = leaves.take(MAX_LEAVES_PER_HINT).take_while(has_prefix);
+            dividers.count().saturating_sub(1)
+        };
+        let (earlier_leaves, later_leaves) = self.leaves.split_at(leaf.leaf_index);
+        count_leaves(&mut earlier_leaves.iter().rev()) + count_leaves(&mut later_leaves.iter())
+    }
+
+    /// Groups `entries` by one column, and those of a group that is too large by the next. A group's
+    /// size includes its rows in other leaves: a small leaf holds few rows even of a constant column.
+    fn add_hints(
+        &self,
+        leaf: &IndexLeaf,
+        leaf_row_count: usize,
+        entries: &[Vec<Column>],
+        column_index: usize,
+        hints: &mut Vec<Hint>,
+    ) {
         for group in
             entries.chunk_by(|left, right| left.get(column_index) == right.get(column_index))
         {
             if column_index + 1 >= group[0].len() {
                 continue;
             }
-            if group.len() > MAX_LEAVES_PER_HINT {
-                self.add_hints(group, column_index + 1, hints);
+            let covered_count = self.count_covered_leaves(leaf, &group[0][..=column_index]);
+            if group.len() + covered_count * leaf_row_count > MAX_LEAVES_PER_HINT {
+                self.add_hints(leaf, leaf_row_count, group, column_index + 1, hints);
                 continue;
             }
             let rows = group.iter().filter_map(|entry| self.find_row(entry));
@@ -222,7 +259,9 @@ impl<'a> IndexReader<'a> {
 
     pub fn list_hints(&self, leaf: &IndexLeaf) -> Vec<Hint> {
         let mut hints = Vec::new();
-        self.with_entries(leaf, |entries| self.add_hints(entries, 0, &mut hints));
+        self.with_entries(leaf, |entries| {
+            self.add_hints(leaf, entries.len(), entries, 0, &mut hints)
+        });
         hints
     }
 }
