@@ -129,6 +129,9 @@ struct OpenArguments {
     /// The most requests in progress, each of which takes a connection
     #[arg(long, default_value_t = 10_000)]
     concurrency: usize,
+    /// End after the first writes
+    #[arg(long)]
+    no_restarts: bool,
     /// How long one phase may take
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -157,7 +160,7 @@ async fn open_tenants(arguments: OpenArguments) -> Result<()> {
         tenant_count: arguments.tenant_count,
         server_count: arguments.server_count.into(),
         concurrency: arguments.concurrency,
-        includes_restarts: true,
+        includes_restarts: !arguments.no_restarts,
         timeout: arguments.timeout,
         store_arguments: vec!["--first-byte-ms".into(), arguments.first_byte_ms],
         serve_arguments: arguments.serve_arguments,
