@@ -23,6 +23,8 @@ const RANK_MULTIPLIER: u64 = 2_654_435_761;
 
 struct FileSource(File, PageSize);
 
+impl pagefill_storage::LocalPages for FileSource {}
+
 impl PageSource for FileSource {
     fn read_page(&self, page_number: PageNumber) -> Result<Vec<u8>, String> {
         let mut page = vec![0; self.1.get()];

@@ -1,26 +1,33 @@
 //! Merges the log tail and layers into fewer layers. A snapshot is the merge of all of them.
 //!
-//! A merge reads backup objects only, so it runs the same on an incomplete database.
+//! A merge reads from the bucket whatever is not local, so it also runs on an incomplete database.
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use pagefill_format::{
     BootPack, Divisions, Epoch, LayerDescriptor, LayerId, LayerKind, LogState, Manifest,
-    PageSource, TenantLifecycle, Txid, envelope::Envelope,
+    TenantLifecycle, Txid, envelope::Envelope,
 };
 use pagefill_store::Priority;
 use parking_lot::Mutex;
+use roaring::MultiOps;
 
 use crate::{
-    Layer, LayerStack, LeaseStart, Log, StorageError,
+    Layer, LayerStack, LeaseStart, LocalPages, Log, StorageError,
     image::{Image, MAX_MEMORY_IMAGE_BYTES},
     retention::add_restore_point,
 };
 
-const MAX_TAIL_RECORD_COUNT: u64 = 12;
+/// The tail of a tenant that was idle, or has a new owner, is due at this length.
+const SHORT_TAIL_RECORD_COUNT: u64 = 12;
+/// That of a tenant that keeps writing is due at this one. Each compaction costs two PUTs, and each
+/// slot costs an open one GET. See `journal/store-bill.md`.
+const LONG_TAIL_RECORD_COUNT: u64 = 24;
 const MAX_TAIL_PAGE_COUNT: u64 = 2048;
 /// The tail merge absorbs older layers up to this size; beyond it the tail would wait too long.
-const MAX_ABSORBED_PAGE_COUNT: u64 = 1024;
+const MAX_ABSORBED_PAGE_COUNT: u64 = 2048;
+/// Fewer changed pages than this never call for a merge of their own.
+const MIN_MERGED_PAGE_COUNT: u64 = 1024;
 /// A layer is merged with all newer ones once they are this many times its size.
 const TIER_RATIO: u64 = 3;
 const MAX_LAYER_COUNT: usize = 20;
@@ -28,7 +35,7 @@ const MAX_LAYER_COUNT: usize = 20;
 const SNAPSHOT_CHANGE_RATIO: f64 = 0.3;
 /// When trailers in the manifest exceed this, they move to the boot pack.
 pub(crate) const MAX_MANIFEST_TRAILER_BYTES: usize = 128 << 10;
-pub(crate) const MIN_TAIL_LENGTH_HINT: u32 = MAX_TAIL_RECORD_COUNT as u32 + 4;
+pub(crate) const MIN_TAIL_LENGTH_HINT: u32 = SHORT_TAIL_RECORD_COUNT as u32 + 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CompactionGoal {
@@ -50,7 +57,7 @@ pub struct Compactor {
     pub(crate) log: Arc<Log>,
     epoch: Mutex<Epoch>,
     scratch_directory: PathBuf,
-    layout_hint: Arc<dyn PageSource>,
+    local_pages: Arc<dyn LocalPages>,
     /// The output of each running job, and whether the job includes the tail. Jobs never overlap:
     /// a new one starts above all of them.
     pub(crate) running_jobs: Mutex<BTreeMap<LayerId, bool>>,
@@ -68,6 +75,19 @@ pub struct CompactionJob {
     tail_record_count: u64,
 }
 
+/// Returns the length at which a tail is due. An open's first window of `tail_length_hint` slots covers it.
+fn get_due_record_count(tail_length_hint: u32) -> u64 {
+    (u64::from(tail_length_hint) * 2 / 3).clamp(SHORT_TAIL_RECORD_COUNT, LONG_TAIL_RECORD_COUNT)
+}
+
+/// Returns the `tail_length_hint` that follows a due tail of `record_count` records.
+fn compute_tail_length_hint(record_count: u64) -> u32 {
+    match record_count {
+        ..SHORT_TAIL_RECORD_COUNT => MIN_TAIL_LENGTH_HINT,
+        _ => (record_count.max(LONG_TAIL_RECORD_COUNT) * 3 / 2) as u32,
+    }
+}
+
 fn count_pages(layers: &[Arc<Layer>]) -> u64 {
     layers.iter().map(|layer| layer.pages.len()).sum()
 }
@@ -75,8 +95,7 @@ fn count_pages(layers: &[Arc<Layer>]) -> u64 {
 /// Returns the index of the oldest layer to merge with all newer ones, at or above `first_free`.
 fn choose_due_layers(layers: &[Arc<Layer>], first_free: usize) -> Option<usize> {
     let snapshot_threshold = (layers[0].pages.len() as f64 * SNAPSHOT_CHANGE_RATIO) as u64;
-    if first_free == 0
-        && count_pages(&layers[1..]) > snapshot_threshold.max(MAX_ABSORBED_PAGE_COUNT)
+    if first_free == 0 && count_pages(&layers[1..]) > snapshot_threshold.max(MIN_MERGED_PAGE_COUNT)
     {
         return Some(0);
     }
@@ -87,7 +106,7 @@ fn choose_due_layers(layers: &[Arc<Layer>], first_free: usize) -> Option<usize> 
         .filter(|_| layers.len() > MAX_LAYER_COUNT);
     let is_due = |index: &usize| {
         let newer_page_count = count_pages(&layers[index + 1..]);
-        newer_page_count >= (TIER_RATIO * layers[*index].pages.len()).max(MAX_ABSORBED_PAGE_COUNT)
+        newer_page_count >= (TIER_RATIO * layers[*index].pages.len()).max(MIN_MERGED_PAGE_COUNT)
     };
     candidates.find(is_due).or(fallback)
 }
@@ -148,14 +167,14 @@ impl Compactor {
         log: Arc<Log>,
         epoch: Epoch,
         scratch_directory: PathBuf,
-        layout_hint: Arc<dyn PageSource>,
+        local_pages: Arc<dyn LocalPages>,
     ) -> Arc<Self> {
         let (running_jobs, publish_lock) = Default::default();
         Arc::new(Self {
             log,
             epoch: epoch.into(),
             scratch_directory,
-            layout_hint,
+            local_pages,
             running_jobs,
             publish_lock,
         })
@@ -195,8 +214,7 @@ impl Compactor {
             .unwrap_or(Txid::ZERO);
         let first_free = stack.layers.len() - stack.get_layers_after(claimed_txid).len();
         let (tail_start, tail_record_count) = (manifest.layers.len(), head.count_tail_records());
-        let is_tail_due = tail_record_count >= MAX_TAIL_RECORD_COUNT
-            || manifest.state.position.epoch != self.get_epoch()
+        let is_tail_full = tail_record_count >= get_due_record_count(manifest.tail_length_hint)
             || count_pages(&stack.layers[tail_start..]) >= MAX_TAIL_PAGE_COUNT;
         let first = match goal {
             CompactionGoal::DueLayers => {
@@ -205,7 +223,11 @@ impl Compactor {
             CompactionGoal::DueChangeFiles => {
                 choose_due_layers(&stack.layers[..tail_start], first_free.max(1))?
             }
-            CompactionGoal::DueTail if !is_tail_due => return None,
+            // The tenants of a lost rack all begin an epoch at once, so this merge reads nothing.
+            CompactionGoal::DueTail if manifest.state.position.epoch != self.get_epoch() => {
+                tail_start
+            }
+            CompactionGoal::DueTail if !is_tail_full => return None,
             CompactionGoal::Tail if tail_record_count == 0 => return None,
             CompactionGoal::DueTail | CompactionGoal::Tail => {
                 absorb_small_layers(&stack.layers, tail_start, first_free)
@@ -318,7 +340,8 @@ impl CompactionJob {
         let first_txid = input.layers[0].descriptor.first_txid;
         let (compactor, bucket) = (&self.compactor, &self.compactor.log.bucket);
         // A long tail slows every open, so a small tail merge does not queue behind bulk traffic.
-        let is_urgent = self.floor.is_some() && count_pages(&input.layers) <= MAX_TAIL_PAGE_COUNT;
+        let page_count = input.layers.iter().map(|layer| &layer.pages).union().len();
+        let is_urgent = self.floor.is_some() && page_count <= MAX_TAIL_PAGE_COUNT;
         let priority = if is_urgent {
             Priority::Commit
         } else {
@@ -330,9 +353,14 @@ impl CompactionJob {
             count_scratch_bytes(input),
         )
         .await?;
-        image.layout_hint = Some(compactor.layout_hint.clone());
+        image.layout_hint = Some(compactor.local_pages.clone());
         image.older_divisions = self.older_divisions.clone();
-        image.apply(input, priority, &|_, _| {}).await?;
+        // The tail is in memory, and its merge must not wait for the disk.
+        let remote_pages = match self.floor {
+            Some(_) => input.list_pages(),
+            None => (image.copy_local_pages(input, &compactor.local_pages)).await?,
+        };
+        (image.apply_pages(input, remote_pages, priority, &|_, _| {})).await?;
         let merged = image
             .upload(bucket, output_id, first_txid, priority, &|_, _| {})
             .await?;
@@ -366,8 +394,7 @@ impl CompactionJob {
             {
                 add_restore_point(manifest);
                 manifest.state = floor.clone();
-                manifest.tail_length_hint =
-                    (self.tail_record_count as u32 * 3 / 2).max(MIN_TAIL_LENGTH_HINT);
+                manifest.tail_length_hint = compute_tail_length_hint(self.tail_record_count);
             }
             for (merged, is_reused) in &outputs {
                 // If another layer covers a reused one, its segments may have been collected.

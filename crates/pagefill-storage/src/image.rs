@@ -29,13 +29,18 @@ use rustix::{
 };
 
 use crate::{
-    Layer, LayerStack, Progress, StorageError, TenantBucket, layer::BulkRead, run_blocking,
-    writeback::Writeback,
+    Layer, LayerStack, LocalPages, Progress, StorageError, TenantBucket, layer::BulkRead,
+    run_blocking, writeback::Writeback,
 };
 
 pub(crate) const MAX_MEMORY_IMAGE_BYTES: u64 = 16 << 20;
 /// Writes to one file take its lock, so more threads only add memory and contention.
 const CONSUMER_THREAD_COUNT: usize = 4;
+/// The volume's checkpoints wait while this many bytes of local pages are read.
+const LOCAL_READ_BYTES: usize = 1 << 20;
+/// A merge reads single frames of a layer of which it needs at most this many pages, and one in `SPARSE_RATIO`.
+const MAX_SPARSE_PAGE_COUNT: u64 = 1 << 14;
+const SPARSE_RATIO: u64 = 16;
 
 /// Writes `pages`, which ascend, with one system call for each run of consecutive pages.
 pub fn write_pages(
@@ -124,7 +129,20 @@ pub fn plan_reads(
 ) -> BoxStream<'static, Result<PlannedRead, StorageError>> {
     let oldest_id = assignments.last().map(|(layer, _)| layer.get_id());
     let plan_layer = move |(layer, pages): (Arc<Layer>, RoaringBitmap)| async move {
-        let mut reads = layer.locate_bulk_reads(&pages, priority).await?;
+        // A maintenance read is divided into small requests, so the bytes between frames are not free.
+        let is_sparse = priority == Priority::Maintenance
+            && pages.len() <= MAX_SPARSE_PAGE_COUNT.min(layer.pages.len() / SPARSE_RATIO);
+        let mut reads = if is_sparse {
+            let frames = (layer.locate_pages(&Vec::from_iter(&pages), priority)).await?;
+            let ranges = layer.coalesce_frames(frames, 0, MAX_MEMORY_IMAGE_BYTES);
+            let create_read = |range| BulkRead {
+                range,
+                min_page_number: 1,
+            };
+            ranges.into_iter().map(create_read).collect()
+        } else {
+            layer.locate_bulk_reads(&pages, priority).await?
+        };
         if Some(layer.get_id()) == oldest_id {
             reads.sort_by_key(|read| read.min_page_number);
         } else {
@@ -276,10 +294,49 @@ impl Image {
         )
     }
 
+    /// Writes those pages of `stack` that `local_pages` has over the image, and returns the others.
+    pub async fn copy_local_pages(
+        &mut self,
+        stack: &LayerStack,
+        local_pages: &Arc<dyn LocalPages>,
+    ) -> Result<RoaringBitmap, StorageError> {
+        let (mut remote_pages, page_size) = (stack.list_pages(), self.page_size);
+        for (layer, pages) in stack.assign_pages(stack.list_pages()).0 {
+            let mut pages = pages.into_iter().peekable();
+            while pages.peek().is_some() {
+                let batch = Vec::from_iter(pages.by_ref().take(LOCAL_READ_BYTES / page_size.get()));
+                let (file, source, id) = (self.file.clone(), local_pages.clone(), layer.get_id());
+                let copy_batch = move || {
+                    let pages = source.read_layer_pages(id, &batch);
+                    write_pages(&file, page_size, &pages)?;
+                    Ok(RoaringBitmap::from_iter(
+                        pages.iter().map(|(number, _)| number),
+                    ))
+                };
+                let copied =
+                    (run_blocking(copy_batch).await).map_err(StorageError::for_path(&self.path))?;
+                remote_pages -= &copied;
+                self.pages |= copied;
+            }
+        }
+        Ok(remote_pages)
+    }
+
     /// Writes the pages of `stack` over the image.
     pub async fn apply(
         &mut self,
         stack: &LayerStack,
+        priority: Priority,
+        progress: Progress<'_>,
+    ) -> Result<(), StorageError> {
+        (self.apply_pages(stack, stack.list_pages(), priority, progress)).await
+    }
+
+    /// Like `apply`, for those of the stack's pages that are in `pages`.
+    pub async fn apply_pages(
+        &mut self,
+        stack: &LayerStack,
+        pages: RoaringBitmap,
         priority: Priority,
         progress: Progress<'_>,
     ) -> Result<(), StorageError> {
@@ -294,7 +351,6 @@ impl Image {
         };
         let writeback =
             (self.starts_writeback).then(|| Writeback::new(self.file.clone(), page_size));
-        let pages = stack.list_pages();
         self.pages |=
             stream_pages(stack, pages, priority, write, writeback.as_ref(), progress).await?;
         // Last, since it would wait for a concurrent `allocate` and delay the first reads.

@@ -6,10 +6,11 @@ use std::{
     },
 };
 
-use pagefill_format::{PageNumber, PageSize, PageSource, Txid};
-use pagefill_storage::{Log, StorageError, run_blocking};
+use bytes::Bytes;
+use pagefill_format::{LayerId, PageNumber, PageSize, PageSource, Txid};
+use pagefill_storage::{LocalPages, Log, StorageError, run_blocking};
 use pagefill_store::Priority;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -251,5 +252,40 @@ impl PageSource for Volume {
             .flatten()
             .map(|_| page)
             .ok_or_else(|| "the page is absent".to_owned())
+    }
+}
+
+impl Volume {
+    /// Returns the version of a page that layer `layer_id` holds, if that is the base version and is local.
+    /// The caller holds the file lock, so no checkpoint overwrites the page meanwhile.
+    fn read_base_page(&self, layer_id: LayerId, page_number: PageNumber) -> Option<Bytes> {
+        let state = self.state.read();
+        let (txid, layer) = (
+            state.base.mark.txid,
+            state.base.stack.find_layer(page_number)?,
+        );
+        (layer.get_id() == layer_id).then_some(())?;
+        let mut page = vec![0; self.page_size.get()];
+        self.read_local_page(state, page_number, txid, &mut page)
+            .ok()??;
+        Some(page.into())
+    }
+}
+
+impl LocalPages for Volume {
+    fn read_layer_pages(
+        &self,
+        layer_id: LayerId,
+        page_numbers: &[PageNumber],
+    ) -> Vec<(PageNumber, Bytes)> {
+        if self.has_disk_error() {
+            return Vec::new();
+        }
+        let file = self.file_lock.lock();
+        let read_page =
+            |number: &PageNumber| Some((*number, self.read_base_page(layer_id, *number)?));
+        let pages = page_numbers.iter().filter_map(read_page).collect();
+        MutexGuard::unlock_fair(file);
+        pages
     }
 }

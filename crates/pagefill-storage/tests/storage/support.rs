@@ -93,6 +93,8 @@ impl std::fmt::Debug for Pages {
     }
 }
 
+impl pagefill_storage::LocalPages for Pages {}
+
 impl PageSource for Pages {
     fn read_page(&self, page_number: PageNumber) -> Result<Vec<u8>, String> {
         let page = self.0.get((page_number as usize).wrapping_sub(1));

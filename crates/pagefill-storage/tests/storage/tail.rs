@@ -1,4 +1,4 @@
-//! Compaction of a log tail that is too large for one merge in memory.
+//! Compaction of the log tail: when it is due, and when it is too large for one merge in memory.
 
 use std::{sync::Arc, time::Duration};
 
@@ -61,4 +61,42 @@ async fn collected_commit_layer_never_returns_to_the_manifest() {
     late_job.run().await.unwrap();
     assert_eq!(owner.log.lock_head().stack.layers.len(), 1);
     owner.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_grows_only_while_the_tenant_writes_and_stays_within_its_hint() {
+    let mut owner = Owner::create(Duration::ZERO).await;
+    let mut tails = Vec::new();
+    for index in 0..5 {
+        if index == 4 {
+            // As after an idle period.
+            owner.commit_small_writes(1).await;
+            owner.compact(CompactionGoal::Tail).await;
+        }
+        let job = loop {
+            match owner.compactor.plan(CompactionGoal::DueTail) {
+                Some(job) => break job,
+                None => owner.commit_small_writes(1).await,
+            }
+        };
+        let manifest = owner.log.lock_head().manifest.clone();
+        let record_count = owner.log.lock_head().count_tail_records();
+        tails.push((record_count, manifest.tail_length_hint));
+        job.run().await.unwrap();
+    }
+    assert_eq!(tails, [(1, 16), (12, 16), (24, 36), (24, 36), (12, 16)]);
+    owner.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_compaction_of_an_epoch_reads_no_layer() {
+    let mut owner = Owner::create(Duration::ZERO).await;
+    owner.commit_small_writes(3).await;
+    owner.compact(CompactionGoal::Tail).await;
+    owner.commit_small_writes(10).await;
+    let owner = owner.start_successor().await;
+    let keys = owner.list_keys("layers/").await;
+    owner.store.delete(&keys, PRIORITY).await.unwrap();
+    owner.compact(CompactionGoal::DueTail).await;
+    assert_eq!(owner.log.lock_head().count_tail_records(), 0);
 }

@@ -4,6 +4,7 @@ mod announcement;
 mod disk;
 mod faulty_disk;
 mod fill;
+mod merge;
 mod model;
 #[allow(dead_code)]
 #[path = "../../../pagefill-storage/tests/fuzz/mutation.rs"]

@@ -1,0 +1,114 @@
+//! The store calls of tenants that write once a second, in virtual time and on a store without latency.
+
+mod support;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use pagefill_cluster::Operation;
+use pagefill_format::{Durability, TenantName};
+use parking_lot::Mutex;
+use support::{execute_sql, start_cluster};
+use tokio::time::{interval, sleep};
+use tracing::{Event, Subscriber, field::Field};
+use tracing_subscriber::{Layer, filter::Targets, layer::Context, prelude::*};
+
+/// Counts the store client's calls for tenants' objects, by operation and kind of object.
+#[derive(Clone, Default)]
+struct CallCounts(Arc<Mutex<BTreeMap<String, u64>>>);
+
+impl<S: Subscriber> Layer<S> for CallCounts {
+    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
+        let mut fields = BTreeMap::new();
+        event.record(&mut |field: &Field, value: &dyn std::fmt::Debug| {
+            fields.insert(field.name(), format!("{value:?}").replace('"', ""));
+        });
+        if let (Some(key), Some(operation)) = (fields.get("key"), fields.get("operation"))
+            && let [_, "app", kind, ..] = key.split('/').collect::<Vec<_>>()[..]
+        {
+            let method = operation.trim_start_matches("Conditional");
+            *self.0.lock().entry(format!("{method} {kind}")).or_default() += 1;
+        }
+    }
+}
+
+/// Updates one row and three indexes each second in a table of `row_count` rows of about 450 bytes.
+/// Returns the calls of `commit_count` commits that follow a tenth as many.
+async fn count_calls(
+    durability: Durability,
+    row_count: u64,
+    commit_count: u64,
+) -> BTreeMap<String, u64> {
+    let counts = CallCounts::default();
+    let filter = Targets::new().with_target("pagefill_store::request", tracing::Level::TRACE);
+    let _subscriber = tracing_subscriber::registry()
+        .with(counts.clone().with_filter(filter))
+        .set_default();
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 3).await;
+    let (node, tenant): (_, TenantName) = (&nodes[0], "app".parse().unwrap());
+    node.create_tenant(&tenant).await.unwrap();
+    let execute = async |sql: &str| {
+        let response = execute_sql(node, &tenant, sql).await.unwrap();
+        assert!(!response.contains("error"), "{sql}: {response}");
+    };
+    for sql in [
+        "CREATE TABLE item (id INTEGER PRIMARY KEY, customer, amount, updated_at, body)",
+        &format!(
+            "WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < {row_count}) \
+             INSERT INTO item SELECT id, id * 7919 % 10007, id * 104729 % 100003, id, hex(randomblob(190)) FROM ids"
+        ),
+        "CREATE INDEX by_customer ON item (customer, updated_at)",
+        "CREATE INDEX by_amount ON item (amount)",
+        "CREATE INDEX by_time ON item (updated_at)",
+    ] {
+        execute(sql).await;
+    }
+    for operation in [Operation::Snapshot, Operation::SetDurability(durability)] {
+        node.run_operation(&tenant, operation).await.unwrap();
+    }
+    sleep(Duration::from_secs(10)).await;
+    let (mut ticks, mut random) = (
+        interval(Duration::from_secs(1)),
+        fastrand::Rng::with_seed(1),
+    );
+    for index in 0..commit_count / 10 + commit_count {
+        if index == commit_count / 10 {
+            counts.0.lock().clear();
+        }
+        ticks.tick().await;
+        network.messages.lock().clear();
+        let (id, amount) = (random.u64(1..=row_count), random.u64(..100_003));
+        let time = row_count + index;
+        execute(&format!(
+            "UPDATE item SET amount = {amount}, updated_at = {time} WHERE id = {id}"
+        ))
+        .await;
+    }
+    std::mem::take(&mut counts.0.lock())
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_adds_few_calls_to_those_of_shipping() {
+    let mut counts = count_calls(Durability::Replicated, 20_000, 1200).await;
+    assert_eq!(counts.remove("Put log"), Some(120), "{counts:?}");
+    let sum_calls = |method| -> u64 {
+        let counts = counts.iter().filter(|(name, _)| name.starts_with(method));
+        counts.map(|(_, count)| count).sum()
+    };
+    // Five compactions of the tail, and one or two snapshots.
+    assert!((12..=16).contains(&sum_calls("Put")), "{counts:?}");
+    assert!(sum_calls("Get") <= 30, "{counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints the calls of 5 hours for journal/store-bill.md, and takes minutes"]
+async fn print_calls_of_five_hours() {
+    for (durability, row_count) in [
+        (Durability::Replicated, 40_000),
+        (Durability::Replicated, 400_000),
+        (Durability::Bucket, 400_000),
+    ] {
+        let counts = count_calls(durability, row_count, 18_000).await;
+        println!("{durability:?}, {row_count} rows, 18,000 commits: {counts:?}");
+    }
+}
