@@ -57,14 +57,20 @@ impl FollowerState {
         }
     }
 
-    pub fn record_step_down(&mut self) {
+    /// `has_owned` is false for a candidate whose seal has lost.
+    pub fn record_step_down(&mut self, has_owned: bool) {
         *self = Self {
-            stepped_down_at: Some(Instant::now()),
+            stepped_down_at: has_owned.then(Instant::now).or(self.stepped_down_at),
             ..Self::new()
         };
     }
 
-    pub fn has_stepped_down_within(&self, age: Duration) -> bool {
+    /// Returns whether this server stepped down within `age`, and has had no update from an owner since.
+    pub fn awaits_successor(&self, age: Duration) -> bool {
+        self.has_stepped_down_within(age) && self.update.is_none()
+    }
+
+    fn has_stepped_down_within(&self, age: Duration) -> bool {
         self.stepped_down_at
             .is_some_and(|time| time.elapsed() < age)
     }

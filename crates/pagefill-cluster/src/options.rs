@@ -6,7 +6,7 @@ use pagefill_hrana::Limits;
 use pagefill_sqlite::DatabaseOptions;
 use pagefill_store::Tuning;
 
-use crate::VersionRange;
+use crate::{VersionRange, peers::PING_TIMEOUT};
 
 /// A speed mechanism that can be turned off to measure what it gains. None affects correctness.
 /// `journal/round-trips.md` has the gain of each.
@@ -106,6 +106,15 @@ pub struct NodeOptions {
     )]
     pub rebalance_interval: Duration,
 
+    /// Least silence of an owner before a write has it replaced, up to 3s [default: 45ms plus recent ping delays]
+    #[arg(
+        long,
+        env = "PAGEFILL_TAKEOVER_TIMEOUT",
+        value_name = "DURATION",
+        value_parser = parse_takeover_timeout
+    )]
+    pub takeover_timeout: Option<Duration>,
+
     /// Time after which an idle interactive transaction is rolled back
     #[arg(
         long,
@@ -184,6 +193,15 @@ fn parse_rate(text: &str) -> Result<f64, &'static str> {
         .ok()
         .filter(|rate: &f64| rate.is_finite() && *rate > 0.0)
         .ok_or("expected a positive number")
+}
+
+fn parse_takeover_timeout(text: &str) -> Result<Duration, String> {
+    match humantime::parse_duration(text).map_err(|error| error.to_string())? {
+        timeout if timeout > PING_TIMEOUT => Err(format!(
+            "the maximum is {PING_TIMEOUT:?}, after which a ping fails"
+        )),
+        timeout => Ok(timeout),
+    }
 }
 
 impl NodeOptions {

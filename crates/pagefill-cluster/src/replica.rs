@@ -119,7 +119,8 @@ impl Replica {
             return;
         };
         owner.stepped_down.cancel();
-        self.follower.lock().record_step_down();
+        let has_owned = owner.stored.borrow().0 >= owner.first_epoch;
+        self.follower.lock().record_step_down(has_owned);
         self.follower_wakeup.notify_one();
         tracing::info!(tenant = %self.tenant, epoch = %owner.get_epoch(), "no longer the owner");
     }

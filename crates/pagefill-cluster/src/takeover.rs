@@ -54,21 +54,23 @@ impl Node {
         }
         let is_third_server =
             route.get_owner().is_some() && route.get_standby() != Some(&self.identity);
-        if is_third_server
-            && replica
-                .follower
-                .lock()
-                .has_stepped_down_within(RETAKE_BACKOFF)
-        {
+        let is_backing_off = replica.follower.lock().awaits_successor(RETAKE_BACKOFF);
+        if is_backing_off && is_third_server {
             return false;
         }
         let probe = async |peer: Option<&NodeIdentity>| {
             let peer = peer.filter(|peer| **peer != self.identity)?;
-            self.probe_for_outage(peer, self.peers.get_takeover_timeout())
+            let min_timeout = self.options.takeover_timeout.unwrap_or_default();
+            self.probe_for_outage(peer, self.peers.get_takeover_timeout().max(min_timeout))
                 .await
         };
         let (owner, standby) =
             tokio::join!(biased; probe(route.get_owner()), probe(route.get_standby()));
+        // To a deposed standby, mere silence may be the partition that deposed it.
+        let is_only_silent = |peer| owner.is_none() && self.peers.get_silence(peer) < Duration::MAX;
+        if is_backing_off && route.get_owner().is_some_and(is_only_silent) {
+            return false;
+        }
         let has_failed = |load: Option<Load>| load.is_none_or(|load| load.is_cut_off);
         has_failed(owner) && (has_failed(standby) || standby.is_some_and(|load| load.is_draining))
     }

@@ -5,15 +5,15 @@ mod support;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use pagefill_cluster::{ErrorKind, Node};
-use pagefill_format::TenantName;
+use pagefill_cluster::{ErrorKind, Node, Operation};
+use pagefill_format::{Durability, TenantName};
 use pagefill_hrana::Access;
 use serde_json::{Value, json};
 use support::{Network, execute_sql, start_cluster};
 use tempfile::TempDir;
 use tokio::{
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 /// Long enough for a standby to load and for a sweep of the members.
@@ -28,8 +28,12 @@ struct Fixture {
 
 impl Fixture {
     async fn start() -> Self {
+        Self::start_servers(12).await
+    }
+
+    async fn start_servers(server_count: usize) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let (network, nodes) = start_cluster(directory.path(), 12).await;
+        let (network, nodes) = start_cluster(directory.path(), server_count).await;
         let tenant = "app".parse().unwrap();
         nodes[0].create_tenant(&tenant).await.unwrap();
         execute_sql(&nodes[0], &tenant, "CREATE TABLE item (body)")
@@ -264,4 +268,49 @@ async fn drain_waits_for_peers_that_were_silent_until_just_now() {
     tokio::join!(nodes[0].drain_node("0"), end_partition)
         .0
         .unwrap();
+}
+
+/// Starts three servers, and returns them with the owner and the standby of their tenant.
+async fn start_group() -> (Fixture, [String; 2]) {
+    let fixture = Fixture::start_servers(3).await;
+    let ids = fixture.get_owner_and_standby().await;
+    (fixture, ids)
+}
+
+#[tokio::test(start_paused = true)]
+async fn deposed_owner_that_is_still_partitioned_leaves_the_tenant_to_its_successor() {
+    const SQL: &str = "INSERT INTO item VALUES (1)";
+    let (fixture, [owner_id, standby_id]) = start_group().await;
+    let (owner, successor) = (fixture.get_node(&owner_id), fixture.get_node(&standby_id));
+    fixture.network.silent_ids.lock().insert(owner_id.clone());
+    execute_sql(successor, &fixture.tenant, SQL).await.unwrap();
+    let write = execute_sql(owner, &fixture.tenant, SQL);
+    let result = timeout(Duration::from_secs(3), write).await;
+    assert!(result.is_err(), "the deposed owner retook: {result:?}");
+}
+
+/// The standby's seal arrives after one with which the owner changes its own group.
+#[tokio::test(start_paused = true)]
+async fn candidate_whose_seal_loses_to_a_group_change_tries_again_at_once() {
+    const SQL: &str = "INSERT INTO item VALUES (1)";
+    let (fixture, [owner_id, standby_id]) = start_group().await;
+    let (owner, candidate) = (fixture.get_node(&owner_id), fixture.get_node(&standby_id));
+    let store = fixture.network.stores.lock()[&standby_id].clone();
+    let set_put_delay = |delay| store.config_mut(|config| config.wait_put_per_call = delay);
+    set_put_delay(Duration::from_secs(2));
+    fixture.network.silent_ids.lock().insert(owner_id.clone());
+    let started_at = Instant::now();
+    let change_group = async {
+        sleep(Duration::from_secs(1)).await;
+        let operation = Operation::SetDurability(Durability::Replicated);
+        owner
+            .run_operation(&fixture.tenant, operation)
+            .await
+            .unwrap();
+        set_put_delay(Duration::ZERO);
+    };
+    let (result, ()) = tokio::join!(execute_sql(candidate, &fixture.tenant, SQL), change_group);
+    result.unwrap();
+    let delay = started_at.elapsed();
+    assert!(delay < Duration::from_secs(3), "{delay:?}");
 }
