@@ -90,6 +90,8 @@ async function advanceUntil(page, stepMs, condition) {
 
 before(async () => {
   const args = ["dev", "--servers", "4", "--dir", "dev", "--json", "--", "--fill-mb-per-s", "4"];
+  // A stall on a busy machine must not move a tenant away from the server that the test kills.
+  args.push("--takeover-timeout", "3s");
   cluster = await startPagefill(args, "stdout", "servers");
   Object.assign(process.env, {
     AWS_ACCESS_KEY_ID: "test",

@@ -21,7 +21,9 @@ async fn start_with_tenants(server_count: usize, durability: &str) -> (Fixture, 
         drop(create_database(&fixture.get_path(tenant), "", row_count));
         expect_success(fixture.build_store_command("import", &[tenant, tenant])).await;
     }
-    let cluster = (fixture.start_cluster(server_count, &["--wal-size", "16MiB"])).await;
+    // A takeover after a short stall would end transactions, and count requests in flight twice.
+    let arguments = ["--wal-size=16MiB", "--takeover-timeout=3s"];
+    let cluster = fixture.start_cluster(server_count, &arguments).await;
     expect_success(build_command(
         &cluster,
         &format!("durability acme {durability}"),

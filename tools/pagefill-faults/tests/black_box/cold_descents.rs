@@ -85,7 +85,7 @@ fn generate_write(rng: &mut Rng) -> String {
 
 async fn run_cold_starts(seed: u64, pragmas: &str) -> Result<()> {
     let mut rng = Rng::with_seed(add_test_seed(seed)?);
-    let mut scenario = Scenario::start(build_options(2, "8"), &build_setup(pragmas)).await?;
+    let mut scenario = Scenario::start(build_stable_options(2, "8"), &build_setup(pragmas)).await?;
     for start_index in 0..COLD_START_COUNT {
         println!("cold start {start_index}");
         // A pause would make an owner, which loads the page indexes and the interior pages.

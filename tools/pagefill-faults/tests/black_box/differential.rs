@@ -90,7 +90,7 @@ async fn import_source(deployment: &Deployment, source: &Source, path: &Path) ->
 async fn run_differential(seed: u64, source: Source) -> Result<()> {
     let (mut rng, deployment) = (
         Rng::with_seed(add_test_seed(seed)?),
-        Deployment::create(&build_options(3, "3")).await?,
+        Deployment::create(&build_stable_options(3, "3")).await?,
     );
     let path = deployment.build_path("reference.db");
     import_source(&deployment, &source, &path).await?;

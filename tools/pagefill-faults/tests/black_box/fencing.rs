@@ -28,7 +28,7 @@ type PendingWrite = JoinHandle<Result<StatementResult, HranaError>>;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn thawed_owner_loses_no_write_after_its_log_is_collected() -> Result<()> {
-    let mut scenario = Scenario::start_paused(3).await?;
+    let mut scenario = Scenario::start_paused_with_options(build_options(3, "4")).await?;
     let owner = scenario.find_owner().await?;
     let (owner_client, owner_admin) = (
         scenario.deployment.build_client(owner),
@@ -265,7 +265,7 @@ async fn pipeline_of_several_transactions_survives_failover_whole() -> Result<()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn partitioned_owner_serves_no_stale_read() -> Result<()> {
-    let mut scenario = Scenario::start_paused(3).await?;
+    let mut scenario = Scenario::start_paused_with_options(build_options(3, "4")).await?;
     for (keeps_standby, cuts_store) in [(false, false), (false, true), (true, false), (true, true)]
     {
         let (owner, standby) = scenario
@@ -377,7 +377,7 @@ async fn stalled_owner_refuses_a_write_only_if_the_stall_lasts() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn write_to_a_stalled_and_deposed_owner_reaches_the_successor() -> Result<()> {
-    let mut scenario = Scenario::start_paused(2).await?;
+    let mut scenario = Scenario::start_paused_with_options(build_options(2, "4")).await?;
     for _ in 0..MAX_ATTEMPT_COUNT {
         let owner = scenario.find_owner().await?;
         let mut links = list_links_across(&[owner], 2);

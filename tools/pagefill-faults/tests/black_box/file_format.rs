@@ -14,7 +14,7 @@ async fn truncated_pages_do_not_return_after_regrowth() -> Result<()> {
         "PRAGMA auto_vacuum = INCREMENTAL; {} DELETE FROM item WHERE id > 5000",
         build_item_table(20_000)
     );
-    let mut scenario = Scenario::start(build_options(2, "4"), &setup).await?;
+    let mut scenario = Scenario::start(build_stable_options(2, "4"), &setup).await?;
     scenario.pause_fill().await?;
     let original_page_count = scenario.get_status().await?.page_count;
     scenario.execute("PRAGMA incremental_vacuum").await?;
@@ -44,7 +44,7 @@ async fn file_grows_and_shrinks_across_the_lock_byte_page() -> Result<()> {
             build_item_table(100),
             build_series(254)
         );
-        let mut scenario = Scenario::start(build_options(2, "300"), &setup).await?;
+        let mut scenario = Scenario::start(build_stable_options(2, "300"), &setup).await?;
         let is_past_lock_byte = async |scenario: &Scenario| {
             anyhow::Ok(scenario.get_status().await?.page_count * page_size > LOCK_BYTE_OFFSET)
         };
@@ -73,7 +73,8 @@ async fn file_grows_and_shrinks_across_the_lock_byte_page() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn vacuum_to_another_page_size_works_or_keeps_the_size() -> Result<()> {
-    let mut scenario = Scenario::start(build_options(2, "4"), &build_item_table(5000)).await?;
+    let mut scenario =
+        Scenario::start(build_stable_options(2, "4"), &build_item_table(5000)).await?;
     for page_size in [1024_i64, 65536] {
         let pragma = format!("PRAGMA page_size = {page_size}");
         let mut stream = scenario.build_client().open_stream(TENANT);
@@ -131,7 +132,8 @@ async fn fill_spares_reused_free_pages_and_copies_the_others() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn pages_allocated_but_never_written_are_restored() -> Result<()> {
-    let mut scenario = Scenario::start(build_options(2, "4"), &build_item_table(5000)).await?;
+    let mut scenario =
+        Scenario::start(build_stable_options(2, "4"), &build_item_table(5000)).await?;
     let insert = build_item_insert(100, 3000);
     scenario
         .execute_stream(&[

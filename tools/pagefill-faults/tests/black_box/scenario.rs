@@ -71,6 +71,14 @@ pub fn build_options(server_count: usize, fill_mb_per_s: &str) -> DeploymentOpti
     }
 }
 
+/// Like [`build_options`], for a test that needs the owner to last until it is killed. A change of
+/// owner ends transactions and a pause of the fill, and by default a stall of 45 ms causes one.
+pub fn build_stable_options(server_count: usize, fill_mb_per_s: &str) -> DeploymentOptions {
+    let mut options = build_options(server_count, fill_mb_per_s);
+    options.serve_arguments.push("--takeover-timeout=3s".into());
+    options
+}
+
 /// Returns a rule for `method` on keys that contain `key_part`, whose hits can be awaited.
 pub fn build_fault_point(kind: FaultKind, method: &str, key_part: &str) -> Fault {
     Fault::new(kind)
@@ -149,8 +157,11 @@ impl Scenario {
 
     /// Starts with about 20 MB of items, owned by a server whose fill is paused near its beginning.
     pub async fn start_paused(server_count: usize) -> Result<Self> {
-        let scenario =
-            Self::start(build_options(server_count, "4"), &build_item_table(20_000)).await?;
+        Self::start_paused_with_options(build_stable_options(server_count, "4")).await
+    }
+
+    pub async fn start_paused_with_options(options: DeploymentOptions) -> Result<Self> {
+        let scenario = Self::start(options, &build_item_table(20_000)).await?;
         scenario.pause_fill().await?;
         Ok(scenario)
     }
