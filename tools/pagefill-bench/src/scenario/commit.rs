@@ -26,8 +26,20 @@ pub struct Arguments {
     phases: PhaseOptions,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Phase {
+    Reads,
+    OpenLoop,
+    Interactive,
+    ClosedLoop,
+    Bill,
+}
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct PhaseOptions {
+    /// Phases to leave out
+    #[arg(long, value_delimiter = ',')]
+    skip_phases: Vec<Phase>,
     /// Commits per second of each open-loop phase
     #[arg(long, value_delimiter = ',', default_value = "10,100,2000")]
     rates: Vec<f64>,
@@ -137,33 +149,45 @@ pub async fn run_phases(
             duration,
         )
     };
-    report.add_samples("read, idle", run_reads().await);
-    let writes = run_open_loop(first_tenant, RequestKind::Write, CONCURRENT_RATE, duration);
-    let (reads, writes) = tokio::join!(run_reads(), writes);
-    report.add_samples("read, while another table is written", reads);
-    report.add_samples("commit, while another table is read", writes);
-
-    for &rate in &options.rates {
+    let is_enabled = |phase| !options.skip_phases.contains(&phase);
+    if is_enabled(Phase::Reads) {
+        report.add_samples("read, idle", run_reads().await);
+        let writes = run_open_loop(first_tenant, RequestKind::Write, CONCURRENT_RATE, duration);
+        let (reads, writes) = tokio::join!(run_reads(), writes);
+        report.add_samples("read, while another table is written", reads);
+        report.add_samples("commit, while another table is read", writes);
+    }
+    for &rate in options.rates.iter().filter(|_| is_enabled(Phase::OpenLoop)) {
         let commits = run_open_loop(first_tenant, RequestKind::Write, rate, duration);
         report.merge(measure_commits(&format!("commit, {rate:>5}/s"), store, commits).await?);
     }
-    for (name, kind, client_count) in [
+    for (phase, name, kind, client_count) in [
         (
+            Phase::Interactive,
             "interactive transaction",
             RequestKind::InteractiveWrite,
             options.interactive_clients,
         ),
-        ("commit", RequestKind::Write, options.clients),
+        (
+            Phase::ClosedLoop,
+            "commit",
+            RequestKind::Write,
+            options.clients,
+        ),
     ] {
-        let commits = run_closed_loop(&tenants[0], kind, client_count, duration, clients);
-        let name = format!("{name}, {client_count} clients");
-        report.merge(measure_commits(&name, store, commits).await?);
+        if is_enabled(phase) {
+            let commits = run_closed_loop(&tenants[0], kind, client_count, duration, clients);
+            let name = format!("{name}, {client_count} clients");
+            report.merge(measure_commits(&name, store, commits).await?);
+        }
     }
-    // The first tenant may still be compacting, which the count must not include for long.
-    tokio::time::sleep(duration).await;
-    let rate = tenants.len() as f64;
-    let commits = run_open_loop(tenants, RequestKind::Write, rate, options.bill_duration);
-    report.merge(measure_commits("commit, each tenant once a second", store, commits).await?);
+    if is_enabled(Phase::Bill) {
+        // The first tenant may still be compacting, which the count must not include for long.
+        tokio::time::sleep(duration).await;
+        let rate = tenants.len() as f64;
+        let commits = run_open_loop(tenants, RequestKind::Write, rate, options.bill_duration);
+        report.merge(measure_commits("commit, each tenant once a second", store, commits).await?);
+    }
     report.add_samples(
         "read-back of written rows",
         servers.verify_writes(tenants).await?,
