@@ -22,7 +22,7 @@ use crate::{
 const MAX_RETRIED_REQUEST_COUNT: usize = 65_536;
 
 struct RequestState {
-    /// Of the latest attempt that has arrived.
+    /// Of the latest attempt that has arrived. The first attempt has number 0.
     number: u32,
     epoch: Epoch,
     /// Cancelled once that attempt, and each earlier one, has ended and its commit is durable.
@@ -80,14 +80,14 @@ impl Owner {
     pub fn begin_attempt(self: &Arc<Self>, attempt: &Attempt) -> Option<AttemptGuard> {
         let mut requests = self.requests.0.lock();
         let previous = requests.get(&attempt.request_id);
-        if attempt.epoch != self.get_epoch()
-            || previous.is_some_and(|state| state.number >= attempt.number)
+        let number = attempt.retry.map_or(0, |retry| retry.attempt_count);
+        if attempt.epoch != self.get_epoch() || previous.is_some_and(|state| state.number >= number)
         {
             return None;
         }
         let finished = CancellationToken::new();
         let state = RequestState {
-            number: attempt.number,
+            number,
             epoch: attempt.epoch,
             finished: finished.clone(),
         };

@@ -82,15 +82,15 @@ pub(crate) struct Pipeline {
 pub(crate) struct Attempt {
     pub epoch: Epoch,
     pub request_id: RequestId,
-    /// How many earlier attempts may have been executed.
-    pub number: u32,
-    /// Set unless `number` is 0.
     pub retry: Option<Retry>,
 }
 
-/// What the router knew when it sent the first attempt that may have been executed.
+/// The earlier attempts of a request that may have been executed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Retry {
+    /// How many there are, which orders the attempts.
+    pub attempt_count: u32,
+    /// The epoch and a durable txid of the route that the first one took.
     pub first_epoch: Epoch,
     pub durable_txid: Txid,
 }

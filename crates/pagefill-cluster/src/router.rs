@@ -307,7 +307,7 @@ impl Node {
         prefetch: Option<&Bytes>,
         create_request: impl Fn(Attempt) -> TenantRequest,
     ) -> Result<Reply, RequestError> {
-        let (request_id, mut number, mut retry) = (RequestId::generate(), 0, None);
+        let (request_id, mut retry) = (RequestId::generate(), None);
         let mut min_epoch = Epoch::ZERO;
         let mut rounds = Rounds::new();
         let mut needs_lookup = !self.has_recent_route(tenant);
@@ -334,7 +334,6 @@ impl Node {
             let request = create_request(Attempt {
                 epoch,
                 request_id,
-                number,
                 retry,
             });
             let Some((receiver, request)) = self.address_owner(tenant, &route, request) else {
@@ -353,17 +352,16 @@ impl Node {
                 }
                 Ok(Reply::Refused) | Err(CallError::NotSent) => {}
                 Ok(Reply::Interrupted) | Err(CallError::Lost) => {
-                    (min_epoch, number) = (epoch, number + 1);
-                    if retry.is_none() {
-                        let (first_epoch, durable_txid) = (epoch, route.txid);
-                        (retry, rounds) = (
-                            Some(Retry {
-                                first_epoch,
-                                durable_txid,
-                            }),
-                            Rounds::new(),
-                        );
-                    }
+                    min_epoch = epoch;
+                    let retry = retry.get_or_insert_with(|| {
+                        rounds = Rounds::new();
+                        Retry {
+                            attempt_count: 0,
+                            first_epoch: epoch,
+                            durable_txid: route.txid,
+                        }
+                    });
+                    retry.attempt_count += 1;
                 }
                 // An owner fails a retry only after it has found no receipt, or says that it cannot tell.
                 Ok(Reply::Failed(error)) => return Err(error),
