@@ -5,6 +5,7 @@
 //! or older than its mark in the bucket donates nothing.
 
 mod file;
+mod mark;
 
 use std::{
     collections::{BTreeMap, btree_map},
@@ -18,13 +19,15 @@ use pagefill_protocol::{Event, Tail};
 use pagefill_storage::{StorageError, read_object, run_blocking};
 use pagefill_store::{Priority, StoreError};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Notify, watch},
     time::sleep,
 };
 
-use self::file::{LogFiles, Run};
+use self::{
+    file::{LogFiles, Run},
+    mark::{LogPosition, Mark},
+};
 use crate::{
     Node,
     group::{GroupDriver, LogEntry, Payload},
@@ -34,20 +37,6 @@ use crate::{
 const MARK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_INCARNATION_COUNT: usize = 256;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Proof in the bucket that a server's log has reached a batch.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Mark {
-    log_id: u64,
-    incarnation: u64,
-    sequence: u64,
-}
-
-impl Envelope for Mark {
-    const NAME: &'static str = "write-ahead log mark";
-    const MAGIC: [u8; 4] = *b"PFWM";
-    const VERSION: u8 = 1;
-}
 
 #[derive(Default)]
 struct State {
@@ -89,14 +78,15 @@ pub(crate) struct WriteAheadLog {
 
 impl WriteAheadLog {
     /// Loads what earlier processes logged, unless the files fall short of `mark`.
+    /// Also returns the positions of the logs that are still missing.
     fn recover_entries(
         &self,
         directory: &Path,
         byte_count: u64,
         log_id: u64,
-        mark: Option<Mark>,
+        mark: Option<&Mark>,
         incarnation: u64,
-    ) -> LogFiles {
+    ) -> (LogFiles, Vec<LogPosition>) {
         let (mut files, batches) = LogFiles::open(directory, log_id, byte_count);
         let mut recovered = State::default();
         for batch in batches.into_iter().flatten() {
@@ -108,17 +98,19 @@ impl WriteAheadLog {
                 .into_iter()
                 .for_each(|run| recovered.add_run(run));
         }
-        if let Some(mark) = mark
-            && (files.sequence < mark.sequence
-                || !recovered.incarnations.contains(&mark.incarnation))
-        {
-            tracing::warn!(
-                directory = %directory.display(),
-                expected_sequence = mark.sequence,
-                actual_sequence = files.sequence,
-                "the write-ahead log is missing, old or damaged; other members must supply its commits"
-            );
-            (recovered, files.sequence) = (State::default(), files.sequence.max(mark.sequence));
+        let mut missing_logs = Vec::new();
+        if let Some(mark) = mark {
+            missing_logs = mark.check_log(&mut recovered.incarnations, files.sequence);
+            if recovered.incarnations.is_empty() {
+                tracing::warn!(
+                    directory = %directory.display(),
+                    expected_sequence = mark.position.sequence,
+                    actual_sequence = files.sequence,
+                    "the write-ahead log is missing, old or damaged; other members must supply its commits"
+                );
+                recovered = State::default();
+            }
+            files.sequence = files.sequence.max(mark.position.sequence);
         }
         recovered.incarnations.push(incarnation);
         let excess_count = recovered
@@ -127,7 +119,7 @@ impl WriteAheadLog {
             .saturating_sub(MAX_INCARNATION_COUNT);
         recovered.incarnations.drain(..excess_count);
         *self.state.lock() = recovered;
-        files
+        (files, missing_logs)
     }
 
     /// `driver` gets an `Event::Persisted` afterwards.
@@ -200,7 +192,7 @@ impl Node {
         format!("wal/{}", self.identity.id)
     }
 
-    async fn write_mark(&self, mark: Mark) -> Result<(), StoreError> {
+    async fn write_mark(&self, mark: &Mark) -> Result<(), StoreError> {
         (self
             .store
             .put(&self.format_mark_key(), mark.encode(), Priority::Commit))
@@ -217,32 +209,42 @@ impl Node {
                 .map(|(mark, _)| mark);
         let (node, log_id) = (
             self.clone(),
-            old_mark.map_or_else(|| fastrand::u64(..), |mark| mark.log_id),
+            old_mark
+                .as_ref()
+                .map_or_else(|| fastrand::u64(..), |mark| mark.log_id),
         );
-        let (files, result) = run_blocking(move || {
+        let is_new_log = old_mark.is_none();
+        let (files, missing_logs, result) = run_blocking(move || {
             let (directory, byte_count) = (
                 node.options.get_wal_directory(),
                 node.options.wal_size.as_u64(),
             );
             let incarnation = node.identity.incarnation;
-            let mut files =
-                node.wal
-                    .recover_entries(&directory, byte_count, log_id, old_mark, incarnation);
+            let (mut files, missing_logs) = node.wal.recover_entries(
+                &directory,
+                byte_count,
+                log_id,
+                old_mark.as_ref(),
+                incarnation,
+            );
             let (incarnations, runs) = node.wal.state.lock().copy_snapshot();
             let result = files.write_batch(incarnations, runs);
-            (files, result)
+            (files, missing_logs, result)
         })
         .await;
         let mark = Mark {
             log_id,
-            incarnation: self.identity.incarnation,
-            sequence: files.sequence,
+            position: LogPosition {
+                incarnation: self.identity.incarnation,
+                sequence: files.sequence,
+            },
+            missing_logs,
         };
         if let Err(error) = &result {
             tracing::error!(%error, "cannot write the write-ahead log; commits go to the bucket instead");
         }
-        if result.is_ok() || old_mark.is_none() {
-            self.write_mark(mark).await?;
+        if result.is_ok() || is_new_log {
+            self.write_mark(&mark).await?;
         }
         let (marks, unwritten_marks) = watch::channel(mark);
         self.spawn(self.clone().run_log_writer(files, marks));
@@ -278,7 +280,7 @@ impl Node {
                 });
             }
             match result {
-                Ok(()) => marks.send_modify(|mark| mark.sequence = files.sequence),
+                Ok(()) => marks.send_modify(|mark| mark.position.sequence = files.sequence),
                 Err(error) => {
                     tracing::warn!(%error, "cannot write the write-ahead log; commits go to the bucket instead");
                     metrics::counter!("pagefill_wal_failures_total").increment(1);
@@ -290,8 +292,8 @@ impl Node {
 
     async fn run_marks(self: Arc<Self>, mut marks: watch::Receiver<Mark>) {
         while marks.changed().await.is_ok() {
-            let mark = *marks.borrow_and_update();
-            let (result, ()) = tokio::join!(biased; self.write_mark(mark), sleep(MARK_INTERVAL));
+            let mark = marks.borrow_and_update().clone();
+            let (result, ()) = tokio::join!(biased; self.write_mark(&mark), sleep(MARK_INTERVAL));
             if let Err(error) = result {
                 tracing::warn!(%error, "cannot record the write-ahead log's position in the bucket");
                 marks.mark_changed();
@@ -357,8 +359,14 @@ mod tests {
         files.write_batch(None, vec![create_run(6)]).unwrap();
         let mark = Mark {
             log_id: LOG_ID,
-            incarnation: INCARNATION,
-            sequence: 2,
+            position: LogPosition {
+                incarnation: INCARNATION,
+                sequence: 2,
+            },
+            missing_logs: vec![LogPosition {
+                incarnation: 3,
+                sequence: 1,
+            }],
         };
         std::fs::write(directory.join("mark"), mark.encode()).unwrap();
     }
@@ -368,7 +376,7 @@ mod tests {
         let mut mark = Mark::decode(&std::fs::read(directory.join("mark")).unwrap()).unwrap();
         change_mark(&mut mark);
         let wal = WriteAheadLog::default();
-        wal.recover_entries(&directory, 0, mark.log_id, Some(mark), INCARNATION + 1);
+        wal.recover_entries(&directory, 0, mark.log_id, Some(&mark), INCARNATION + 1);
         wal
     }
 
@@ -397,7 +405,10 @@ mod tests {
 
     #[test]
     fn log_that_is_behind_its_mark_donates_nothing() {
-        let changes: [fn(&mut Mark); 2] = [|mark| mark.sequence += 1, |mark| mark.incarnation = 99];
+        let changes: [fn(&mut Mark); 2] = [
+            |mark| mark.position.sequence += 1,
+            |mark| mark.position.incarnation = 99,
+        ];
         for change_mark in changes {
             let wal = recover_fixture(change_mark);
             assert_eq!(

@@ -129,6 +129,24 @@ async fn any_one_disk_keeps_the_replicated_commits() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn disk_that_returns_after_a_start_without_it_keeps_the_replicated_commits() -> Result<()> {
+    let mut scenario = start_scenario(3, "replicated").await?;
+    let members = commit_without_bucket(&scenario).await?;
+    kill_servers(&scenario, &members).await?;
+    save_logs(&scenario)?;
+    for server in &scenario.deployment.servers {
+        server.wipe().await?;
+    }
+    scenario.set_store_faults(&[]).await?;
+    scenario.deployment.start_stopped_servers().await?;
+    scenario.deployment.kill_server(members[2]).await?;
+    restore_old_log(&scenario, members[2]).await?;
+    scenario.deployment.start_stopped_servers().await?;
+    scenario.wait_for_answer(SELECT).await?;
+    scenario.finish().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn last_running_member_keeps_the_replicated_commits() -> Result<()> {
     let mut scenario = start_scenario(3, "replicated").await?;
     for surviving_role in 0..3 {
