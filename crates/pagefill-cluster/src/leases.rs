@@ -91,6 +91,10 @@ impl Node {
                 Some(Notice::Revocation(tenant, epoch)) => {
                     self.get_driver(&tenant).handle_event(Event::Revoked(epoch))
                 }
+                Some(Notice::Takeover(tenant)) => {
+                    let node = self.clone();
+                    self.spawn(async move { node.request_owner(&tenant, None, false).await });
+                }
                 Some(Notice::Shipping {
                     tenant,
                     expires_at_ms,

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::{VersionRange, wire::encode_message};
 
-pub(crate) const RECORD_PREFIX: &str = "nodes/";
+pub(crate) const RECORD_PREFIX: &str = pagefill_storage::MEMBER_RECORD_PREFIX;
 /// A server that has deleted its record still routes requests while it shuts down.
 const STANDING_TIMEOUT: Duration = Duration::from_secs(3600);
 

@@ -40,9 +40,10 @@ async fn counts_older_than_a_minute_outlive_their_server() {
     let survivor = &nodes[(owner.parse::<usize>().unwrap() + 1) % 3];
     network.silent_ids.lock().insert(owner.clone());
 
-    // The silent owner could still commit, so the quota is not reported as enforced.
-    let error = survivor.set_size_quota(&tenant, Some(1)).await.unwrap_err();
-    assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+    // The silent owner could still commit, so the quota is reported as enforced only after a takeover.
+    survivor.set_size_quota(&tenant, Some(1)).await.unwrap();
+    let status = survivor.get_tenant_status(&tenant).await.unwrap();
+    assert!(status.owner.is_some_and(|successor| successor != owner));
     let response = execute_sql(survivor, &tenant, "CREATE TABLE other (x)").await;
     assert!(response.unwrap().contains("size quota of 1 bytes"));
 

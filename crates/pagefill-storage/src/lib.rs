@@ -49,7 +49,9 @@ pub use incremental_import::{ChangedFile, IMPORT_RESERVATION_TIMEOUT, Incrementa
 pub use layer::{BlockSource, BulkRead, Layer, SectionDownload, SubtreeExtent};
 pub use lease_clock::LeaseStart;
 pub use local_pages::LocalPages;
-pub use log::{COLLECTION_GRACE, Log, LogHead, LogObserver, Notice, ReceiptLookup};
+pub use log::{
+    COLLECTION_GRACE, Log, LogHead, LogObserver, MEMBER_RECORD_PREFIX, Notice, ReceiptLookup,
+};
 pub use restore::{BackupReport, restore_database};
 pub use restore_points::{RestorableState, RestorePointListing, list_restore_points};
 pub use restore_target::RestoreTarget;

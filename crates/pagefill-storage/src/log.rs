@@ -27,7 +27,7 @@ use tokio::sync::watch;
 
 pub use self::{
     head::{LogHead, ReceiptLookup},
-    notice::Notice,
+    notice::{MEMBER_RECORD_PREFIX, Notice},
 };
 use crate::{
     Layer, LayerStack, LeaseStart, StorageError, TenantBucket,
