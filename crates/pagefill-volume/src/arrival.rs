@@ -3,7 +3,13 @@
 //! A busy tenant receives thousands of reads a second while hundreds of tasks wait, so an arrival
 //! wakes only those that wait for its pages.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use pagefill_format::PageNumber;
 use parking_lot::Mutex;
@@ -11,27 +17,30 @@ use tokio::sync::Notify;
 
 use crate::Volume;
 
-/// By awaited page, and by the address of the waiter's `Notify`.
 #[derive(Default)]
-pub(crate) struct PageWaiters(Mutex<BTreeMap<(PageNumber, usize), Arc<Notify>>>);
+pub(crate) struct PageWaiters {
+    /// By awaited page and waiter id, so that the order of wakeups is deterministic.
+    entries: Mutex<BTreeMap<(PageNumber, u64), Arc<Notify>>>,
+    next_id: AtomicU64,
+}
 
 /// A waiter's entries, which are removed when it is dropped.
 struct Registration<'a> {
     waiters: &'a PageWaiters,
     pages: &'a [PageNumber],
+    id: u64,
     notify: Arc<Notify>,
 }
 
 impl Registration<'_> {
-    fn iter_keys(&self) -> impl Iterator<Item = (PageNumber, usize)> {
-        let address = Arc::as_ptr(&self.notify).addr();
-        self.pages.iter().map(move |page| (*page, address))
+    fn iter_keys(&self) -> impl Iterator<Item = (PageNumber, u64)> {
+        self.pages.iter().map(|page| (*page, self.id))
     }
 }
 
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
-        let mut waiters = self.waiters.0.lock();
+        let mut waiters = self.waiters.entries.lock();
         self.iter_keys().for_each(|key| drop(waiters.remove(&key)));
     }
 }
@@ -41,25 +50,26 @@ impl PageWaiters {
         let registration = Registration {
             waiters: self,
             pages,
+            id: self.next_id.fetch_add(1, Relaxed),
             notify: Arc::default(),
         };
         let entries = (registration.iter_keys()).map(|key| (key, registration.notify.clone()));
-        self.0.lock().extend(entries);
+        self.entries.lock().extend(entries);
         registration
     }
 
     /// Wakes the waiters of `pages`, which have become readable.
     pub fn notify_pages(&self, pages: &[PageNumber]) {
-        let waiters = self.0.lock();
+        let waiters = self.entries.lock();
         for &page in pages {
-            (waiters.range((page, 0)..=(page, usize::MAX)))
+            (waiters.range((page, 0)..=(page, u64::MAX)))
                 .for_each(|(_, notify)| notify.notify_one());
         }
     }
 
     /// Wakes every waiter, after a change that may have made any page readable.
     pub fn notify_waiters(&self) {
-        self.0
+        self.entries
             .lock()
             .values()
             .for_each(|notify| notify.notify_one());
