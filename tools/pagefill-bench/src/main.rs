@@ -9,7 +9,7 @@ use pagefill_bench::campaign;
 use pagefill_bench::environment::{Environment, Options};
 use pagefill_bench::report::Report;
 use pagefill_bench::scenario::{
-    bill, cold_open, commit, failover, fill, footprint, miss_under_fill, scan,
+    bill, cold_open, commit, failover, fill, footprint, miss_under_fill, overload, scan,
 };
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -40,6 +40,8 @@ enum Command {
     Scan(scan::Arguments),
     /// Compares miss latency on idle links and under the fill
     MissUnderFill(miss_under_fill::Arguments),
+    /// Overloads the store for a while under traffic, and times the recovery
+    Overload(overload::Arguments),
     /// Times the fill and the eager restore of one tenant
     Fill(fill::Arguments),
     /// Times commits, interactive transactions and reads beside writes, and counts store requests
@@ -76,6 +78,7 @@ async fn run_command(
         Command::MissUnderFill(arguments) => {
             return miss_under_fill::run(options, &arguments).await;
         }
+        Command::Overload(arguments) => return overload::run(options, &arguments).await,
         Command::Fill(arguments) => return fill::run(options, &arguments).await,
         Command::Commit(arguments) => return commit::run(options, &arguments).await,
         Command::Bill(arguments) => return bill::run(options, &arguments).await,

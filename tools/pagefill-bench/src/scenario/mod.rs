@@ -8,4 +8,5 @@ pub mod fault_load;
 pub mod fill;
 pub mod footprint;
 pub mod miss_under_fill;
+pub mod overload;
 pub mod scan;
