@@ -31,18 +31,20 @@ impl Backends {
     }
 
     pub fn from_builder(mut builder: AmazonS3Builder) -> Result<Self, StoreError> {
-        let describe = |error: object_store::Error| StoreError::Configuration(error.to_string());
         if (builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId)).is_none() {
-            let client = builder.clone().build().map_err(describe)?;
+            let client = builder.clone().build().map_err(describe_error)?;
             let credentials = BackgroundCredentials::new(client.credentials().clone());
             builder = builder.with_credentials(Arc::new(credentials));
         }
-        let clock = Arc::<StoreClock>::default();
+        Self::connect(builder, Arc::default())
+    }
+
+    fn connect(builder: AmazonS3Builder, clock: Arc<StoreClock>) -> Result<Self, StoreError> {
         let main = (builder.clone()).with_http_connector(InspectingConnector::new(clock.clone()));
         let single_delete = main.clone().with_disable_bulk_delete(true);
         Ok(Self {
-            main: Arc::new(main.build().map_err(describe)?),
-            single_delete: Arc::new(single_delete.build().map_err(describe)?),
+            main: Arc::new(main.build().map_err(describe_error)?),
+            single_delete: Arc::new(single_delete.build().map_err(describe_error)?),
             builder: Some(builder),
             clock,
         })
@@ -52,11 +54,20 @@ impl Backends {
         self.builder.is_some()
     }
 
-    /// Returns a client with a connection pool of its own, unless the store is in this process.
-    pub fn create_separate_client(&self) -> Option<impl ObjectStore + use<>> {
-        let connector = InspectingConnector::new(self.clock.clone());
-        (self.builder.clone()?.with_http_connector(connector).build()).ok()
+    /// Returns clients with connections of their own, unless the store is in this process.
+    pub fn create_isolated_backends(&self) -> Result<Self, StoreError> {
+        match self.builder.clone() {
+            Some(builder) => Self::connect(builder, self.clock.clone()),
+            None => Ok(Self::from_object_store(
+                self.main.clone(),
+                self.clock.clone(),
+            )),
+        }
     }
+}
+
+fn describe_error(error: object_store::Error) -> StoreError {
+    StoreError::Configuration(error.to_string())
 }
 
 #[cfg(test)]

@@ -1,24 +1,24 @@
 //! The state that all clones of a `Store` share.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    StoreError, Tuning, backend::Backends, hedging::HedgePolicy, scheduler::Scheduler,
-    token_bucket::TokenBucket,
+    StoreError, Tuning, backend::Backends, hedging::HedgePolicy, reachability::Reachability,
+    scheduler::Scheduler, token_bucket::TokenBucket,
 };
 
 /// During an outage, retries are limited to this burst and this rate a second.
 const OUTAGE_RETRY_BUDGET: (f64, f64) = (64.0, 50.0);
 
 /// A period in which requests have failed and none has succeeded.
-#[derive(Clone)]
 pub(crate) struct Outage {
     pub started_at: Instant,
-    pub latest_cause: String,
+    /// `None` while requests have only been late.
+    pub latest_cause: Option<String>,
 }
 
 pub(crate) struct Client {
@@ -29,6 +29,11 @@ pub(crate) struct Client {
     pub hedging: Mutex<HedgePolicy>,
     pub outage: Mutex<Option<Outage>>,
     outage_retries: Mutex<TokenBucket>,
+    /// Shared with isolated clients.
+    pub reachability: Arc<Mutex<Reachability>>,
+    /// Whether a call outlasts its timeout while the store is slow.
+    pub waits_for_slow_store: AtomicBool,
+    pub is_isolated: bool,
     pub tuning: Tuning,
     pub is_warm: AtomicBool,
     pub has_bulk_delete: AtomicBool,
@@ -46,10 +51,24 @@ impl Client {
                 OUTAGE_RETRY_BUDGET.0,
                 OUTAGE_RETRY_BUDGET.1,
             )),
+            reachability: Arc::new(Mutex::new(Reachability::new())),
+            waits_for_slow_store: false.into(),
+            is_isolated: false,
             tuning,
             is_warm: false.into(),
             has_bulk_delete: true.into(),
         }
+    }
+
+    /// Returns a client of the same bucket with its own connections, queues and budgets.
+    pub fn create_isolated_client(&self) -> Result<Self, StoreError> {
+        let mut client = Self::new(
+            self.backends.create_isolated_backends()?,
+            self.key_prefix.clone(),
+            self.tuning.clone(),
+        );
+        (client.reachability, client.is_isolated) = (self.reachability.clone(), true);
+        Ok(client)
     }
 
     pub fn parse_path(&self, key: &str) -> Result<Path, StoreError> {
@@ -64,14 +83,13 @@ impl Client {
         self.outage.lock().is_none() || self.outage_retries.lock().take_tokens(1.0)
     }
 
-    /// Reports a request that has failed or is late.
-    pub fn record_failure(&self, cause: String) {
+    /// Reports a request that has failed, or without a `cause` one that is late.
+    pub fn record_failure(&self, cause: Option<String>) {
         let mut outage = self.outage.lock();
-        *outage = Some(Outage {
-            started_at: outage
-                .take()
-                .map_or_else(Instant::now, |outage| outage.started_at),
-            latest_cause: cause,
+        let outage = outage.get_or_insert_with(|| Outage {
+            started_at: Instant::now(),
+            latest_cause: None,
         });
+        outage.latest_cause = cause.or(outage.latest_cause.take());
     }
 }

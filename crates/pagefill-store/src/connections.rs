@@ -10,9 +10,12 @@ use futures::future::join_all;
 use object_store::{GetOptions, ObjectStore};
 use tokio::time::{sleep, timeout};
 
-use crate::{Store, client::Client, http::LocalAddress};
+use crate::{
+    Store,
+    client::Client,
+    http::{LocalAddress, WARM_CONNECTION_COUNT},
+};
 
-const INITIAL_CONNECTION_COUNT: usize = 32;
 /// Two copies of one read for each of four tenants.
 const KEEPALIVE_CONNECTION_COUNT: usize = 8;
 /// Amazon S3 closes a connection after about 5 idle seconds.
@@ -26,7 +29,7 @@ impl Store {
     pub async fn warm_connections(&self) {
         let client = &self.client;
         if client.backends.is_remote() && !(client.is_warm).swap(true, Ordering::Relaxed) {
-            use_connections(client, &*client.backends.main, INITIAL_CONNECTION_COUNT).await;
+            use_connections(client, &*client.backends.main, WARM_CONNECTION_COUNT).await;
             tokio::spawn(keep_connections_open(Arc::downgrade(client)));
         }
     }
@@ -48,10 +51,15 @@ async fn keep_connections_open(client: Weak<Client>) -> Option<()> {
 
 /// Returns whether a connection that nothing else uses stays open for `duration`.
 async fn probe_idle_timeout(client: &Weak<Client>, duration: Duration) -> Option<bool> {
-    let backend = client.upgrade()?.backends.create_separate_client()?;
-    let first_address = use_connections(&*client.upgrade()?, &backend, 1).await;
+    let backend = client
+        .upgrade()?
+        .backends
+        .create_isolated_backends()
+        .ok()?
+        .main;
+    let first_address = use_connections(&*client.upgrade()?, &*backend, 1).await;
     sleep(duration).await;
-    let second_address = use_connections(&*client.upgrade()?, &backend, 1).await;
+    let second_address = use_connections(&*client.upgrade()?, &*backend, 1).await;
     Some(first_address.is_some() && first_address == second_address)
 }
 

@@ -6,15 +6,18 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::window::Window;
 
 /// This many throttled tenants halve a lane's connection limit. One may have exceeded the rate of
 /// its own prefix, but many have met a limit that further requests would meet too.
 const THROTTLED_FLOW_COUNT: f64 = 8.0;
+/// Up to this latency a tenant keeps its whole request limit.
+const FULL_LIMIT_LATENCY: Duration = Duration::from_millis(500);
 
 /// Orders a flow's waiters: whether the request is large, then its arrival number.
 type Rank = (bool, u64);
@@ -32,6 +35,19 @@ pub(crate) struct Flow {
     pub is_paused: bool,
     /// Whether the store has throttled a request since the flow last completed one.
     pub is_throttled: bool,
+    /// The latency of the latest reply, or the wait for an overdue one. It is zero if that is ordinary.
+    pub latency: Duration,
+    /// Since when a request has been overdue, with no reply to any other.
+    pub stalled_since: Option<Instant>,
+}
+
+impl Flow {
+    /// A tenant may use half of a lane. Behind a queue, its limit falls faster than the latency
+    /// rises, so that a longer queue gets fewer requests.
+    fn compute_request_limit(&self, lane_limit: usize, minimum: usize) -> f64 {
+        let slowdown = self.latency.div_duration_f64(FULL_LIMIT_LATENCY).max(1.0);
+        (lane_limit as f64 / 2.0 / slowdown.powi(2)).max(minimum as f64)
+    }
 }
 
 /// Identifies a waiter.
@@ -47,18 +63,21 @@ pub(crate) struct FairQueue {
     ready_flows: BTreeSet<(u64, u64, u64)>,
     sequence_number: u64,
     request_limit: usize,
+    /// A tenant may have this many requests in flight, however slow its replies are.
+    minimum_flow_limit: usize,
     throttled_flow_count: usize,
     pub request_count: usize,
     pub bytes_in_flight: u64,
 }
 
 impl FairQueue {
-    pub fn new(request_limit: usize) -> Self {
+    pub fn new(request_limit: usize, minimum_flow_limit: usize) -> Self {
         Self {
             flows: BTreeMap::new(),
             ready_flows: BTreeSet::new(),
             sequence_number: 0,
             request_limit,
+            minimum_flow_limit,
             throttled_flow_count: 0,
             request_count: 0,
             bytes_in_flight: 0,
@@ -67,6 +86,15 @@ impl FairQueue {
 
     pub fn get_flow_count(&self) -> usize {
         self.flows.len()
+    }
+
+    pub fn find_stall_start(&self, flow_id: u64) -> Option<Instant> {
+        self.flows.get(&flow_id)?.stalled_since
+    }
+
+    /// Returns whether the flow's request limit is reduced.
+    pub fn is_flow_slow(&self, flow_id: u64) -> bool {
+        (self.flows.get(&flow_id)).is_some_and(|flow| flow.latency > FULL_LIMIT_LATENCY)
     }
 
     /// Applies `update` to a flow, which exists while it has waiters, requests or a pause.
@@ -80,8 +108,8 @@ impl FairQueue {
         let output = update(flow);
         self.throttled_flow_count += usize::from(flow.is_throttled);
         let is_window_full = |window: &Window| flow.bytes_in_flight as f64 >= window.get_bytes();
-        // A tenant whose requests hang leaves half of the lane to the others.
-        let may_send = flow.request_count < self.request_limit / 2
+        let limit = flow.compute_request_limit(self.request_limit, self.minimum_flow_limit);
+        let may_send = (flow.request_count as f64) < limit
             && !flow.is_paused
             && !flow.window.as_ref().is_some_and(is_window_full);
         if !flow.waiters.is_empty() && may_send {

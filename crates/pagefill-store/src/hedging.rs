@@ -65,10 +65,15 @@ impl HedgePolicy {
 
     /// Returns whether to send an urgent request twice at once. `load` includes the request.
     pub fn allows_immediate_hedge(&self, load: &Load) -> bool {
-        Instant::now() >= self.suspended_until
+        !self.is_suspended()
+            && load.path_latency.is_zero()
             && load.request_count <= MAXIMUM_SERVER_REQUEST_COUNT
             && load.bytes <= MAXIMUM_SERVER_BYTES
             && !(load.is_failover && load.tenant_bytes > MAXIMUM_FAILOVER_TENANT_BYTES)
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        Instant::now() < self.suspended_until
     }
 
     /// Suspends immediate hedges, after a throttled reply or when several attempts are all late.

@@ -3,7 +3,7 @@
 use std::{
     net::SocketAddr,
     sync::{Arc, OnceLock},
-    time::UNIX_EPOCH,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use async_trait::async_trait;
@@ -15,11 +15,17 @@ use object_store::{
         HttpService, ReqwestConnector,
     },
 };
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::StoreClock;
 
-/// Supplies one connection pool, whose replies are inspected, to every client that is built with it.
+/// This many idle connections stay open. See `journal/store-overload.md`.
+pub(crate) const WARM_CONNECTION_COUNT: usize = 32;
+const WARM_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Any further connection is closed after this, so that a burst leaves the store its descriptors.
+const BURST_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Supplies one set of connections, whose replies are inspected, to every client that is built with it.
 #[derive(Debug)]
 pub(crate) struct InspectingConnector {
     clock: Arc<StoreClock>,
@@ -38,8 +44,14 @@ impl HttpConnector for InspectingConnector {
         if let Some(client) = self.client.get() {
             return Ok(client.clone());
         }
+        let warm_options = (options.clone())
+            .with_pool_idle_timeout(WARM_IDLE_TIMEOUT)
+            .with_pool_max_idle_per_host(WARM_CONNECTION_COUNT);
+        let burst_options = options.clone().with_pool_idle_timeout(BURST_IDLE_TIMEOUT);
         let service = InspectingService {
-            client: ReqwestConnector::default().connect(options)?,
+            warm_pool: ReqwestConnector::default().connect(&warm_options)?,
+            warm_permits: Semaphore::new(WARM_CONNECTION_COUNT),
+            burst_pool: ReqwestConnector::default().connect(&burst_options)?,
             clock: self.clock.clone(),
         };
         Ok(self.client.get_or_init(|| HttpClient::new(service)).clone())
@@ -52,7 +64,10 @@ pub(crate) struct LocalAddress(pub Arc<OnceLock<SocketAddr>>);
 
 #[derive(Debug)]
 struct InspectingService {
-    client: HttpClient,
+    warm_pool: HttpClient,
+    /// One for each request of `warm_pool` that awaits its headers.
+    warm_permits: Semaphore,
+    burst_pool: HttpClient,
     clock: Arc<StoreClock>,
 }
 
@@ -63,7 +78,10 @@ impl HttpService for InspectingService {
         let is_single_delete = request.method() == "DELETE";
         let local_address = request.extensions().get::<LocalAddress>().cloned();
         let sent_at = Instant::now();
-        let mut response = self.client.execute(request).await?;
+        let mut response = match self.warm_permits.try_acquire() {
+            Ok(_permit) => self.warm_pool.execute(request).await?,
+            Err(_) => self.burst_pool.execute(request).await?,
+        };
         if let Some((address, info)) = local_address.zip(response.extensions().get::<HttpInfo>()) {
             _ = address.0.set(info.local_addr());
         }

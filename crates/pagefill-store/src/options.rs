@@ -106,9 +106,7 @@ impl StoreOptions {
                 retry_timeout: Duration::ZERO,
                 ..RetryConfig::default()
             })
-            .with_config(Client(ClientConfigKey::Timeout), "1h")
-            .with_config(Client(ClientConfigKey::PoolIdleTimeout), "1h")
-            .with_config(Client(ClientConfigKey::PoolMaxIdlePerHost), "512");
+            .with_config(Client(ClientConfigKey::Timeout), "1h");
         if let Some(region) = &self.region {
             builder = builder.with_region(region);
         }

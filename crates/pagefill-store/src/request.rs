@@ -30,8 +30,12 @@ use crate::{
 
 const FOREGROUND_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(30);
+/// A miss waits this long behind its tenant's slow reads. With less, a large query could never finish.
+const SLOW_PATH_QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The timeout grows by the time that a request's bytes take at this rate.
 const MINIMUM_BYTES_PER_S: f64 = 1e6;
+/// The time that a request's bytes take at this rate does not count as its latency.
+const TYPICAL_BYTES_PER_S: f64 = 10e6;
 /// The time without progress after which a request of any kind is sent again.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval between late hedges doubles up to this.
@@ -121,22 +125,20 @@ impl Request {
 
     /// Returns when the call fails if no request succeeds from now on.
     ///
-    /// Time in the queue counts only during an outage. A caller that timed out behind other
-    /// requests would retry, and lengthen the same queue.
+    /// Time in the queue counts only while the store, or the tenant's part of it, answers nothing.
+    /// A caller that timed out behind other requests would retry, and lengthen the same queue.
     fn compute_deadline(&self) -> Instant {
-        let outage_start = self
-            .client
-            .outage
-            .lock()
-            .as_ref()
-            .map(|outage| outage.started_at);
-        let start = outage_start.map_or_else(Instant::now, |start| start.max(self.created_at));
-        start
-            + if self.priority.is_foreground() {
-                FOREGROUND_TIMEOUT
-            } else {
-                BACKGROUND_TIMEOUT
-            }
+        let outage_start = (self.client.outage.lock().as_ref()).map(|outage| outage.started_at);
+        let stall_start = (self.client.scheduler).find_stall_start(self.lane, self.flow_id);
+        let start = outage_start.into_iter().chain(stall_start).min();
+        start.map_or_else(Instant::now, |start| start.max(self.created_at)) + self.get_timeout()
+    }
+
+    fn get_timeout(&self) -> Duration {
+        match self.priority.is_foreground() {
+            true => FOREGROUND_TIMEOUT,
+            false => BACKGROUND_TIMEOUT,
+        }
     }
 
     /// Waits until `waiter` is admitted for `size` bytes or, if `is_divisible`, for a part of them.
@@ -147,10 +149,15 @@ impl Request {
         is_divisible: bool,
     ) -> Result<Permit, StoreError> {
         loop {
-            let deadline = self.compute_deadline();
+            let mut deadline = self.compute_deadline();
+            // Misses that arrive faster than a slow path serves them would wait without bound.
+            if self.lane == Lane::Read
+                && self.client.scheduler.is_flow_slow(self.lane, self.flow_id)
+            {
+                deadline = deadline.min(self.created_at + SLOW_PATH_QUEUE_TIMEOUT);
+            }
             if deadline <= Instant::now() {
-                let outage = self.client.outage.lock().clone();
-                return Err(self.report_timeout(outage.map(|outage| outage.latest_cause)));
+                return Err(self.report_timeout(None));
             }
             if let Ok(permit) =
                 timeout_at(deadline, waiter.acquire_permit(size, is_divisible)).await
@@ -236,9 +243,10 @@ impl Request {
                 request: self.clone(),
                 permit: Arc::downgrade(&permit),
             });
-            async move { (reply.await, is_late_hedge) }
+            let sent_at = Instant::now();
+            async move { (reply.await, is_late_hedge, sent_at) }
         };
-        let deadline = self.compute_deadline() + self.get_transfer_allowance();
+        let mut deadline = self.compute_deadline() + self.get_transfer_allowance();
         let mut attempts = FuturesUnordered::from_iter([start_attempt(false)]);
         if self.priority == Priority::Urgent
             && self.may_hedge_early()
@@ -247,10 +255,10 @@ impl Request {
             self.increment_counter("pagefill_store_duplicates_total", 1);
             attempts.push(start_attempt(false));
         }
-        let late_threshold = self.get_late_threshold();
+        let late_threshold = self.get_late_threshold(permit.load.path_latency);
         let mut hedge_interval = late_threshold;
         let mut next_attempt_at = Instant::now() + hedge_interval;
-        let (mut backoff, mut last_cause) = (INITIAL_BACKOFF, None);
+        let (mut backoff, mut last_cause, mut refused_at) = (INITIAL_BACKOFF, None, None);
         loop {
             let reply = tokio::select! {
                 biased;
@@ -259,9 +267,8 @@ impl Request {
             };
             let now = Instant::now();
             match reply {
-                Some((result @ (Ok(_) | Err(Failure::NotFound)), is_late_hedge)) => {
-                    *self.client.outage.lock() = None;
-                    self.is_finished.store(true, Relaxed);
+                Some((result @ (Ok(_) | Err(Failure::NotFound)), is_late_hedge, sent_at)) => {
+                    self.record_success(&permit, now - sent_at);
                     if !attempts.is_empty() {
                         if is_late_hedge {
                             hedging.lock().record_late_hedge_win(self.size);
@@ -274,22 +281,40 @@ impl Request {
                     let key = &self.key;
                     return result.map_err(|_| StoreError::NotFound { key: key.clone() });
                 }
-                Some((Err(failure @ (Failure::Permanent(_) | Failure::NotModified)), _)) => {
+                Some((Err(failure @ (Failure::Permanent(_) | Failure::NotModified)), ..)) => {
                     // A rejected hedge says nothing about a write that is still in flight.
                     if attempts.is_empty() {
                         return Err(self.reject(failure.to_string()));
                     }
                     last_cause = Some(failure.to_string());
                 }
-                Some((Err(failure), _)) => {
+                Some((Err(failure), _, sent_at)) => {
+                    if now - sent_at < STALL_TIMEOUT && !matches!(failure, Failure::Throttled(_)) {
+                        refused_at = Some(now);
+                    }
                     self.record_failure(&failure, &permit);
                     last_cause = Some(failure.to_string());
                     if attempts.is_empty() {
                         next_attempt_at = now + backoff.mul_f64(0.5 + fastrand::f64());
-                        backoff = (backoff * 2).min(MAXIMUM_BACKOFF);
+                        if !self.client.is_isolated {
+                            backoff = (backoff * 2).min(MAXIMUM_BACKOFF);
+                        }
                     }
                 }
-                None if now >= deadline => return Err(self.report_timeout(last_cause)),
+                None if now >= deadline => {
+                    if !attempts.is_empty() {
+                        permit.record_timeout(self.progressed_at.lock().elapsed());
+                    }
+                    let error = self.report_timeout(last_cause.take());
+                    if !self.client.waits_for_slow_store.load(Relaxed)
+                        || refused_at.is_some_and(|time| now - time < STALL_TIMEOUT)
+                    {
+                        return Err(error);
+                    }
+                    tracing::warn!(%error, "waiting for the object store");
+                    attempts.clear();
+                    (deadline, next_attempt_at) = (now + self.get_timeout(), now);
+                }
                 None if attempts.is_empty() && !self.client.admit_retry() => {
                     next_attempt_at = now + INITIAL_BACKOFF.mul_f64(1.0 + 4.0 * fastrand::f64());
                 }
@@ -305,7 +330,10 @@ impl Request {
                         next_attempt_at = progressed_at + hedge_interval;
                         continue;
                     }
-                    self.client.record_failure("no reply".to_owned());
+                    self.client.record_failure(None);
+                    if now - progressed_at >= late_threshold.max(OVERLOAD_LATENCY) {
+                        permit.record_stall(progressed_at);
+                    }
                     if attempts.len() > 1 && now - progressed_at >= OVERLOAD_LATENCY {
                         hedging.lock().record_overload();
                     }
@@ -332,12 +360,13 @@ impl Request {
             && !self.client.tuning.duplicates_disabled
     }
 
-    fn get_late_threshold(&self) -> Duration {
+    fn get_late_threshold(&self, path_latency: Duration) -> Duration {
         let is_write = !matches!(self.operation, Operation::Get | Operation::List);
         let threshold = match self.may_hedge_early() {
             true => self.client.hedging.lock().get_late_threshold(is_write),
             false => STALL_TIMEOUT,
         };
+        let threshold = threshold.max(2 * path_latency).min(STALL_TIMEOUT);
         // An upload reports no progress.
         threshold + self.get_transfer_allowance() / 2 * u32::from(is_write)
     }
@@ -346,19 +375,31 @@ impl Request {
         Duration::from_secs_f64(self.size as f64 / MINIMUM_BYTES_PER_S)
     }
 
+    fn record_success(&self, permit: &Permit, attempt_duration: Duration) {
+        *self.client.outage.lock() = None;
+        self.is_finished.store(true, Relaxed);
+        if matches!(self.operation, Operation::Get | Operation::List) {
+            self.client.reachability.lock().record_read();
+        }
+        let transfer_time = Duration::from_secs_f64(self.size as f64 / TYPICAL_BYTES_PER_S);
+        permit.record_reply(attempt_duration.saturating_sub(transfer_time));
+    }
+
     fn record_failure(&self, failure: &Failure, permit: &Permit) {
         let cause = failure.to_string();
         tracing::debug!(key = self.key, cause, "object store request failed");
-        self.client.record_failure(cause);
+        self.client.record_failure(Some(cause));
         if let Failure::Throttled(_) = failure {
             self.increment_counter("pagefill_store_throttled_total", 1);
             self.client.hedging.lock().record_overload();
+            self.client.reachability.lock().record_throttle();
             permit.record_throttle(self.operation == Operation::Get);
         }
     }
 
     fn report_timeout(&self, cause: Option<String>) -> StoreError {
         self.increment_counter("pagefill_store_timeouts_total", 1);
+        let cause = cause.or_else(|| self.client.outage.lock().as_ref()?.latest_cause.clone());
         StoreError::Unavailable {
             key: self.key.clone(),
             elapsed: self.created_at.elapsed(),

@@ -11,6 +11,7 @@ use crate::{
     congestion::CongestionControl,
     fair_queue::{FairQueue, Ticket},
     request::Operation,
+    slow_paths::SlowPaths,
     token_bucket::TokenBucket,
 };
 
@@ -43,8 +44,18 @@ pub(crate) enum Lane {
 }
 
 impl Lane {
-    /// In the order of the variants. One tenant may use half of a lane.
-    const REQUEST_LIMITS: [usize; 8] = [512, 512, 64, 384, 128, 384, 32, 128];
+    /// In the order of the variants: the most requests in flight, and the least that a slow tenant
+    /// may have. A tenant's pipelined commits all fit, since they put no bytes into a download queue.
+    const REQUEST_LIMITS: [(usize, usize); 8] = [
+        (512, 2),
+        (512, 16),
+        (64, 2),
+        (384, 2),
+        (128, 1),
+        (384, 1),
+        (32, 2),
+        (128, 16),
+    ];
 
     pub fn select(priority: Priority, operation: Operation, size: u64) -> Self {
         let is_large = size > SMALL_REQUEST_BYTES;
@@ -73,11 +84,14 @@ pub(crate) struct Load {
     pub bytes: u64,
     pub tenant_bytes: u64,
     pub is_failover: bool,
+    /// The latency of the tenant's latest reply if that came from behind a queue, or else zero.
+    pub path_latency: Duration,
 }
 
 struct State {
     queues: [FairQueue; Lane::REQUEST_LIMITS.len()],
     congestion: CongestionControl,
+    slow_paths: SlowPaths,
     tuning: Tuning,
     /// The end of the pause after a request that exceeded the background window.
     next_background_at: Instant,
@@ -159,16 +173,14 @@ pub(crate) struct Scheduler(Arc<Mutex<State>>);
 impl Scheduler {
     pub fn new(tuning: Tuning, clock: Arc<StoreClock>) -> Self {
         let now = Instant::now();
-        let create_queue = |limit| {
-            FairQueue::new(if tuning.scheduler_disabled {
-                usize::MAX
-            } else {
-                limit
-            })
+        let create_queue = |(limit, minimum_flow_limit)| match tuning.scheduler_disabled {
+            true => FairQueue::new(usize::MAX, usize::MAX),
+            false => FairQueue::new(limit, minimum_flow_limit),
         };
         Self(Arc::new(Mutex::new(State {
             queues: Lane::REQUEST_LIMITS.map(create_queue),
             congestion: CongestionControl::new(clock),
+            slow_paths: SlowPaths::default(),
             tuning,
             next_background_at: now,
             next_fill_at: now,
@@ -181,13 +193,28 @@ impl Scheduler {
     /// Queues a request for `size` bytes of tenant `flow_id`.
     pub fn enqueue_request(&self, lane: Lane, flow_id: u64, size: u64) -> Waiter {
         let (notify, is_large) = (Arc::new(Notify::new()), size > SMALL_REQUEST_BYTES);
-        let queue = &mut self.0.lock().queues[lane as usize];
+        let state = &mut *self.0.lock();
+        let queue = &mut state.queues[lane as usize];
+        let ticket = queue.insert_waiter(flow_id, is_large, notify.clone());
+        let latency = state.slow_paths.get_delay(flow_id).wait;
+        if !latency.is_zero() {
+            queue.update_flow(flow_id, |flow| flow.latency = flow.latency.max(latency));
+        }
         Waiter {
             scheduler: self.clone(),
             lane,
-            ticket: queue.insert_waiter(flow_id, is_large, notify.clone()),
+            ticket,
             notify,
         }
+    }
+
+    /// Returns since when the requests of tenant `flow_id` in `lane` have had no reply, if one is overdue.
+    pub fn find_stall_start(&self, lane: Lane, flow_id: u64) -> Option<Instant> {
+        self.0.lock().get_queue(lane).find_stall_start(flow_id)
+    }
+
+    pub fn is_flow_slow(&self, lane: Lane, flow_id: u64) -> bool {
+        self.0.lock().get_queue(lane).is_flow_slow(flow_id)
     }
 
     pub fn set_server_count(&self, server_count: usize) {
@@ -266,6 +293,7 @@ impl Waiter {
             request_count: queue.request_count,
             bytes: queue.bytes_in_flight,
             is_failover: Instant::now() < state.failover_until,
+            path_latency: state.slow_paths.get_delay(self.ticket.flow_id).latency,
         };
         state.notify_waiters(self.lane);
         Permit {
@@ -336,6 +364,30 @@ pub(crate) struct Permit {
 }
 
 impl Permit {
+    /// Reports the latency of the attempt that ended the call.
+    pub fn record_reply(&self, latency: Duration) {
+        let state = &mut *self.scheduler.0.lock();
+        state.slow_paths.record_wait(self.flow_id, latency, true);
+        let latency = state.slow_paths.get_delay(self.flow_id).wait;
+        state.queues[self.lane as usize].update_flow(self.flow_id, |flow| {
+            (flow.latency, flow.stalled_since) = (latency, None)
+        });
+    }
+
+    /// Reports that the call has had no reply in `duration`. The caller's retry then starts behind a lower limit.
+    pub fn record_timeout(&self, duration: Duration) {
+        (self.scheduler.0.lock().slow_paths).record_wait(self.flow_id, duration, false);
+    }
+
+    /// Reports that no attempt has made progress since `progressed_at`.
+    pub fn record_stall(&self, progressed_at: Instant) {
+        let mut state = self.scheduler.0.lock();
+        state.queues[self.lane as usize].update_flow(self.flow_id, |flow| {
+            flow.latency = flow.latency.max(progressed_at.elapsed());
+            flow.stalled_since.get_or_insert_with(Instant::now);
+        });
+    }
+
     pub fn record_throttle(&self, is_read: bool) {
         let mut state = self.scheduler.0.lock();
         state.queues[self.lane as usize].update_flow(self.flow_id, |flow| flow.is_throttled = true);

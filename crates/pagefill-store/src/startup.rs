@@ -1,5 +1,7 @@
 //! The check that a store behaves as pagefill requires.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use futures::{future::try_join_all, try_join};
 
@@ -17,6 +19,15 @@ fn require(is_met: bool, describe: impl FnOnce() -> String) -> Result<(), StoreE
 }
 
 impl Store {
+    /// Runs `work`. Meanwhile a call that reaches its timeout logs a warning and goes on, if the
+    /// store is slow or throttles it. One that the store or the network refuses still fails.
+    pub async fn run_without_timeouts<T>(&self, work: impl Future<Output = T>) -> T {
+        self.client.waits_for_slow_store.store(true, Relaxed);
+        let output = work.await;
+        self.client.waits_for_slow_store.store(false, Relaxed);
+        output
+    }
+
     /// Fails, naming the operation, unless the store has atomic conditional writes, reads and
     /// listings that see the latest write, ranged reads, `NoSuchKey` replies and deletion.
     ///

@@ -103,6 +103,14 @@ impl Store {
         Self { client }
     }
 
+    /// Returns a handle with its own connections, queues and budgets, which no load on this one delays.
+    ///
+    /// It is for a few small requests. Their backoff does not grow, so they get through a rate limit first.
+    pub fn create_isolated_handle(&self) -> Result<Self, StoreError> {
+        let client = Arc::new(self.client.create_isolated_client()?);
+        Ok(Self { client })
+    }
+
     /// Returns the current time according to the store's replies. See [`StoreClock`].
     ///
     /// Before the first successful reply, it is the wall clock's time; see `synchronize_clock`.

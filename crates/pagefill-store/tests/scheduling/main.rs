@@ -4,6 +4,7 @@
 mod fill;
 #[path = "../support/network.rs"]
 mod network;
+mod overload;
 mod requests;
 
 use std::{

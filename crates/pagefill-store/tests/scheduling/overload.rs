@@ -1,0 +1,120 @@
+//! What the client sends to a store that is slow for a while.
+
+use super::*;
+
+/// Returns the requests that the store gets from 20 s of reads of 70 tenants, after 5 s of them.
+async fn count_requests_per_read(extra_latency: Duration) -> f64 {
+    let (network, stores) = create_servers(1, Tuning::default());
+    network.lock().extra_latency = extra_latency;
+    let mut reads = JoinSet::new();
+    let mut first_request_count = 0;
+    for index in 0..500 {
+        if index == 100 {
+            first_request_count = network.lock().request_count;
+        }
+        let (store, key) = (stores[0].clone(), format!("a/{}", index % 70));
+        reads.spawn(async move { store.get_range(&key, 0..4096, Urgent).await.unwrap() });
+        sleep(Duration::from_millis(50)).await;
+    }
+    let request_count = network.lock().request_count - first_request_count;
+    reads.join_all().await;
+    request_count as f64 / 400.0
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_behind_a_standing_queue_are_sent_once() {
+    let request_count = count_requests_per_read(Duration::from_millis(1700)).await;
+    assert!(request_count < 1.05, "{request_count} requests for a read");
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_in_flight_fall_while_the_store_is_slow_and_rise_again() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    let mut readers = JoinSet::new();
+    for _ in 0..100 {
+        let store = stores[0].clone();
+        readers.spawn(async move { while store.get_range("a/a", 0..100, Commit).await.is_ok() {} });
+    }
+    for (extra_ms, expected_range) in [(1700, 10.0..30.0), (0, 75.0..125.0)] {
+        network.lock().extra_latency = Duration::from_millis(extra_ms);
+        sleep(Duration::from_secs(4)).await;
+        let first_request_count = network.lock().request_count;
+        sleep(Duration::from_secs(10)).await;
+        let request_rate = (network.lock().request_count - first_request_count) as f64 / 10.0;
+        let in_flight_count = request_rate * (extra_ms + 55) as f64 / 1e3;
+        assert!(
+            expected_range.contains(&in_flight_count),
+            "{in_flight_count} requests in flight at {extra_ms} ms extra"
+        );
+    }
+    assert!(readers.try_join_next().is_none(), "a read failed");
+}
+
+/// Together the first reads queue for 15 s, so a client that repeats them at once never gets a reply.
+#[tokio::test(start_paused = true)]
+async fn callers_that_retry_drain_a_queue_that_exceeds_their_timeout() {
+    let (network, stores) = create_servers(12, Tuning::default());
+    network.lock().links = vec![Link::new(17e6)];
+    let (stores, started_at) = (&stores, Instant::now());
+    let run_queries = async |tenant_index: usize| {
+        let (store, key) = (&stores[tenant_index % 12], format!("a/{tenant_index}"));
+        let mut late_failure_count = 0;
+        while started_at.elapsed() < Duration::from_secs(90) {
+            let reads = (0..32).map(|_| store.get_range(&key, 0..64_000, Commit));
+            let is_failed = futures::future::try_join_all(reads).await.is_err();
+            late_failure_count += u32::from(is_failed && started_at.elapsed().as_secs() >= 60);
+        }
+        late_failure_count
+    };
+    let failure_counts = join_all((0..128).map(run_queries)).await;
+    assert_eq!(failure_counts.iter().sum::<u32>(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_behind_the_stalled_reads_of_their_tenant_fail_in_time() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    network.lock().links = Vec::from([1e6, 100e6].map(Link::new));
+    network.lock().links[0].busy_until += Duration::from_secs(3600);
+    let _reader = Reader::start(&stores[0], "1/healthy", Commit, 1);
+    let reads = (0..100).map(async |index| {
+        sleep(Duration::from_millis(100 * index)).await;
+        let started_at = Instant::now();
+        assert!(stores[0].get_range("0/a", 0..100, Urgent).await.is_err());
+        started_at.elapsed()
+    });
+    let longest = join_all(reads).await.into_iter().max().unwrap();
+    assert!(longest < Duration::from_secs(11), "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_a_slow_path_cannot_serve_fail_in_time() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    network.lock().extra_latency = Duration::from_secs(3);
+    let reads = (0..3000).map(async |index| {
+        sleep(Duration::from_millis(20 * index)).await;
+        let started_at = Instant::now();
+        let result = stores[0].get_range("a/a", 0..100, Urgent).await;
+        (started_at.elapsed(), result.is_ok())
+    });
+    let results = join_all(reads).await;
+    let (longest, _) = results.iter().max().unwrap();
+    assert!(*longest < Duration::from_secs(34), "{longest:?}");
+    assert!(results[2000..].iter().any(|(_, is_ok)| *is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_waits_for_a_stalled_store_but_not_for_a_refusing_one() {
+    for is_down in [false, true] {
+        let (network, stores) = create_servers(1, Tuning::default());
+        network.lock().is_down = is_down;
+        network.lock().extra_latency = Duration::from_secs(3600);
+        let read = stores[0].run_without_timeouts(stores[0].get_range("a/a", 0..100, Commit));
+        let end_fault = async {
+            sleep(Duration::from_secs(100)).await;
+            network.lock().is_down = false;
+            network.lock().extra_latency = Duration::ZERO;
+        };
+        let (result, ()) = tokio::join!(read, end_fault);
+        assert_eq!(result.is_err(), is_down, "{result:?}");
+    }
+}
