@@ -3,32 +3,37 @@
 //! A server lists its notices in the bucket, and the lease lasts while that listing is recent. So a
 //! successor that cannot reach a member writes a revocation there, and waits for the lease to end.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
-use futures::future::join_all;
+use futures::TryStreamExt;
 use pagefill_format::{Epoch, TenantName};
 use pagefill_protocol::{BUCKET_LEASE, Event, MemberId, Now, READ_LEASE};
 use pagefill_storage::{LeaseStart, Notice};
-use pagefill_store::{Priority, StoreError};
+use pagefill_store::{Priority, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::{Node, failure_detector::Liveness, peers::FAILURE_TIMEOUT};
+use crate::{Node, StartError};
 
 const NOTICE_POLL_INTERVAL: Duration = Duration::from_millis(800);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A notice that its process has not deleted in this time is deleted by another server.
+const NOTICE_RETENTION: Duration = Duration::from_secs(14 * 86_400);
+/// After this long without a lease a process may have missed a revocation, so it never votes again.
+const MAX_LAPSE: Duration = Duration::from_secs(7 * 86_400);
+const NOTICE_COLLECTION_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// The other clocks may gain this much on the monotonic one, which a read lease's margin covers.
 const MAX_CLOCK_GAIN: Duration = Duration::from_millis(2);
-/// A server is cut off from the store once this many checks in a row have found it alone without access.
-const CUT_OFF_CHECK_COUNT: u32 = 3;
-const CUT_OFF_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const SAMPLED_PEER_COUNT: usize = 6;
 
-#[derive(Default)]
 pub(crate) struct BucketLease {
+    /// It has its own connection, which stays open when an overloaded store accepts no new ones.
+    pub store: Store,
     /// When the last successful listing was sent.
     start: Mutex<Option<LeaseStart>>,
     /// Whether this server lacks the store while others have it. It then leaves tenants to them.
@@ -36,6 +41,14 @@ pub(crate) struct BucketLease {
 }
 
 impl BucketLease {
+    pub fn new(store: &Store) -> Result<Self, StoreError> {
+        Ok(Self {
+            store: store.create_isolated_handle()?,
+            start: Mutex::default(),
+            is_cut_off: watch::Sender::default(),
+        })
+    }
+
     pub fn is_live(&self) -> bool {
         let start = *self.start.lock();
         start.is_some_and(|start| {
@@ -51,10 +64,6 @@ impl Node {
             time: self.started_at.elapsed(),
             has_bucket_lease: self.bucket_lease.is_live(),
         }
-    }
-
-    pub(crate) fn is_cut_off(&self) -> bool {
-        *self.bucket_lease.is_cut_off.borrow()
     }
 
     /// Returns once a revocation of the part of `member` in `epoch` is in the bucket.
@@ -79,11 +88,13 @@ impl Node {
         }
     }
 
-    pub(crate) async fn renew_bucket_lease(self: &Arc<Self>) -> Result<(), StoreError> {
+    pub(crate) async fn renew_bucket_lease(
+        self: &Arc<Self>,
+        store: &Store,
+    ) -> Result<(), StoreError> {
         let (incarnation, start) = (self.identity.incarnation, LeaseStart::now());
         let mut finished_keys = Vec::new();
-        for entry in self
-            .store
+        for entry in store
             .list(&Notice::format_prefix(incarnation), Priority::Commit)
             .await?
         {
@@ -108,6 +119,12 @@ impl Node {
             finished_keys.push(entry.key);
         }
         let previous = *self.bucket_lease.start.lock();
+        let lapse = previous.map_or(Duration::ZERO, |start| start.get_age());
+        if lapse > MAX_LAPSE {
+            _ = self.eviction.set(StartError::LeaseLapsed { lapse }.into());
+            // A later step of the wall clock must not renew the lease.
+            return std::future::pending().await;
+        }
         if previous.is_some_and(|start| start.get_suspended_time() > MAX_CLOCK_GAIN) {
             // A read lease from before the stop must end too.
             sleep(READ_LEASE).await;
@@ -121,54 +138,38 @@ impl Node {
         Ok(())
     }
 
-    /// Returns whether the store fails this server and not most others. A lapsed lease alone may
-    /// mean that one prefix fails for everybody, and moving tenants would then only add load.
-    async fn is_alone_without_store(&self) -> bool {
-        let mut peers = self.sample_peers(usize::MAX);
-        peers.sort_by_cached_key(|peer| self.peers.get_liveness(peer) == Liveness::Dead);
-        let probes = (peers.iter().take(SAMPLED_PEER_COUNT))
-            .map(|peer| self.peers.probe(peer, FAILURE_TIMEOUT));
-        let loads: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
-        let access_count = loads.iter().filter(|load| load.has_store_access).count();
-        if access_count == 0 || 2 * access_count < loads.len() {
-            return false;
+    /// Deletes the notices of processes that have ended, or that will end if they ever run again.
+    async fn delete_expired_notices(&self) -> Result<(), StoreError> {
+        let now = UNIX_EPOCH + Duration::from_millis(self.store.get_unix_time_ms());
+        let mut pages = (self.store).list_pages(Notice::PREFIX, None, Priority::Maintenance);
+        while let Some(page) = pages.try_next().await? {
+            let expired =
+                (page.into_iter()).filter(|entry| entry.modified + NOTICE_RETENTION < now);
+            let keys = Vec::from_iter(expired.map(|entry| entry.key));
+            self.store.delete(&keys, Priority::Maintenance).await?;
         }
-        let key = format!("{:02x}/access-check", fastrand::u8(..));
-        let read = timeout(
-            CUT_OFF_CHECK_INTERVAL,
-            self.store.get(&key, Priority::Urgent),
-        );
-        !matches!(read.await, Ok(Ok(_)))
+        Ok(())
     }
 
-    async fn detect_cut_off(&self) {
-        let (mut check_count, mut next_check) = (0, Instant::now());
+    pub(crate) async fn run_notice_collection(self: Arc<Self>) {
         loop {
-            sleep_until(next_check).await;
-            next_check = self.get_next_tick(CUT_OFF_CHECK_INTERVAL);
-            let is_alone = !self.bucket_lease.is_live()
-                && self.is_alone_without_store().await
-                && !self.bucket_lease.is_live();
-            check_count = if is_alone { check_count + 1 } else { 0 };
-            let is_cut_off = check_count >= CUT_OFF_CHECK_COUNT;
-            if self.bucket_lease.is_cut_off.send_replace(is_cut_off) != is_cut_off && is_cut_off {
-                tracing::error!(
-                    "other servers reach the object store and this one does not; giving up its tenants"
-                );
+            sleep(NOTICE_COLLECTION_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+            // On average one member does it in each interval.
+            if fastrand::usize(..self.get_members().len()) == 0
+                && let Err(error) = self.delete_expired_notices().await
+            {
+                tracing::warn!(%error, "cannot delete the notices of ended processes");
             }
         }
     }
 
     pub(crate) async fn run_bucket_lease(self: Arc<Self>) {
-        let renew = async {
-            loop {
-                let next_poll = Instant::now() + NOTICE_POLL_INTERVAL;
-                if let Err(error) = self.renew_bucket_lease().await {
-                    tracing::warn!(%error, "cannot renew the bucket lease");
-                }
-                sleep_until(next_poll).await;
+        loop {
+            let next_poll = Instant::now() + NOTICE_POLL_INTERVAL;
+            if let Err(error) = self.renew_bucket_lease(&self.bucket_lease.store).await {
+                tracing::warn!(%error, "cannot renew the bucket lease");
             }
-        };
-        tokio::join!(biased; renew, self.detect_cut_off());
+            sleep_until(next_poll).await;
+        }
     }
 }

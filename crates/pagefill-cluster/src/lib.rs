@@ -45,6 +45,7 @@ mod settings;
 mod shared_wait;
 mod shipping;
 mod status;
+mod store_access;
 mod streams;
 mod takeover;
 mod tcp;

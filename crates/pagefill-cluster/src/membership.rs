@@ -68,6 +68,8 @@ pub(crate) struct Membership {
     identity: NodeIdentity,
     listing: Listing,
     standings: HashMap<u64, (Standing, Instant)>,
+    /// The records that were read one by one since the last listing, each with its time.
+    additions: Vec<((String, MemberRecord), Instant)>,
     /// Listed servers that have left, or that serve the bucket of which this one is a copy.
     excluded: BTreeSet<u64>,
 }
@@ -78,6 +80,7 @@ impl Membership {
             identity,
             listing: Vec::new(),
             standings: HashMap::new(),
+            additions: Vec::new(),
             excluded: BTreeSet::new(),
         }
     }
@@ -86,7 +89,19 @@ impl Membership {
         &self.listing
     }
 
-    pub fn apply_listing(&mut self, listing: Listing, now: Instant) {
+    /// Adds the record of one server, in place of those of its earlier incarnations.
+    pub fn add_record(&mut self, entry: (String, MemberRecord), now: Instant) {
+        let identity = &entry.1.identity;
+        // A duplicate of this server is about to exit.
+        if identity.id != self.identity.id {
+            (self.listing).retain(|(_, record)| record.identity.id != identity.id);
+            self.listing.push(entry.clone());
+            self.additions.push((entry, now));
+        }
+    }
+
+    /// Applies a listing that was requested at `started_at`, and so may lack later additions.
+    pub fn apply_listing(&mut self, listing: Listing, started_at: Instant, now: Instant) {
         let listed: BTreeSet<_> = (listing.iter())
             .map(|(_, record)| record.identity.incarnation)
             .collect();
@@ -96,6 +111,11 @@ impl Membership {
         let verify = |member| (member, (Standing::Verified, now));
         self.standings.extend(listed.into_iter().map(verify));
         self.listing = listing;
+        for (entry, added_at) in std::mem::take(&mut self.additions) {
+            if added_at > started_at && !self.listing.contains(&entry) {
+                self.add_record(entry, added_at);
+            }
+        }
     }
 
     pub fn get_standing(&self, sender: u64) -> Standing {
@@ -177,13 +197,28 @@ mod tests {
     }
 
     #[test]
+    fn added_record_replaces_its_predecessor_and_outlasts_only_an_earlier_listing() {
+        let [own, old, new] = [("a", 1), ("b", 2), ("b", 3)]
+            .map(|(id, incarnation)| create_identity(id, incarnation));
+        let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
+        let [added_at, later] = [1, 2].map(|seconds| now + Duration::from_secs(seconds));
+        membership.apply_listing(create_listing(&[&own, &old]), now, now);
+        membership.add_record(create_listing(&[&new]).remove(0), added_at);
+        assert_eq!(membership.list_members(), [own.clone(), new.clone()]);
+        membership.apply_listing(create_listing(&[&own, &old]), now, later);
+        assert_eq!(membership.list_members(), [own.clone(), new]);
+        membership.apply_listing(create_listing(&[&own]), later, later);
+        assert_eq!(membership.list_members(), [own]);
+    }
+
+    #[test]
     fn sender_is_foreign_until_listed_and_stays_verified_after_leaving() {
         let (own, peer) = (create_identity("a", 1), create_identity("b", 2));
         let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
         assert_eq!(membership.get_standing(2), Standing::Unknown);
         assert_eq!(membership.decide_standing(2, false, now), Standing::Foreign);
 
-        membership.apply_listing(create_listing(&[&own, &peer]), now);
+        membership.apply_listing(create_listing(&[&own, &peer]), now, now);
         assert_eq!(
             membership.decide_standing(2, false, now),
             Standing::Verified
@@ -193,7 +228,7 @@ mod tests {
         // A listing that was in flight when the peer left must not bring it back.
         membership.set_excluded(2, true);
         for listed in [&[&own, &peer][..], &[&own]] {
-            membership.apply_listing(create_listing(listed), now);
+            membership.apply_listing(create_listing(listed), now, now);
             assert_eq!(membership.list_members(), std::slice::from_ref(&own));
             assert_eq!(membership.get_standing(2), Standing::Verified);
         }

@@ -165,6 +165,8 @@ pub(crate) enum TenantRequest {
     Restore(Attempt, pagefill_storage::RestoreTarget),
     GetRoute,
     ReadWorkingSet(WorkingSetRead),
+    /// Asks whether the store takes the receiver's writes to the tenant's prefix promptly.
+    ProbeWrite,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -70,6 +70,10 @@ pub enum StartError {
         "servers {node_ids:?} are running an earlier release (protocol version 1) on this bucket, and cannot share a cluster with this one; stop all of them first"
     )]
     Version1Running { node_ids: BTreeSet<String> },
+    #[error(
+        "this process had no bucket lease for {lapse:.0?} and may have missed a revocation; start it again"
+    )]
+    LeaseLapsed { lapse: Duration },
     #[error(transparent)]
     Version(#[from] VersionError),
     #[error("object {key} is malformed: {cause}")]
@@ -200,6 +204,7 @@ impl Node {
             ..ResourceBudget::default()
         }));
         let registry = Arc::new(Registry::new(store.clone(), identity.clone()));
+        let bucket_lease = BucketLease::new(&store)?;
         Ok(Arc::new_cyclic(|node| Self {
             meter: UsageMeter::new(&store, identity.incarnation),
             members: registry.members.clone(),
@@ -215,7 +220,7 @@ impl Node {
             store,
             settings: Default::default(),
             routes: RouteTable::default(),
-            bucket_lease: BucketLease::default(),
+            bucket_lease,
             wal: WriteAheadLog::default(),
             drivers: Mutex::default(),
             replicas: Mutex::default(),
@@ -239,19 +244,19 @@ impl Node {
     }
 
     /// Checks the store, registers this server and starts its background work.
+    ///
+    /// It waits out a slow store, to which an exit and a restart would only add load.
     pub async fn join(self: &Arc<Self>) -> Result<(), StartError> {
-        let (check, ()) = tokio::join!(
-            biased;
-            self.store.check_requirements(),
-            self.store.warm_connections(),
-        );
-        check?;
+        let store = &self.store;
+        (store.run_without_timeouts(store.check_requirements())).await?;
         let register = async {
-            tokio::try_join!(biased; self.register(), self.renew_bucket_lease().err_into())?;
+            tokio::try_join!(biased; self.register(), self.renew_bucket_lease(store).err_into())?;
             // A duplicate of this server must be refused before it replaces the log's mark.
             tokio::try_join!(biased; self.join_settings().err_into(), self.open_write_ahead_log().err_into()).map(drop)
         };
-        if let Err(error) = register.await {
+        let (result, ()) =
+            tokio::join!(biased; store.run_without_timeouts(register), store.warm_connections());
+        if let Err(error) = result {
             self.deregister().await;
             self.stopping.cancel();
             return Err(error);
@@ -259,6 +264,8 @@ impl Node {
         self.update_load();
         self.joined.cancel();
         self.spawn(self.clone().run_bucket_lease());
+        self.spawn(self.clone().run_store_watch());
+        self.spawn(self.clone().run_notice_collection());
         self.spawn(self.clone().run_membership());
         self.spawn(self.clone().run_route_sweeps());
         self.spawn(self.clone().run_load_measurement());
@@ -440,6 +447,7 @@ impl Node {
                 self.learn_route(tenant, route);
                 Reply::Done
             }
+            TenantRequest::ProbeWrite => self.answer_write_probe(tenant).await,
             TenantRequest::GetRoute => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
             TenantRequest::CountLocalPages => {
                 let directory = self.get_tenant_directory(tenant);

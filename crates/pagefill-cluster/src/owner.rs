@@ -111,7 +111,6 @@ impl Node {
                 .clone()
                 .run_commits(self.clone(), replica.clone(), txid),
         );
-        owner.spawn(owner.clone().run_store_watch(self.clone(), replica.clone()));
         let (node, replica) = (self.clone(), replica.clone());
         owner.clone().spawn(async move {
             // Until its seal has won, an owner must not change the manifest or tell others of its epoch.

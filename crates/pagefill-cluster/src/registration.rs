@@ -16,6 +16,9 @@ use crate::{
 };
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// Every member lists every record on one prefix. So while the members do not change, the interval
+/// between listings grows by `REFRESH_INTERVAL` for each so many of them.
+const MEMBERS_PER_REFRESH_INTERVAL: usize = 100;
 /// A joining or leaving server tells this many members at once. The rest find out from the bucket.
 const NOTIFIED_MEMBER_COUNT: usize = 32;
 const MEMBER_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15 * 60);
@@ -158,7 +161,7 @@ impl Node {
         self.store.delete(&keys, Priority::Commit).await
     }
 
-    async fn refresh_membership(&self) -> Result<(), StartError> {
+    fn ping_partners(&self) {
         let members = self.get_members();
         for member in members.iter() {
             if are_partners(&self.identity, member, members.len()) {
@@ -166,6 +169,9 @@ impl Node {
             }
         }
         self.peers.forget_idle_peers(4 * MEMBER_EXPIRY_TIMEOUT);
+    }
+
+    async fn refresh_membership(&self) -> Result<(), StartError> {
         let listing = self.peers.registry.read_records().await?;
         if (listing.iter()).any(|(_, record)| record.identity == self.identity) {
             self.raise_write_version(&listing).await?;
@@ -183,9 +189,19 @@ impl Node {
     }
 
     pub(crate) async fn run_membership(self: Arc<Self>) {
+        let mut rounds_to_skip = 0;
         loop {
             sleep(REFRESH_INTERVAL.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
+            self.ping_partners();
+            if rounds_to_skip > 0 {
+                rounds_to_skip -= 1;
+                continue;
+            }
+            let members = self.get_members();
             match self.refresh_membership().await {
+                Ok(()) if members == self.get_members() => {
+                    rounds_to_skip = (members.len() - 1) / MEMBERS_PER_REFRESH_INTERVAL
+                }
                 Ok(()) => {}
                 Err(error @ (StartError::DuplicateNodeId { .. } | StartError::Version(_))) => {
                     self.deregister().await;

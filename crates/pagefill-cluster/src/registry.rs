@@ -53,18 +53,23 @@ impl Registry {
         });
     }
 
+    async fn list_records(&self, prefix: &str) -> Result<Listing, StoreError> {
+        let entries = self.store.list(prefix, Priority::Commit).await?;
+        let listing = entries.into_iter().filter_map(|entry| {
+            MemberRecord::parse_key(&entry.key).map(|record| (entry.key, record))
+        });
+        Ok(listing.collect())
+    }
+
     /// Returns the records as of a listing that began after this call. Concurrent calls share one.
     pub async fn read_records(&self) -> Result<Listing, StoreError> {
         let called_at = Instant::now();
         let mut listed_at = self.listed_at.lock().await;
         if listed_at.is_none_or(|time| time <= called_at) {
             let started_at = Instant::now();
-            let entries = self.store.list(RECORD_PREFIX, Priority::Commit).await?;
-            let listing = entries.into_iter().filter_map(|entry| {
-                MemberRecord::parse_key(&entry.key).map(|record| (entry.key, record))
-            });
+            let listing = self.list_records(RECORD_PREFIX).await?;
             let mut membership = self.membership.lock();
-            membership.apply_listing(listing.collect(), Instant::now());
+            membership.apply_listing(listing, started_at, Instant::now());
             self.publish_members(&membership);
             *listed_at = Some(started_at);
         }
@@ -76,32 +81,32 @@ impl Registry {
     }
 
     /// Lists only the record of `sender`, since every member does this when a rack returns.
-    async fn read_standing(&self, sender: u64) -> Result<Standing, StoreError> {
+    async fn read_standing(&self, sender: u64, is_joining: bool) -> Result<Standing, StoreError> {
         let lock = self.verifications.lock().entry(sender).or_default().clone();
         let _verifying = lock.lock().await;
         let standing = self.get_standing(sender);
-        if standing != Standing::Unknown {
+        if standing != Standing::Unknown && !is_joining {
             return Ok(standing);
         }
-        let prefix = format_record_prefix(sender);
-        let is_listed = !self.store.list(&prefix, Priority::Commit).await?.is_empty();
+        let entry = (self.list_records(&format_record_prefix(sender)).await?).pop();
+        let is_listed = entry.is_some();
         if !is_listed {
             tracing::warn!(
                 incarnation = sender,
                 "refusing a peer that has the cluster key but no record in this bucket; it serves another bucket, such as a copy"
             );
         }
-        Ok((self.membership.lock()).decide_standing(sender, is_listed, Instant::now()))
+        let mut membership = self.membership.lock();
+        if let Some(entry) = entry {
+            membership.add_record(entry, Instant::now());
+            self.publish_members(&membership);
+        }
+        Ok(membership.decide_standing(sender, is_listed, Instant::now()))
     }
 
-    /// Fails unless the bucket has the record of `sender`. If `is_joining`, this also makes it a member.
+    /// Fails unless the bucket has the record of `sender`, which is then a member. If `is_joining`, an earlier result does not count.
     pub async fn verify_sender(&self, sender: u64, is_joining: bool) -> Result<(), Rejection> {
-        let verify = async {
-            if is_joining {
-                self.read_records().await?;
-            }
-            self.read_standing(sender).await
-        };
+        let verify = self.read_standing(sender, is_joining);
         let result = timeout(VERIFICATION_TIMEOUT, verify).await;
         (self.verifications.lock()).retain(|_, lock| Arc::strong_count(lock) > 1);
         match result {

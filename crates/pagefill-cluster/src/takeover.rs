@@ -6,13 +6,12 @@ use futures::{StreamExt, stream};
 use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
 use pagefill_protocol::{Event, SealMode};
 use pagefill_storage::StorageError;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ErrorKind, Failover, Mechanism, Node, RequestError,
     message::{Reply, Route, TenantRequest},
     owner::{DURABILITY_TIMEOUT, Owner},
-    peers::FAILURE_TIMEOUT,
     placement::{GroupPeers, Load},
     replica::Replica,
 };
@@ -24,9 +23,6 @@ const RETAKE_BACKOFF: Duration = Duration::from_secs(5);
 /// A request waits this long for a member of a replicated epoch to answer.
 const MISSING_TAIL_TIMEOUT: Duration = Duration::from_secs(2);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(12);
-const STORE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// An owner whose commits are stalled passes the tenant on after this many checks that find a peer with store access.
-const MAX_STALLED_CHECK_COUNT: u32 = 4;
 const RECOVERY_CONCURRENCY: usize = 32;
 const RECOVERY_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -280,7 +276,7 @@ impl Replica {
 }
 
 impl Owner {
-    async fn request_succession(
+    pub async fn request_succession(
         &self,
         node: &Arc<Node>,
         replica: &Replica,
@@ -356,42 +352,5 @@ impl Owner {
         timeout(DURABILITY_TIMEOUT, seal)
             .await
             .unwrap_or(Reply::Interrupted)
-    }
-
-    /// Passes the tenant on, with its commits in flight, if other servers reach the store and this one does not.
-    pub async fn run_store_watch(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
-        let mut stalled_check_count = 0;
-        loop {
-            sleep_until(node.get_next_tick(STORE_CHECK_INTERVAL)).await;
-            let mut successor = None;
-            if node.is_cut_off() || self.is_stalled() {
-                let ownership = replica.get_route().ownership;
-                let peers = ownership
-                    .iter()
-                    .flat_map(|ownership| ownership.iter_members().skip(1));
-                let outsider =
-                    node.choose_group(&replica.tenant, replica.get_size(), &GroupPeers::default());
-                for peer in peers.chain(outsider.iter()) {
-                    let load = node.peers.probe(peer, FAILURE_TIMEOUT).await;
-                    if load.is_some_and(|load| load.accepts_tenants()) {
-                        successor = Some(peer.clone());
-                        break;
-                    }
-                }
-            }
-            stalled_check_count = successor.as_ref().map_or(0, |_| stalled_check_count + 1);
-            if let Some(successor) = successor
-                .filter(|_| node.is_cut_off() || stalled_check_count >= MAX_STALLED_CHECK_COUNT)
-            {
-                // The successor's fence makes this owner step down, which must not cancel the call.
-                let (owner, node, replica) = (self.clone(), node.clone(), replica.clone());
-                _ = node
-                    .clone()
-                    .spawn(
-                        async move { owner.request_succession(&node, &replica, &successor).await },
-                    )
-                    .await;
-            }
-        }
     }
 }

@@ -96,7 +96,7 @@ impl TenantBucket {
     }
 
     /// Tenants are spread over 256 first key segments, because stores limit request rates by prefix.
-    pub(crate) fn format_key(&self, name: impl std::fmt::Display) -> String {
+    pub fn format_key(&self, name: impl std::fmt::Display) -> String {
         let hash = compute_checksum(&[self.tenant.as_str().as_bytes()]) as u8;
         format!("{hash:02x}/{}/{name}", self.tenant)
     }

@@ -49,11 +49,13 @@ impl Cluster {
         let cut_index = standby_index
             .filter(|_| draw_chance(0.4))
             .unwrap_or(owner_index);
-        let fault = choose(&[
+        let mut faults = vec![
             StoreFault::Down,
             StoreFault::Unreachable,
             StoreFault::Forbidden,
-        ]);
+        ];
+        faults.extend((cut_index == owner_index).then_some(StoreFault::WritesDown));
+        let fault = choose(&faults);
         let (is_write, style) = (
             fastrand::bool(),
             choose(&[Style::Batch, Style::Interactive, Style::Unconditional]),

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
+    overload::Overload,
     process::{Process, get_time},
     random::{draw_chance, draw_duration},
     trace::record_event,
@@ -52,6 +53,8 @@ pub enum StoreFault {
     StrayNotFound,
     /// Only reads of layers fail, so commits and leases go on.
     LayerReadsDown,
+    /// Only writes fail, so reads and leases go on.
+    WritesDown,
 }
 
 pub struct StoreFaultPeriod {
@@ -74,6 +77,7 @@ type Objects = BTreeMap<String, (Bytes, ObjectMeta)>;
 pub struct Bucket {
     objects: Mutex<Objects>,
     pub fault_periods: Mutex<Vec<StoreFaultPeriod>>,
+    pub overload: Mutex<Option<Overload>>,
     max_latency: Duration,
     /// By incarnation, the host of each process and when it first listed its notices.
     process_starts: Mutex<BTreeMap<u64, (usize, Duration)>>,
@@ -168,7 +172,8 @@ impl Bucket {
     fn draw_fault(
         &self,
         host_index: Option<usize>,
-        is_layer_read: bool,
+        method: &str,
+        key: &str,
     ) -> Option<(StoreFault, Duration)> {
         let host_index = host_index?;
         if !self.admit_request() {
@@ -178,7 +183,11 @@ impl Bucket {
         let period = periods.iter().find(|period| {
             period.end > get_time()
                 && period.host_index.is_none_or(|index| index == host_index)
-                && (is_layer_read || period.fault != StoreFault::LayerReadsDown)
+                && match period.fault {
+                    StoreFault::LayerReadsDown => method == "store GET" && key.contains("/layers/"),
+                    StoreFault::WritesDown => method == "store PUT",
+                    _ => true,
+                }
                 && draw_chance(period.probability)
         })?;
         Some((period.fault, period.end - get_time()))
@@ -205,8 +214,15 @@ impl BucketClient {
         let (bucket, host_index, sent_at) = (self.bucket.clone(), self.host_index, Instant::now());
         let request = async move {
             bucket.record_process_start(host_index, &key);
-            let is_layer_read = method == "store GET" && key.contains("/layers/");
-            let (fault, remaining_time) = bucket.draw_fault(host_index, is_layer_read).unzip();
+            let overload = bucket.overload.lock().filter(|_| host_index.is_some());
+            if let Some((delay, is_throttled)) = overload.map(|overload| overload.draw_effect(&key))
+            {
+                sleep(delay).await;
+                if is_throttled {
+                    return Err(create_error("status code: 503 SlowDown"));
+                }
+            }
+            let (fault, remaining_time) = bucket.draw_fault(host_index, method, &key).unzip();
             let max_latency = bucket.max_latency;
             let draw_latency = |slow_fault| match fault == Some(slow_fault) {
                 true => Duration::from_secs(8).mul_f64(fastrand::f64().powi(3)),
@@ -226,7 +242,7 @@ impl BucketClient {
             };
             sleep(draw_latency(StoreFault::SlowRequest)).await;
             match fault {
-                Some(StoreFault::Down | StoreFault::LayerReadsDown) => {
+                Some(StoreFault::Down | StoreFault::LayerReadsDown | StoreFault::WritesDown) => {
                     return Err(create_error("connection refused"));
                 }
                 Some(StoreFault::Forbidden) => {

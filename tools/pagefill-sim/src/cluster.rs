@@ -127,6 +127,9 @@ impl Cluster {
             Profile::DiskOutage => options.page_memory = ByteSize::mib(32),
             Profile::StoreCutoff => host_count = host_count.max(3),
             Profile::OpenBurst => options.retention = None,
+            Profile::StoreOverload => {
+                (host_count, options.rebalance_interval) = (host_count + 2, Duration::ZERO)
+            }
             _ => {}
         }
         let max_latency = Duration::from_millis(choose(&[3, 15, 50]));
@@ -169,6 +172,10 @@ impl Cluster {
 
     pub fn connect_reliable_store(&self) -> Store {
         self.connect_store(None, Tuning::default())
+    }
+
+    pub fn get_start_count(&self) -> usize {
+        self.start_count.load(Relaxed)
     }
 
     pub fn draw_host_index(&self) -> usize {

@@ -16,6 +16,7 @@ mod lifecycle;
 mod liveness;
 mod memory;
 mod network;
+mod overload;
 mod process;
 mod profile;
 mod random;

@@ -39,11 +39,13 @@ pub enum Profile {
     StoreCutoff,
     /// Hundreds of tenants open at once
     OpenBurst,
+    /// The store is slow or throttles for every server, and no tenant may move
+    StoreOverload,
 }
 
 /// Each profile's share of 1,000 seeds. A burst of opens costs as much as 200 other schedules, and
 /// in this order the seeds of `cargo test` draw none.
-const WEIGHTS: [(Profile, usize); 13] = [
+const WEIGHTS: [(Profile, usize); 14] = [
     (Profile::OpenBurst, 1),
     (Profile::Mixed, 457),
     (Profile::Undo, 60),
@@ -56,7 +58,8 @@ const WEIGHTS: [(Profile, usize); 13] = [
     (Profile::Suspends, 60),
     (Profile::FailingDisks, 50),
     (Profile::DiskOutage, 2),
-    (Profile::StoreCutoff, 30),
+    (Profile::StoreCutoff, 25),
+    (Profile::StoreOverload, 5),
 ];
 
 /// What runs beside a round's clients and faults.
@@ -105,7 +108,11 @@ impl Profile {
         side_operations.extend([Restore, IntegrityCheck]);
         let kill = Fault::Restart(choose(&[Stop::Kill, Stop::PowerLoss]));
         let mut faults = match self {
-            Self::Mixed | Self::DiskOutage | Self::StoreCutoff | Self::OpenBurst => {
+            Self::Mixed
+            | Self::DiskOutage
+            | Self::StoreCutoff
+            | Self::OpenBurst
+            | Self::StoreOverload => {
                 if draw_chance(0.2) {
                     side_operations.extend([Fork, Fork, Replacement, Replacement, ForkAndDeletion]);
                 }

@@ -154,6 +154,7 @@ async fn run_scenario(directory: PathBuf, profile: Profile) -> Result<()> {
     match profile {
         Profile::StoreCutoff => cluster.run_store_cutoff().await?,
         Profile::DiskOutage => cluster.run_disk_outage().await?,
+        Profile::StoreOverload => cluster.run_store_overload().await?,
         Profile::OpenBurst => cluster.run_open_burst().await?,
         _ => {
             let mut mix = profile.draw_mix();

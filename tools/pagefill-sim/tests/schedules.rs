@@ -32,6 +32,11 @@ fn schedules_keep_every_promise() {
 }
 
 #[test]
+fn overloaded_store_moves_no_tenant_and_stops_no_server() {
+    run_simulator(&["run", "--profile=store-overload", "--count=8"]);
+}
+
+#[test]
 fn seed_determines_the_trace() {
     let replay =
         |seed: u64, log| run_simulator(&["replay", &seed.to_string(), "--log", log]).stdout;

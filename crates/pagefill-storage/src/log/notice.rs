@@ -35,8 +35,10 @@ pub enum Notice {
 }
 
 impl Notice {
+    pub const PREFIX: &str = "revocations/";
+
     pub fn format_prefix(incarnation: u64) -> String {
-        format!("revocations/{incarnation:016x}/")
+        format!("{}{incarnation:016x}/", Self::PREFIX)
     }
 
     pub fn format_key(&self, incarnation: u64) -> String {

@@ -1,0 +1,168 @@
+//! Decides when a live server gives up tenants for lack of the store. See `journal/store-overload.md`.
+//!
+//! A move costs the store a seal, a fill and a new standby. So slowness never causes one: the store
+//! must answer nothing here, while it answers the same request elsewhere.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use pagefill_format::{NodeIdentity, TenantName};
+use pagefill_storage::TenantBucket;
+use pagefill_store::{Priority, Store};
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, sleep_until, timeout},
+};
+
+use crate::{
+    Node,
+    failure_detector::Liveness,
+    message::{Reply, TenantRequest},
+    owner::Owner,
+    peers::FAILURE_TIMEOUT,
+    placement::GroupPeers,
+    replica::Replica,
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// This many checks in a row must agree.
+const CHECK_COUNT: u32 = 3;
+const SAMPLED_PEER_COUNT: usize = 6;
+/// A successor's write must be answered within `CHECK_INTERVAL`, and the owner's not within this.
+const OWNER_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+async fn probe_write(store: &Store, tenant: &TenantName, probe_timeout: Duration) -> bool {
+    let key = TenantBucket::new(store, tenant).format_key("access-check");
+    matches!(
+        timeout(probe_timeout, store.probe_write(&key)).await,
+        Ok(Ok(()))
+    )
+}
+
+impl Node {
+    pub(crate) fn is_cut_off(&self) -> bool {
+        *self.bucket_lease.is_cut_off.borrow()
+    }
+
+    /// Returns `Reply::Done` if the tenant's commits would be prompt on this server.
+    pub(crate) async fn answer_write_probe(&self, tenant: &TenantName) -> Reply {
+        let is_prompt = !self.store.is_overloaded()
+            && probe_write(&self.store, tenant, CHECK_INTERVAL).await
+            && !self.store.is_overloaded();
+        match is_prompt {
+            true => Reply::Done,
+            false => Reply::Refused,
+        }
+    }
+
+    /// Returns whether the store fails this server and not most others. A lapsed lease alone may
+    /// mean that one prefix fails for everybody.
+    async fn is_alone_without_store(&self) -> bool {
+        let mut peers = self.sample_peers(usize::MAX);
+        peers.sort_by_cached_key(|peer| self.peers.get_liveness(peer) == Liveness::Dead);
+        let probes = (peers.iter().take(SAMPLED_PEER_COUNT))
+            .map(|peer| self.peers.probe(peer, FAILURE_TIMEOUT));
+        let loads: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
+        let access_count = loads.iter().filter(|load| load.has_store_access).count();
+        if access_count == 0 || 2 * access_count < loads.len() {
+            return false;
+        }
+        let key = format!("{:02x}/access-check", fastrand::u8(..));
+        let read = self.bucket_lease.store.get(&key, Priority::Commit);
+        !matches!(timeout(CHECK_INTERVAL, read).await, Ok(Ok(_)))
+    }
+
+    async fn detect_cut_off(&self) {
+        let mut check_count = 0;
+        loop {
+            let next_check = self.get_next_tick(CHECK_INTERVAL);
+            let is_alone = !self.bucket_lease.is_live()
+                && self.is_alone_without_store().await
+                && !self.bucket_lease.is_live();
+            check_count = if is_alone { check_count + 1 } else { 0 };
+            let is_cut_off = check_count >= CHECK_COUNT && self.store.is_unreachable();
+            if self.bucket_lease.is_cut_off.send_replace(is_cut_off) != is_cut_off && is_cut_off {
+                tracing::error!(
+                    "other servers reach the object store and this one does not; giving up its tenants"
+                );
+            }
+            sleep_until(next_check).await;
+        }
+    }
+
+    /// Keeps one task for each owned tenant that may need a successor.
+    async fn watch_owners(self: &Arc<Self>) {
+        let mut tasks = BTreeMap::<TenantName, JoinHandle<_>>::new();
+        loop {
+            sleep_until(self.get_next_tick(CHECK_INTERVAL)).await;
+            tasks.retain(|_, task| !task.is_finished());
+            for (replica, owner) in self.list_owners() {
+                if self.is_cut_off() || owner.is_stalled() {
+                    let entry = tasks.entry(replica.tenant.clone());
+                    entry.or_insert_with(|| self.spawn(owner.pass_on(self.clone(), replica)));
+                }
+            }
+        }
+    }
+
+    pub(crate) async fn run_store_watch(self: Arc<Self>) {
+        tokio::join!(biased; self.detect_cut_off(), self.watch_owners());
+    }
+
+    /// Returns a server that has the store, from the tenant's group if possible.
+    async fn find_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
+        let outsiders =
+            self.choose_group(&replica.tenant, replica.get_size(), &GroupPeers::default());
+        for peer in replica.get_peers().iter().chain(outsiders.iter()) {
+            let load = self.peers.probe(peer, FAILURE_TIMEOUT).await;
+            if load.is_some_and(|load| load.accepts_tenants()) {
+                return Some(peer.clone());
+            }
+        }
+        None
+    }
+}
+
+impl Owner {
+    /// Returns whether the tenant's prefix keeps taking writes from `successor`, and none from this server.
+    async fn is_alone_without_prefix(
+        &self,
+        node: &Node,
+        tenant: &TenantName,
+        successor: &NodeIdentity,
+    ) -> bool {
+        for _ in 0..CHECK_COUNT {
+            let request = TenantRequest::ProbeWrite.address(tenant);
+            let reply = node.peers.call_live(successor, request).await;
+            if !matches!(reply, Ok(Reply::Done))
+                || probe_write(&node.store, tenant, OWNER_PROBE_TIMEOUT).await
+                || !self.is_stalled()
+            {
+                return false;
+            }
+            sleep(CHECK_INTERVAL / 2).await;
+        }
+        true
+    }
+
+    /// Passes the tenant on, with its commits in flight, if another server can store them and this one cannot.
+    async fn pass_on(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
+        let Some(successor) = node.find_successor(&replica).await else {
+            return;
+        };
+        if !node.is_cut_off() {
+            let mut is_cut_off = node.bucket_lease.is_cut_off.subscribe();
+            let is_alone = tokio::select! {
+                biased;
+                is_alone = self.is_alone_without_prefix(&node, &replica.tenant, &successor) => is_alone,
+                _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off) => true,
+            };
+            if !is_alone {
+                return sleep(OWNER_PROBE_TIMEOUT).await;
+            }
+        }
+        if !self.stepped_down.is_cancelled() {
+            _ = self.request_succession(&node, &replica, &successor).await;
+        }
+    }
+}
