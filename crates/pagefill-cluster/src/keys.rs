@@ -1,11 +1,16 @@
 //! The cluster's keys, the TLS configuration derived from each, and their rotation.
 
-use std::{error::Error, fmt, sync::Arc};
+use std::{error::Error, fmt, sync::Arc, time::Duration};
 
-use futures::future::{BoxFuture, join_all};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, join_all, ready},
+    stream::FuturesUnordered,
+};
 use pagefill_format::NodeIdentity;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 use tokio_rustls::{
     TlsAcceptor, TlsConnector,
     rustls::{
@@ -18,7 +23,9 @@ use tokio_rustls::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ErrorKind, Node, RequestError,
+    ErrorKind, Node, RequestError, StartError, VersionRange,
+    membership::Listing,
+    tcp::has_common_key,
     wire::{Message, Response},
 };
 
@@ -28,6 +35,10 @@ pub(crate) const SERVER_NAME: &str = "pagefill";
 /// The DER that precedes the seed in an Ed25519 private key (RFC 8410).
 const ED25519_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// A starting server tries its keys on this many members. It waits this long for more answers after the first.
+const KEY_CHECK_PEER_COUNT: usize = 8;
+const KEY_CHECK_DELAY: Duration = Duration::from_millis(200);
 
 /// Names a key, and is not secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,6 +187,46 @@ impl Node {
         self.key_ring
             .get()
             .map_or(Vec::new(), |ring| ring.list_ids())
+    }
+
+    /// Fails if this server is starting, and most of the running servers that answer have none of its keys.
+    /// It would accept the tokens of a retired key, and take over the tenants of peers that it cannot call.
+    pub(crate) async fn check_peer_keys(&self, listing: &Listing) -> Result<(), StartError> {
+        let Some(ring) = self.key_ring.get().filter(|_| !self.joined.is_cancelled()) else {
+            return Ok(());
+        };
+        let mut peers: Vec<_> = (listing.iter())
+            .filter(|(_, record)| record.versions != VersionRange::UNNEGOTIATED)
+            .map(|(_, record)| &record.identity)
+            .filter(|peer| peer.address != self.identity.address)
+            .collect();
+        fastrand::shuffle(&mut peers);
+        let attempts = FuturesUnordered::new();
+        for peer in peers.into_iter().take(KEY_CHECK_PEER_COUNT) {
+            attempts.push(async move { Some((peer, has_common_key(ring, &peer.address).await?)) });
+        }
+        let mut answers = attempts.filter_map(ready).boxed();
+        let mut results = Vec::from_iter(answers.next().await);
+        results.extend(
+            answers
+                .take_until(sleep(KEY_CHECK_DELAY))
+                .collect::<Vec<_>>()
+                .await,
+        );
+        let rejecting = results.iter().filter(|(_, has_key)| !has_key);
+        let rejecting: Vec<_> = rejecting.map(|(peer, _)| *peer).collect();
+        let accepting_count = results.len() - rejecting.len();
+        if rejecting.len() <= accepting_count {
+            return Ok(());
+        }
+        // A dead server's address may now belong to another cluster.
+        let node_ids = self.find_running_servers(&rejecting).await?;
+        match node_ids.len() > accepting_count {
+            true => Err(StartError::Keys(format!(
+                "--key-file has no key that the running servers {node_ids:?} have loaded; copy their key file to this server"
+            ))),
+            false => Ok(()),
+        }
     }
 
     async fn collect_key_ids(

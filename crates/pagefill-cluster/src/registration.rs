@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use pagefill_format::NodeIdentity;
+use pagefill_storage::Notice;
 use pagefill_store::{Priority, StoreError};
 use tokio::time::{sleep, timeout};
 
@@ -26,8 +27,8 @@ const MEMBER_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 const FOREIGN_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// An earlier incarnation that is silent for this long is taken for dead.
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A server of version 1 empties its revocation prefix every 0.8 s.
-const VERSION_1_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A server of any version empties its revocation prefix every 0.8 s.
+const NOTICE_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Node {
     pub(crate) fn get_members(&self) -> Arc<[NodeIdentity]> {
@@ -54,34 +55,39 @@ impl Node {
         join_all(peers.iter().map(notify)).await;
     }
 
-    /// Fails if a server of version 1 is running on this bucket, and deletes the records of the others.
+    /// Returns the node ids of those of `servers` that are running on this bucket.
     ///
-    /// Such a server cannot be called, and its record may be a copy from another bucket. So the
-    /// test is whether it deletes an object that it would list in its own bucket.
-    async fn check_version_1_servers(&self, listing: &Listing) -> Result<(), StartError> {
-        let (mut keys, mut probes) = (Vec::new(), Vec::new());
-        for (key, MemberRecord { identity, versions }) in listing {
-            if *versions == VersionRange::UNNEGOTIATED {
-                let (theirs, own) = (identity.incarnation, self.identity.incarnation);
-                keys.push(key.clone());
-                probes.push((identity, format!("revocations/{theirs:016x}/probe-{own}")));
-            }
-        }
-        let is_deleted = async |key: &str| {
+    /// It is for servers that cannot be called, and whose records may be copies from another bucket.
+    /// So the test is whether each deletes an object that it would list in its own bucket.
+    pub(crate) async fn find_running_servers(
+        &self,
+        servers: &[&NodeIdentity],
+    ) -> Result<BTreeSet<String>, StoreError> {
+        let format_key = |server: &&NodeIdentity| {
+            let prefix = Notice::format_prefix(server.incarnation);
+            format!("{prefix}probe-{}", self.identity.incarnation)
+        };
+        let keys: Vec<_> = servers.iter().map(format_key).collect();
+        let is_deleted = async |key: &String| {
             (self.store.put(key, Default::default(), Priority::Commit)).await?;
-            sleep(VERSION_1_PROBE_TIMEOUT).await;
+            sleep(NOTICE_PROBE_TIMEOUT).await;
             Ok::<_, StoreError>(self.store.get(key, Priority::Commit).await?.is_none())
         };
-        let results = try_join_all(probes.iter().map(|(_, key)| is_deleted(key))).await?;
-        let node_ids: BTreeSet<_> = (probes.iter().zip(results))
-            .filter(|(_, is_running)| *is_running)
-            .map(|((identity, _), _)| identity.id.clone())
-            .collect();
-        keys.retain(|_| node_ids.is_empty());
-        keys.extend(probes.into_iter().map(|(_, key)| key));
+        let results = try_join_all(keys.iter().map(is_deleted)).await?;
         self.store.delete(&keys, Priority::Commit).await?;
+        let running = (servers.iter().zip(results)).filter(|(_, is_running)| *is_running);
+        Ok(running.map(|(server, _)| server.id.clone()).collect())
+    }
+
+    /// Fails if a server of version 1 is running on this bucket, and deletes the records of the others.
+    async fn check_version_1_servers(&self, listing: &Listing) -> Result<(), StartError> {
+        let (keys, servers): (Vec<_>, Vec<_>) = (listing.iter())
+            .filter(|(_, record)| record.versions == VersionRange::UNNEGOTIATED)
+            .map(|(key, record)| (key.clone(), &record.identity))
+            .unzip();
+        let node_ids = self.find_running_servers(&servers).await?;
         match node_ids.is_empty() {
-            true => Ok(()),
+            true => Ok(self.store.delete(&keys, Priority::Commit).await?),
             false => Err(StartError::Version1Running { node_ids }),
         }
     }
@@ -122,6 +128,7 @@ impl Node {
         // The record precedes these reads, so of two conflicting servers at least one sees the other.
         let listing = self.peers.registry.read_records().await?;
         self.check_version_1_servers(&listing).await?;
+        self.check_peer_keys(&listing).await?;
         tokio::try_join!(biased; self.join_write_version(), self.check_node_id(&listing))?;
         Ok(())
     }

@@ -123,6 +123,17 @@ async fn connect(
     }
 }
 
+/// Returns whether the server at `address` has one of the keys, or `None` if it does not answer.
+pub(crate) async fn has_common_key(key_ring: &KeyRing, address: &str) -> Option<bool> {
+    match timeout(CONNECT_TIMEOUT, connect(key_ring, address, Lane::Control))
+        .await
+        .ok()?
+    {
+        Ok(_) => Some(true),
+        Err(error) => (error.kind() == io::ErrorKind::InvalidData).then_some(false),
+    }
+}
+
 async fn run_link(
     key_ring: Arc<KeyRing>,
     address: String,

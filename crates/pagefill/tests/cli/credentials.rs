@@ -39,9 +39,9 @@ impl SecuredCluster {
         cluster
     }
 
-    async fn add_server(&mut self) {
-        let (index, address) = (self.urls.len(), allocate_address());
-        self.copy_key_file(index);
+    /// Returns the process of server `index`, and its URL.
+    fn spawn_server(&self, index: usize) -> (Process, String) {
+        let address = allocate_address();
         let arguments = format!(
             "--listen {address} --peer-listen {} --data-dir data-{index} --node-id {index} --rack {index} --key-file {index}.key",
             allocate_address()
@@ -50,7 +50,13 @@ impl SecuredCluster {
         let mut command = self.fixture.build_store_command("serve", &arguments);
         let log_path = self.fixture.get_path(&format!("{index}.log"));
         let process = Process::spawn(&mut command, &log_path).unwrap();
-        let url = format!("http://{address}");
+        (process, format!("http://{address}"))
+    }
+
+    async fn add_server(&mut self) {
+        let index = self.urls.len();
+        self.copy_key_file(index);
+        let (process, url) = self.spawn_server(index);
         process
             .wait_until_ready(&format!("{url}/health"))
             .await
@@ -234,4 +240,18 @@ async fn key_is_rotated_without_failing_a_request() {
     cluster.add_server().await;
     cluster.check_token("app", &new_token, None).await;
     join_all(new_writers.into_iter().map(Writer::stop)).await;
+}
+
+#[tokio::test]
+async fn server_with_no_key_of_the_running_servers_is_refused() {
+    let cluster = SecuredCluster::start().await;
+    let key_path = cluster.fixture.get_path("3.key");
+    KeyFile::new(&key_path).create().unwrap();
+    let (process, _) = cluster.spawn_server(3);
+    let status = process.wait_for_exit(TIMEOUT).await.unwrap();
+    let log = fs::read_to_string(cluster.fixture.get_path("3.log")).unwrap();
+    assert!(
+        !status.success() && log.contains("has no key that the running servers"),
+        "{log}"
+    );
 }
