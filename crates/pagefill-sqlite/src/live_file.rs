@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::PageNumber;
+use pagefill_format::{PageNumber, btree::is_interior_page};
 use pagefill_hrana::FileFailure;
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Volume, VolumeError};
@@ -28,6 +28,8 @@ pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_PAGE_CACHE_AGE: Duration = Duration::from_secs(5);
 /// A scan contributes this many pages to the hot set, so that it cannot displace the rest.
 const MAX_HOT_PAGES_PER_TRANSACTION: usize = 256;
+/// More than a write with several indexes and triggers reads.
+const MAX_RECENT_INTERIOR_PAGE_COUNT: usize = 32;
 
 /// What a request does about a missing page, so that other requests go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +58,8 @@ pub(crate) struct LiveFile {
     /// Kept by the session: whether every write statement of the transaction is a DELETE.
     pub has_only_deletes: Arc<AtomicBool>,
     hot_pages: Vec<PageNumber>,
+    /// Oldest first. They outlive a transaction, as SQLite's cache does.
+    recent_interior_pages: Vec<PageNumber>,
     pub misses: MissResolver,
     pub write_access: Option<WriteAccess>,
     /// Held from a request's first write to its end, so that its changes are consecutive.
@@ -84,6 +88,7 @@ impl LiveFile {
             is_writing: false,
             has_only_deletes: Arc::default(),
             hot_pages: Vec::new(),
+            recent_interior_pages: Vec::new(),
             misses,
             write_access: None,
             write_guard: None,
@@ -237,6 +242,16 @@ impl DatabaseFile for LiveFile {
             if page_number > 1 && self.hot_pages.len() < MAX_HOT_PAGES_PER_TRANSACTION {
                 self.hot_pages.push(page_number);
             }
+            if is_interior_page(page) {
+                let pages = &mut self.recent_interior_pages;
+                pages.retain(|other| *other != page_number);
+                pages.drain(
+                    ..pages
+                        .len()
+                        .saturating_sub(MAX_RECENT_INTERIOR_PAGE_COUNT - 1),
+                );
+                pages.push(page_number);
+            }
             Ok(())
         });
         if let Err(error) = &result {
@@ -280,6 +295,11 @@ impl DatabaseFile for LiveFile {
             transaction.page_count,
         )?;
         self.change_page_count += change.pages.len() as u64;
+        let pages = change.pages.iter().map(|(page_number, _)| *page_number);
+        let pages = pages
+            .filter(|page| *page > 1)
+            .take(MAX_HOT_PAGES_PER_TRANSACTION);
+        (self.volume).record_hot_write(pages, &self.recent_interior_pages);
         let txid = change.txid;
         self.changes.push(change);
         // Nothing may fail from here on: SQLite would report that the commit was not applied.

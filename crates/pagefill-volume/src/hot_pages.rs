@@ -28,6 +28,7 @@ impl Volume {
 
     /// Returns some of the hot pages that no earlier batch held, and whether more are due. It reads the disk.
     pub fn take_hot_page_batch(&self) -> (PageBatch, bool) {
+        self.record_hot_siblings();
         let (page_numbers, has_more) = {
             let (state, max_count) = (self.state.read(), MAX_BATCH_BYTES / self.page_size.get());
             let is_changed = |page| state.find_version(page, Txid::MAX).is_some();

@@ -5,6 +5,15 @@ use roaring::{MultiOps, RoaringBitmap};
 use tokio::sync::Notify;
 
 const GENERATION_COUNT: usize = 4;
+/// Bounds the work of one search for siblings, and the memory of a volume without a standby.
+const MAX_NEW_WRITE_PAGE_COUNT: u64 = 256;
+
+/// Written pages whose siblings are not in the hot set yet, and interior pages that may be their parents.
+#[derive(Default)]
+pub(crate) struct NewWrites {
+    pub pages: RoaringBitmap,
+    pub parents: RoaringBitmap,
+}
 
 /// The recently used pages, approximated by generations of equal size.
 #[derive(Default)]
@@ -21,6 +30,9 @@ pub(crate) struct HotSet {
     deferred: RoaringBitmap,
     /// Unreported pages that have waited once.
     resumed: RoaringBitmap,
+    /// The pages of the current generation that have been in `new_writes`.
+    written: RoaringBitmap,
+    pub new_writes: NewWrites,
 }
 
 impl HotSet {
@@ -35,9 +47,29 @@ impl HotSet {
                 self.older.truncate(GENERATION_COUNT - 2);
                 self.older.push_front(std::mem::take(&mut self.current));
                 self.current_length = 0;
+                self.written.clear();
             }
         }
         self.notify_reporter();
+    }
+
+    /// Records the `pages` of a commit. `parents` are the interior pages that it may have read.
+    pub fn record_write(
+        &mut self,
+        pages: impl Iterator<Item = PageNumber> + Clone,
+        parents: &[PageNumber],
+    ) {
+        if self.new_writes.pages.len() + self.new_writes.parents.len() < MAX_NEW_WRITE_PAGE_COUNT {
+            let new_pages =
+                RoaringBitmap::from_iter(pages.clone().filter(|page| self.written.insert(*page)));
+            if !new_pages.is_empty() {
+                // A report is due even if a read has made the pages hot already.
+                self.unreported |= &new_pages;
+                self.new_writes.pages |= new_pages;
+                self.new_writes.parents.extend(parents);
+            }
+        }
+        self.record_pages(pages);
     }
 
     /// Removes up to `max_count` unreported pages, and returns those that need not wait for a checkpoint.

@@ -16,6 +16,7 @@ mod follow;
 mod hints;
 mod hot_pages;
 mod hot_set;
+mod hot_writes;
 mod limits;
 mod local_file;
 mod memory;

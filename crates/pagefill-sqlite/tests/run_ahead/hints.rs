@@ -1,0 +1,180 @@
+//! Which reads the first round of a prefetch has, through lookup hints and placeholders.
+
+use crate::*;
+
+impl Fixture {
+    /// Prefetches `sql` on a new standby while the store answers none of the first `stalled_count`
+    /// reads until all of them are sent. Returns the number of reads in all.
+    async fn count_prefetch_reads(&self, stmt: Stmt, stalled_count: usize) -> usize {
+        let requests = vec![StreamRequest::Execute { stmt }];
+        let workload = Arc::new(Workload {
+            intent: classify_requests(&requests),
+            requests,
+            stored_sql: Default::default(),
+        });
+        let database = self.open_standby(false).await;
+        self.backend.stall_next_ranges(stalled_count);
+        // A later pass of run-ahead would see some pages arrived and others not, and guess more.
+        tokio::select! {
+            _ = database.prefetch(&workload) => panic!("the prefetch ended while its reads were stalled"),
+            () = self.backend.wait_for_ranges(stalled_count) => self.backend.release_ranges(),
+        }
+        let volume = database.volume.clone();
+        let database = create_database(volume.clone(), true);
+        run_blocking(move || {
+            let (mut connection, access) = (
+                database.acquire_connection().unwrap(),
+                WriteAccess::new(&database.volume),
+            );
+            database.execute(
+                &mut connection,
+                &workload,
+                Access::ReadWrite,
+                Some(access),
+                None,
+            );
+        })
+        .await;
+        volume.close(false).await;
+        self.backend.count_ranges()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hints_fetch_rows_together_with_their_index_leaf() {
+    for (encoding, id, options) in [
+        (
+            "UTF-8",
+            "n * 2654435761 % 4294967291",
+            "id INTEGER PRIMARY KEY",
+        ),
+        (
+            "UTF-16le",
+            "printf('%x', n * 7919 % 20011)",
+            "id TEXT PRIMARY KEY DESC",
+        ),
+    ] {
+        let suffix = if encoding == "UTF-8" {
+            ""
+        } else {
+            "WITHOUT ROWID"
+        };
+        let schema = format!(
+            "PRAGMA encoding = '{encoding}';
+            CREATE TABLE users ({options}, team INTEGER, email TEXT, bio TEXT) {suffix};
+            CREATE UNIQUE INDEX users_by_email ON users (lower(email));
+            CREATE INDEX users_by_team ON users (team);
+            WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
+            INSERT INTO users SELECT {id}, n % 4000, printf('User%d@example.com', n), hex(randomblob(100)) || printf('%100d', n) FROM series;"
+        );
+        let fixture = Fixture::new(&schema).await;
+        let email = Value::Text {
+            value: "USER4321@example.com".into(),
+        };
+        let team = Value::Float { value: 2345.0 };
+        // Each case has the reads of its first round, and the most of all rounds.
+        for (sql, arguments, expected_counts) in [
+            (
+                "SELECT bio FROM users WHERE lower(email) = lower(?)",
+                vec![email],
+                [2, 2],
+            ),
+            ("SELECT bio FROM users WHERE team = ?", vec![team], [6, 6]),
+            ("SELECT bio FROM users WHERE team = 1234", vec![], [6, 6]),
+            (
+                "SELECT bio FROM users WHERE team = 1234 LIMIT 1",
+                vec![],
+                [1, 2],
+            ),
+            (
+                "SELECT count(*) FROM users WHERE team = 1234",
+                vec![],
+                [1, 1],
+            ),
+        ] {
+            let read_count = fixture
+                .count_prefetch_reads(Stmt::new(sql, arguments), expected_counts[0])
+                .await;
+            assert!(
+                read_count <= expected_counts[1],
+                "{encoding}: {sql}: {read_count} reads"
+            );
+        }
+        fixture
+            .execute(&["SELECT * FROM users WHERE team = 1234"], false)
+            .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hints_fetch_the_index_leaves_of_an_updated_row_together_with_it() {
+    // The row, its two index leaves, and with a text key the leaf of that key's index.
+    for (key_type, read_count) in [("INTEGER", 3), ("TEXT", 4)] {
+        let schema = format!(
+            "CREATE TABLE tasks (id {key_type} PRIMARY KEY, owner INTEGER, due INTEGER, body BLOB);
+            CREATE INDEX tasks_by_owner ON tasks (owner);
+            CREATE INDEX tasks_by_due ON tasks (due);
+            WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
+            INSERT INTO tasks SELECT n, n % 4000, n * 7919 % 20011, randomblob(1000) FROM series;"
+        );
+        let fixture = Fixture::new(&schema).await;
+        let stmt = Stmt::new("DELETE FROM tasks WHERE id = '13457'", Vec::new());
+        assert_eq!(
+            fixture.count_prefetch_reads(stmt, read_count).await,
+            read_count,
+            "{key_type}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_conditional_update_fetches_the_pages_of_its_trigger_with_its_row() {
+    let schema = "CREATE TABLE notes (id INTEGER PRIMARY KEY, version INTEGER, body BLOB);
+        CREATE TABLE sizes (id INTEGER PRIMARY KEY, size INTEGER, padding BLOB);
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 5000)
+        INSERT INTO notes SELECT n, 1, randomblob(200) FROM series;
+        INSERT INTO sizes SELECT * FROM notes;
+        CREATE TRIGGER measure AFTER UPDATE ON notes BEGIN
+            UPDATE sizes SET size = length(new.body) WHERE id = new.id;
+        END;";
+    let fixture = Fixture::new(schema).await;
+    let stmt = Stmt::new(
+        "UPDATE notes SET version = 2 WHERE id = 2500 AND version < 2",
+        Vec::new(),
+    );
+    assert_eq!(fixture.count_prefetch_reads(stmt, 2).await, 2);
+}
+
+const WORKSPACE_SCHEMA: &str = "PRAGMA page_size = 1024;
+    CREATE TABLE tasks (id INTEGER PRIMARY KEY, code TEXT, rank INTEGER, body BLOB,
+        workspace TEXT AS (iif(rank < 0, 'sandbox', 'production')) VIRTUAL);
+    CREATE UNIQUE INDEX tasks_by_code ON tasks (workspace, code);
+    CREATE INDEX tasks_by_rank ON tasks (workspace, rank);
+    CREATE TRIGGER audit AFTER UPDATE ON tasks BEGIN SELECT 1; END;
+    WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
+    INSERT INTO tasks SELECT n, printf('code-%d', n * 7919 % 20011), n * 7919 % 20011, randomblob(400) FROM series;";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_constant_first_column_of_an_index_has_no_hint() {
+    let fixture = Fixture::new(WORKSPACE_SCHEMA).await;
+    let sql = "SELECT body FROM tasks WHERE workspace = 'production' AND code = 'code-4321'";
+    let stmt = Stmt::new(sql, Vec::new());
+    assert_eq!(fixture.count_prefetch_reads(stmt, 2).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_key_of_a_placeholder_row_causes_no_scan_of_a_local_index_leaf() {
+    let fixture = Fixture::new(WORKSPACE_SCHEMA).await;
+    let database = fixture.open_standby(false).await;
+    // Every placeholder row has the same key, so the first update makes its index leaf local.
+    for id in [5000, 10_000, 15_000] {
+        let sql = format!("UPDATE tasks SET rank = rank + 1 WHERE id = {id}");
+        fixture.backend.stall_next_ranges(0);
+        let misses = database.prefetch(&create_workload(&[&sql])).await;
+        let read_count = fixture.backend.count_ranges();
+        assert!(
+            misses.wait_count > 0 && read_count <= 4,
+            "{sql}: {read_count} reads"
+        );
+    }
+}
