@@ -191,6 +191,8 @@ pub(crate) struct Layout {
     /// The root of each tree, and its number of interior levels.
     pub(crate) trees: Vec<(PageNumber, usize)>,
     pub(crate) edge_leaves: Vec<PageNumber>,
+    /// The roots of trees that are one page.
+    pub(crate) leaf_roots: RoaringBitmap,
     pub(crate) pointer_maps: Option<PointerMaps>,
     pub(crate) schema_entries: Vec<SchemaEntry>,
 }
@@ -295,6 +297,8 @@ impl Layout {
             let claim = |page| page_counts.next().is_some() && visited.insert(page);
             let chains = list_overflow_pages(reader.source, self.usable_size, &boot_pages, claim);
             boot_pages.extend(chains);
+        } else {
+            self.leaf_roots.insert(root);
         }
         self.boot_pages.extend(boot_pages);
     }

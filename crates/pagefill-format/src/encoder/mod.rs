@@ -110,7 +110,8 @@ impl LayerEncoder {
             .chain(&layout.edge_leaves)
             .chain(&layout.boot_pages))
         .collect();
-        let skeleton_pages = (small_tree_leaves | pinned_pages) & &pages;
+        // A schema may have hundreds of these. They are in the trailer, so a standby needs no copy.
+        let skeleton_pages = ((small_tree_leaves | pinned_pages) - &layout.leaf_roots) & &pages;
         let mut unclaimed_pages = pages.clone();
         let mut claim_pages = |pages: &[PageNumber]| -> Vec<_> {
             pages
