@@ -18,7 +18,6 @@ use crate::{
     replica::Replica,
     replication::HEARTBEAT_INTERVAL,
     takeover::TakeoverCause,
-    working_set::OwnerReader,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -134,10 +133,7 @@ impl Replica {
                 (follower.is_move_planned(), may_trim)
             };
             let upkeep = async {
-                let owner = (self.get_route().get_owner().cloned())
-                    .map(|owner| OwnerReader::new(&node, &self.tenant, owner));
-                let peer = owner.as_ref().map(|owner| owner as _);
-                self.volume.maintain_working_set_from(peer).await?;
+                self.maintain_working_set(&node).await?;
                 self.follower.lock().is_ready = true;
                 let is_move_cancelled = async {
                     while self.follower.lock().is_move_planned() {
@@ -220,10 +216,11 @@ impl Node {
         replica
             .probe_window
             .store(window.saturating_add(1), Relaxed);
-        if needs_bucket {
+        let mut follower = replica.follower.lock();
+        // A new epoch may have made this server the standby.
+        if needs_bucket || !follower.test_update(|last| last.route.position.epoch == epoch) {
             replica.follower_wakeup.notify_one();
         }
-        let mut follower = replica.follower.lock();
         (follower.update, follower.last_use) = (Some((update, Instant::now())), Instant::now());
         let is_ready = follower.is_ready;
         drop(follower);

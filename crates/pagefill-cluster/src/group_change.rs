@@ -233,7 +233,11 @@ impl Owner {
         }
         let mut planned_move = self.replication.planned_move.lock();
         planned_move.take_if(|planned| node.peers.get_liveness(&planned.target) == Liveness::Dead);
-        if let Some(target) = planned_move.as_ref().map(|planned| &planned.target)
+        if let Some(PlannedMove {
+            target,
+            is_target_loaded: true,
+            ..
+        }) = &*planned_move
             && current.standby.as_ref() != Some(target)
         {
             let witness = kept

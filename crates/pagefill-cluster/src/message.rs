@@ -167,6 +167,10 @@ pub(crate) enum TenantRequest {
     ReadWorkingSet(WorkingSetRead),
     /// Asks whether the store takes the receiver's writes to the tenant's prefix promptly.
     ProbeWrite,
+    /// Asks the target of a move to load the working set, before it replaces the standby.
+    LoadWorkingSet {
+        hot_pages: Vec<PageNumber>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -443,6 +443,9 @@ impl Node {
             }
             TenantRequest::Follow(update) => self.apply_update(tenant, update).await?,
             TenantRequest::ReadWorkingSet(read) => self.read_working_set(tenant, read).await,
+            TenantRequest::LoadWorkingSet { hot_pages } => {
+                self.load_working_set(tenant, hot_pages).await?
+            }
             TenantRequest::AnnounceRoute(route) => {
                 self.learn_route(tenant, route);
                 Reply::Done

@@ -79,6 +79,13 @@ impl Node {
         }
     }
 
+    /// Records that the move of `tenant` to this server, if it asked for one, is under way.
+    pub(crate) fn confirm_move(&self, tenant: &TenantName) {
+        if let Some((_, confirmed_at)) = self.incoming_tenants.lock().get_mut(tenant) {
+            *confirmed_at = Instant::now();
+        }
+    }
+
     fn forget_ended_moves(&self) {
         let mut incoming = self.incoming_tenants.lock().clone();
         incoming.retain(|tenant, (_, confirmed_at)| {

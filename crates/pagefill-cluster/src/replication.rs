@@ -18,6 +18,7 @@ use tokio::{
     sync::Notify,
     time::{Instant, sleep_until, timeout_at},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Node,
@@ -43,6 +44,8 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 pub(crate) struct PlannedMove {
     pub target: NodeIdentity,
     pub max_missing_page_count: u64,
+    /// Until then the group keeps its standby, which has the working set.
+    pub is_target_loaded: bool,
 }
 
 /// A standby that has answered an update.
@@ -99,6 +102,7 @@ impl Replication {
         *self.planned_move.lock() = Some(PlannedMove {
             target,
             max_missing_page_count,
+            is_target_loaded: false,
         });
         self.update_due.notify_one();
     }
@@ -227,6 +231,23 @@ impl Owner {
         }
     }
 
+    /// Has the target of the planned move load the working set, and then lets it replace the standby.
+    async fn prepare_move(
+        self: Arc<Self>,
+        node: Arc<Node>,
+        replica: Arc<Replica>,
+        target: NodeIdentity,
+    ) {
+        let hot_pages = replica.volume.list_hot_pages();
+        let request = TenantRequest::LoadWorkingSet { hot_pages }.address(&replica.tenant);
+        // After a failure, the target loads the rest as the standby.
+        _ = node.peers.call_live(&target, request).await;
+        if let Some(planned) = &mut *self.replication.planned_move.lock() {
+            planned.is_target_loaded |= planned.target == target;
+        }
+        self.group_check_due.notify_one();
+    }
+
     /// Returns when the standby may need an update.
     async fn wait_for_update(&self, node: &Node, replica: &Replica, link: &StandbyLink) {
         let wait_for_timer = async {
@@ -273,16 +294,31 @@ impl Owner {
         if self.predecessor.is_some() {
             link.load_due_at += REBUILD_DELAY + node.draw_spread_delay();
         }
-        let mut download = None;
+        let (mut download, mut preparation) = (None, None);
         loop {
             let standby = replica.get_peers().standby;
             if standby != link.standby {
                 *self.replication.standby.lock() = None;
                 (link.standby, link.last_update) = (standby, None);
             }
-            if self.replication.is_move_planned() {
-                self.group_check_due.notify_one();
-            }
+            let planned_move = self.replication.planned_move.lock().clone();
+            preparation = match planned_move {
+                Some(planned) if planned.is_target_loaded => {
+                    self.group_check_due.notify_one();
+                    None
+                }
+                Some(PlannedMove { target, .. }) => {
+                    let is_running = |(loading, task): &(_, AbortOnDropHandle<()>)| {
+                        *loading == target && !task.is_finished()
+                    };
+                    preparation.filter(is_running).or_else(|| {
+                        let (node, replica) = (node.clone(), replica.clone());
+                        let task = self.clone().prepare_move(node, replica, target.clone());
+                        Some((target, AbortOnDropHandle::new(tokio::spawn(task))))
+                    })
+                }
+                None => None,
+            };
             if link.standby.is_some() {
                 replica.keep_snapshot_sections(&mut download);
             }

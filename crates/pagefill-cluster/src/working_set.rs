@@ -2,7 +2,10 @@
 
 use std::{
     ops::Range,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -10,12 +13,13 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use pagefill_format::{LayerId, NodeIdentity, PageNumber, TenantName};
 use pagefill_storage::{BlockSource, run_blocking};
-use pagefill_volume::{PageBatch, WorkingSetPeer};
-use tokio::time::{sleep, timeout};
+use pagefill_store::Priority;
+use pagefill_volume::{PageBatch, VolumeError, WorkingSetPeer};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Liveness, Node,
+    Liveness, Node, RequestError,
     message::{Reply, TenantRequest, WorkingSetRead},
     replica::Replica,
 };
@@ -25,26 +29,18 @@ use crate::{
 pub(crate) const MAX_PEER_READ_COUNT: usize = 2;
 /// An owner whose disk has stalled holds one of those reads for this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// Reads from an owner until a call fails.
-pub(crate) struct OwnerReader<'a> {
+struct OwnerReader<'a> {
     node: &'a Node,
     tenant: &'a TenantName,
     owner: NodeIdentity,
     has_failed: AtomicBool,
 }
 
-impl<'a> OwnerReader<'a> {
-    pub fn new(node: &'a Node, tenant: &'a TenantName, owner: NodeIdentity) -> Self {
-        Self {
-            node,
-            tenant,
-            owner,
-            has_failed: false.into(),
-        }
-    }
-
+impl OwnerReader<'_> {
     async fn send_read(&self, read: WorkingSetRead) -> Option<Reply> {
         let (peers, _permit) = (&self.node.peers, self.node.peer_reads.acquire().await);
         if self.has_failed.load(Relaxed) || peers.get_liveness(&self.owner) == Liveness::Dead {
@@ -83,6 +79,19 @@ pub(crate) fn record_sent_bytes(byte_count: usize) {
 }
 
 impl Replica {
+    /// Brings the working set up to date, from the owner as far as it has it.
+    pub async fn maintain_working_set(&self, node: &Node) -> Result<(), VolumeError> {
+        let owner = self.get_route().get_owner().cloned();
+        let reader = owner.map(|owner| OwnerReader {
+            node,
+            tenant: &self.tenant,
+            owner,
+            has_failed: false.into(),
+        });
+        let peer = reader.as_ref().map(|reader| reader as _);
+        self.volume.maintain_working_set_from(peer).await
+    }
+
     /// Starts to download the snapshot's index and hints as `task`, if the file is complete and lacks them.
     /// Only the next standby needs them, which would otherwise read them from the bucket after a failure.
     pub fn keep_snapshot_sections(&self, task: &mut Option<AbortOnDropHandle<()>>) {
@@ -103,6 +112,32 @@ impl Replica {
 }
 
 impl Node {
+    pub(crate) async fn load_working_set(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        hot_pages: Vec<PageNumber>,
+    ) -> Result<Reply, RequestError> {
+        if !self.is_ready() {
+            return Ok(Reply::Refused);
+        }
+        let replica = self.open_replica(tenant, Priority::Commit).await?;
+        let load = async {
+            replica.probe_log().await?;
+            replica.volume.record_hot_pages(hot_pages);
+            replica.maintain_working_set(self).await?;
+            Ok(Reply::Done)
+        };
+        // A large working set takes longer than the timeouts of an unused replica and of a move.
+        let renew_timeouts = async {
+            loop {
+                replica.follower.lock().last_use = Instant::now();
+                self.confirm_move(tenant);
+                sleep(RENEWAL_INTERVAL).await;
+            }
+        };
+        tokio::select! { biased; never = renew_timeouts => never, result = load => result }
+    }
+
     /// Answers from this server's disk, and never makes a store request.
     pub(crate) async fn read_working_set(
         &self,

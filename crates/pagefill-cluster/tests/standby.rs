@@ -3,7 +3,7 @@
 #[allow(dead_code)]
 mod support;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -11,7 +11,7 @@ use pagefill_cluster::{Node, Operation, TenantStatus};
 use pagefill_format::TenantName;
 use support::{Network, execute_sql, start_cluster};
 use tempfile::TempDir;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// Long enough for the replacement of a standby, and for its load.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
@@ -149,4 +149,44 @@ async fn paused_fill_needs_no_disk_space() {
     let pause = node.run_operation(&fixture.tenant, Operation::PauseFill);
     pause.await.unwrap();
     assert_eq!(count_missing_bytes().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_stays_until_the_target_of_a_move_has_loaded() {
+    const GET_LATENCY: Duration = Duration::from_millis(500);
+    const POLL_INTERVAL: Duration = Duration::from_millis(50);
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 3).await;
+    for index in 0..12 {
+        let tenant = format!("tenant-{index}").parse().unwrap();
+        nodes[0].create_tenant(&tenant).await.unwrap();
+        execute_sql(&nodes[0], &tenant, SCHEMA[0]).await.unwrap();
+    }
+    let target = network.start_node(directory.path(), "target", Default::default());
+    let _target = target.await.unwrap();
+    sleep(SETTLING_TIME).await;
+    network.stores.lock()["target"].config_mut(|config| config.wait_get_per_call = GET_LATENCY);
+
+    // For each tenant, the time for which it has had no loaded standby.
+    let mut unprotected_times = BTreeMap::<_, Duration>::new();
+    let started_at = Instant::now();
+    loop {
+        let statuses = nodes[0].list_tenants().await.unwrap();
+        if (statuses.iter()).any(|status| status.owner.as_deref() == Some("target")) {
+            break;
+        }
+        for status in statuses.iter().filter(|status| status.standby.is_none()) {
+            *unprotected_times.entry(status.name.clone()).or_default() += POLL_INTERVAL;
+        }
+        assert!(
+            started_at.elapsed() < Duration::from_secs(120),
+            "no tenant moved"
+        );
+        sleep(POLL_INTERVAL).await;
+    }
+    let is_shorter_than_a_read = |time: &Duration| *time < GET_LATENCY;
+    assert!(
+        unprotected_times.values().all(is_shorter_than_a_read),
+        "{unprotected_times:?}"
+    );
 }

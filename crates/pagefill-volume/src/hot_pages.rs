@@ -9,6 +9,10 @@ impl Volume {
         self.hot_set.lock().record_pages(pages);
     }
 
+    pub fn list_hot_pages(&self) -> Vec<PageNumber> {
+        self.hot_set.lock().list_pages().into_iter().collect()
+    }
+
     /// Makes later batches cover the whole hot set, for a new standby.
     pub fn reset_hot_page_reports(&self) {
         let mut hot_set = self.hot_set.lock();
