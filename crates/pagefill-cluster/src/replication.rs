@@ -290,8 +290,8 @@ impl Owner {
             last_batch: Instant::now(),
             load_due_at: Instant::now(),
         };
-        // The replacement of a failed standby needs no delay here: its group change has had one.
-        if self.predecessor.is_some() {
+        // The source of a move has nothing to load, and a failed standby's replacement has had its delay.
+        if self.predecessor.is_some() && self.predecessor != link.standby {
             link.load_due_at += REBUILD_DELAY + node.draw_spread_delay();
         }
         let (mut download, mut preparation) = (None, None);
