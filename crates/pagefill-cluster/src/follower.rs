@@ -7,7 +7,7 @@ use std::{
 
 use pagefill_format::{LogRecord, NodeIdentity, TenantName, envelope::Envelope};
 use pagefill_protocol::Event;
-use pagefill_storage::StorageError;
+use pagefill_storage::run_blocking;
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -31,6 +31,8 @@ const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
 const IDLE_REPLICA_TIMEOUT: Duration = Duration::from_secs(20);
 /// A former owner keeps its whole file this long, in case the tenant is passed back.
 const RETURN_PERIOD: Duration = Duration::from_secs(90);
+/// Larger updates are decompressed on a blocking thread, as 4 MiB would hold a worker for 10 ms.
+const MAX_INLINE_RECORD_BYTES: usize = 64 << 10;
 
 pub(crate) struct FollowerState {
     /// Whether the replica has ever been at the end of the log.
@@ -196,9 +198,16 @@ impl Node {
             || update.hot_pages.is_some()
             || update.is_move_planned
             || !is_completeness_known;
-        for (position, bytes) in std::mem::take(&mut update.records) {
-            let record = LogRecord::decode(&bytes).map_err(StorageError::from)?;
-            replica.log.apply(position, record)?;
+        let (records, log) = (std::mem::take(&mut update.records), replica.log.clone());
+        let record_bytes: usize = records.iter().map(|(_, bytes)| bytes.len()).sum();
+        let apply_records = move || {
+            records.into_iter().try_for_each(|(position, bytes)| {
+                log.apply(position, LogRecord::decode(&bytes)?).map(drop)
+            })
+        };
+        match record_bytes > MAX_INLINE_RECORD_BYTES {
+            true => run_blocking(apply_records).await?,
+            false => apply_records()?,
         }
         if let Some(batch) = update.hot_pages.take() {
             replica.volume.accept_hot_pages(batch);
