@@ -2,6 +2,7 @@
 
 mod change_feed;
 mod generate;
+mod held_out;
 mod orm;
 mod rows;
 mod schema;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::schema::KeyType;
-use super::{Schema, change_feed, orm};
+use super::{Schema, change_feed, held_out, orm};
 
 pub const ORDERS_PER_CUSTOMER: u64 = 20;
 pub const ITEMS_PER_ORDER: u64 = 3;
@@ -102,6 +102,9 @@ impl Dataset {
     pub fn get_key_rank(&self, ordinal: u64) -> u64 {
         match self.schema.key_type() {
             KeyType::DenseInteger | KeyType::TimeOrderedText => ordinal + 1,
+            KeyType::TimeOrderedInteger => {
+                held_out::compute_key(ordinal, self.hash(Property::Key, ordinal, 0))
+            }
             _ => self.hash(Property::Key, ordinal, 0) >> 1,
         }
     }
@@ -110,7 +113,9 @@ impl Dataset {
         let rank = self.get_key_rank(ordinal);
         let wide_key = || u128::from(rank) << 64 | u128::from(self.hash(Property::Key, ordinal, 1));
         match self.schema.key_type() {
-            KeyType::DenseInteger | KeyType::SparseInteger => to_integer(rank),
+            KeyType::DenseInteger | KeyType::SparseInteger | KeyType::TimeOrderedInteger => {
+                to_integer(rank)
+            }
             KeyType::Text => format!("{:032x}", wide_key()).into(),
             KeyType::Blob => wide_key().to_be_bytes().to_vec().into(),
             KeyType::TimeOrderedText => orm::format_key(ordinal, wide_key() as u64).into(),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use super::{change_feed, orm};
+use super::{change_feed, held_out, orm};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -32,6 +32,8 @@ pub enum Schema {
     Orm,
     /// UUID keys, 2 KiB pages, full auto-vacuum, and triggers that keep revisions and a change feed.
     ChangeFeed,
+    /// Never tune against this one.
+    HeldOut,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +44,7 @@ pub(super) enum KeyType {
     Blob,
     TimeOrderedText,
     Uuid,
+    TimeOrderedInteger,
 }
 
 const FULL_TEXT_SQL: &str = "
@@ -83,6 +86,7 @@ impl Schema {
             Self::WideRows => KeyType::Blob,
             Self::Orm => KeyType::TimeOrderedText,
             Self::ChangeFeed => KeyType::Uuid,
+            Self::HeldOut => KeyType::TimeOrderedInteger,
             _ => KeyType::DenseInteger,
         }
     }
@@ -94,6 +98,7 @@ impl Schema {
             Self::WideRows => 20..2_500,
             Self::Orm => orm::BODY_LENGTH_RANGE,
             Self::ChangeFeed => change_feed::BODY_LENGTH_RANGE,
+            Self::HeldOut => held_out::BODY_LENGTH_RANGE,
             _ => 200..1_000,
         }
     }
@@ -106,6 +111,7 @@ impl Schema {
             }
             Self::Orm => orm::format_lookup_condition(column),
             Self::ChangeFeed => change_feed::format_lookup_condition(column),
+            Self::HeldOut => held_out::format_lookup_condition(column),
             _ => format!("{column} = ?1"),
         }
     }
@@ -117,6 +123,7 @@ impl Schema {
             KeyType::Text => "TEXT",
             KeyType::Blob => "BLOB",
             KeyType::TimeOrderedText => return orm::format_creation_sql(),
+            KeyType::TimeOrderedInteger => return held_out::format_creation_sql(page_size),
             KeyType::Uuid => return change_feed::format_creation_sql(),
         };
         let (auto_vacuum, direction) = match self {
