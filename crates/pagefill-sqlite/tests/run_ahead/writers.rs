@@ -77,7 +77,12 @@ async fn an_aborted_request_fetches_and_commits_nothing_and_returns_the_write_lo
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_standby_has_the_siblings_of_a_leaf_that_its_owner_wrote() {
-    let fixture = Fixture::new(SCHEMA).await;
+    // A frame holds one page of this size, so the read of a leaf brings no sibling.
+    let schema = "PRAGMA page_size = 4096;
+        CREATE TABLE products (id INTEGER PRIMARY KEY, name TEXT);
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 40000)
+        INSERT INTO products SELECT n, printf('%060d', n) FROM series;";
+    let fixture = Fixture::new(schema).await;
     let (owner, standby) = (
         fixture.open_standby(false).await,
         fixture.open_standby(false).await,
