@@ -5,10 +5,12 @@ use rayon::prelude::*;
 use crate::{
     LayerDescriptor, LayerId, LayerImage, LayerSummary, PageNumber, PageSize, Txid,
     btree::is_interior_page,
-    encoder::MIN_FRAMES_PER_THREAD,
     envelope::Envelope,
     frame::{encode_frame, get_pages_per_frame},
 };
+
+/// Commits wait for the encoding, so it is spread over threads as soon as that repays their wakeups.
+const MIN_FRAMES_PER_THREAD: usize = 4;
 
 /// Encodes a layer whose trailer is the whole layer, to travel inside a log record.
 pub fn encode_resident_layer<'a>(

@@ -34,7 +34,7 @@ const PAGES_PER_STANDBY_PAGE: usize = 100;
 /// A miss reads a whole frame, and bytes limit a rack loss. See `journal/first-answer-cost.md`.
 const FRAME_BYTES: usize = 4 << 10;
 const FRAMES_PER_BATCH: usize = 4096;
-pub(crate) const MIN_FRAMES_PER_THREAD: usize = 32;
+const MIN_FRAMES_PER_THREAD: usize = 32;
 const SUBTREES_PER_BATCH: usize = 64;
 
 #[derive(Clone, Copy)]
