@@ -8,7 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use pagefill_format::{
-    Commit, LayerEncoder, LayerId, LayerImage, LayerKind, PageNumber, PageSource, Receipt, Txid,
+    Commit, LayerEncoder, LayerId, LayerImage, LayerKind, LogState, PageNumber, PageSource,
+    Receipt, Txid,
 };
 use pagefill_protocol::{Entry, Event, MAX_IN_FLIGHT_COUNT};
 use pagefill_storage::{run_blocking, upload_layer};
@@ -20,6 +21,9 @@ use crate::{ErrorKind, Node, RequestError, owner::Owner, replica::Replica, shipp
 
 /// While an entry is not durable, the next follows no sooner than this. That bounds a busy tenant's request rate.
 const GROUP_INTERVAL: Duration = Duration::from_millis(8);
+/// In a replicated epoch an entry costs no request, so this many may be under way before the interval
+/// applies. One is then encoded while the peers persist another.
+const REPLICATED_PIPELINE_DEPTH: usize = 4;
 /// A larger entry is uploaded as a layer of its own, which it then names.
 const MAX_RESIDENT_BYTES: u64 = 4 << 20;
 /// So few pages compress faster than a switch of threads.
@@ -55,6 +59,7 @@ pub(crate) struct CommitQueue {
     pub last_txid: Txid,
     /// Oldest first.
     unstored: VecDeque<UnstoredEntry>,
+    is_replicated: bool,
 }
 
 impl CommitQueue {
@@ -63,15 +68,20 @@ impl CommitQueue {
             batch: None,
             last_txid,
             unstored: VecDeque::new(),
+            is_replicated: false,
         }
     }
 
-    pub fn remove_stored_entries(&mut self, txid: Txid) {
-        while self
-            .unstored
-            .pop_front_if(|entry| entry.txid <= txid)
-            .is_some()
-        {}
+    pub fn observe_log_state(&mut self, state: &LogState) {
+        let is_stored = |entry: &mut UnstoredEntry| entry.txid <= state.txid;
+        while self.unstored.pop_front_if(is_stored).is_some() {}
+        self.is_replicated = (state.ownership.as_ref()).is_some_and(|group| group.is_replicated);
+    }
+
+    /// Returns the txid that must be durable for fewer than `entry_count` entries to be under way.
+    fn get_window_start(&self, entry_count: usize) -> Txid {
+        let entry = self.unstored.iter().nth_back(entry_count - 1);
+        entry.map_or(Txid::ZERO, |entry| entry.txid)
     }
 
     /// Returns for how long the oldest entry after `txid` has been overdue or under way.
@@ -215,14 +225,22 @@ impl Owner {
         Some((replica.retry_forever(upload).await, false))
     }
 
-    /// Waits until the entry that ends at `txid` and was formed at `formed_at` may be followed by another.
-    async fn pace_entries(&self, txid: Txid, formed_at: Instant) {
-        _ = timeout_at(formed_at + GROUP_INTERVAL, self.wait_until_durable(txid)).await;
-        let oldest_txid = {
-            let unstored = &self.commits.lock().unstored;
-            let oldest = unstored.iter().nth_back(MAX_IN_FLIGHT_COUNT as usize - 1);
-            oldest.map_or(Txid::ZERO, |entry| entry.txid)
+    /// Waits until the last entry, which was formed at `formed_at`, may be followed by another.
+    async fn pace_entries(&self, formed_at: Instant) {
+        let [paced_txid, oldest_txid] = {
+            let queue = self.commits.lock();
+            let depth = if queue.is_replicated {
+                REPLICATED_PIPELINE_DEPTH
+            } else {
+                1
+            };
+            [depth, MAX_IN_FLIGHT_COUNT as usize].map(|count| queue.get_window_start(count))
         };
+        _ = timeout_at(
+            formed_at + GROUP_INTERVAL,
+            self.wait_until_durable(paced_txid),
+        )
+        .await;
         _ = self.wait_until_durable(oldest_txid).await;
     }
 
@@ -273,7 +291,7 @@ impl Owner {
             };
             (replica.driver)
                 .handle_event_if(Event::Submit(entry), || !self.stepped_down.is_cancelled());
-            self.pace_entries(txid, formed_at).await;
+            self.pace_entries(formed_at).await;
         }
     }
 }

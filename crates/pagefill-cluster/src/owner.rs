@@ -143,7 +143,7 @@ impl Owner {
 
     pub fn observe_head(&self, head: &LogHead) {
         let (epoch, txid) = (head.state.position.epoch, head.state.txid);
-        self.commits.lock().remove_stored_entries(txid);
+        self.commits.lock().observe_log_state(&head.state);
         if self.stored.send_replace((epoch, txid)).0 < epoch && epoch >= self.first_epoch {
             self.compactor.set_epoch(epoch);
             self.replication.update_due.notify_one();
