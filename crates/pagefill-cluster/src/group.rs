@@ -191,6 +191,8 @@ impl GroupDriver {
     }
 
     pub fn observe_head(self: &Arc<Self>, replica: &Replica, head: &LogHead) {
+        // A large record takes milliseconds, for which the owner's entries must not wait.
+        let decoded = replica.volume.decode_changes(head);
         let mut state = self.state.lock();
         if !std::ptr::eq(state.replica.as_ptr(), replica) {
             return;
@@ -203,7 +205,11 @@ impl GroupDriver {
             state.members = members.cloned().collect();
         }
         state.stored = (head.state.position.epoch, head.state.txid);
-        self.step(&mut state, Event::Head((&head.state).into()), Some(head));
+        self.step(
+            &mut state,
+            Event::Head((&head.state).into()),
+            Some((head, &decoded)),
+        );
         if let Some(owner) = replica.get_owner() {
             owner.observe_head(head);
         }

@@ -1,7 +1,8 @@
 //! Applies the commits of other servers: durable ones from the log, and announced ones ahead of it.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
+use pagefill_format::LayerId;
 use pagefill_storage::{Layer, LogHead, LogObserver};
 use parking_lot::RwLockWriteGuard;
 
@@ -16,6 +17,10 @@ fn decode_change(layer: &Layer) -> Option<Arc<Change>> {
     }))
 }
 
+/// Commits of a log head that were decompressed before the head is applied.
+#[derive(Default)]
+pub struct DecodedChanges(HashMap<LayerId, Arc<Change>>);
+
 impl Volume {
     /// Makes `layer`, another server's commit that is announced but not known to be durable, the
     /// next change. Returns false if it does not start at the txid after the head, or is not resident.
@@ -28,11 +33,20 @@ impl Volume {
         layer.descriptor.first_txid == snapshot.txid + 1
             && decode_change(layer).is_some_and(|change| snapshot.append_change(change).is_ok())
     }
-}
 
-impl LogObserver for Volume {
-    /// Changes up to the new head are now durable. Layers beyond the volume's head are laid over it.
-    fn observe_head(&self, head: &LogHead) {
+    /// Does the slow part of `apply_head`, which changes nothing and so needs none of the caller's locks.
+    pub fn decode_changes(&self, head: &LogHead) -> DecodedChanges {
+        let layers = head.stack.get_layers_after(self.get_head_txid()).iter();
+        let changes = layers.map_while(|layer| Some((layer.get_id(), decode_change(layer)?)));
+        DecodedChanges(changes.collect())
+    }
+
+    /// Changes up to the new head are now durable. Layers beyond the volume's head are laid over it,
+    /// and are decoded here unless they are in `decoded`.
+    pub fn apply_head(&self, head: &LogHead, decoded: &DecodedChanges) {
+        let get_change = |layer: &Layer| {
+            (decoded.0.get(&layer.get_id()).cloned()).or_else(|| decode_change(layer))
+        };
         let target = DurableState::from(head);
         loop {
             let mut state = self.state.write();
@@ -43,7 +57,7 @@ impl LogObserver for Volume {
                 _ if target.restored_txid > state.get_durable_state().restored_txid => None,
                 [] => Some(Vec::new()),
                 _ => RwLockWriteGuard::unlocked(&mut state, || {
-                    layers.iter().map(|layer| decode_change(layer)).collect()
+                    layers.iter().map(|layer| get_change(layer)).collect()
                 }),
             };
             if start != (state.get_head().0, state.generation) {
@@ -66,5 +80,11 @@ impl LogObserver for Volume {
             }
             return;
         }
+    }
+}
+
+impl LogObserver for Volume {
+    fn observe_head(&self, head: &LogHead) {
+        self.apply_head(head, &DecodedChanges::default());
     }
 }

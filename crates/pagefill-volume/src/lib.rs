@@ -30,6 +30,7 @@ mod volume;
 pub use descent::Edge;
 pub use error::VolumeError;
 pub use fetch::FetchOptions;
+pub use follow::DecodedChanges;
 
 pub use limits::{BackgroundLimits, ResourceBudget};
 pub use peer::{PageBatch, WorkingSetPeer};

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use pagefill_format::{NodeIdentity, Ownership, Successor, TenantName};
 use pagefill_protocol::{Action, Event, MemberId};
-use pagefill_storage::{Layer, LogHead, LogObserver};
+use pagefill_storage::{Layer, LogHead};
+use pagefill_volume::DecodedChanges;
 use tokio::time::{Instant, sleep_until};
 
 use super::{ConfirmationError, GroupDriver, GroupReply, GroupRequest, LogEntry, Payload, State};
@@ -73,7 +74,7 @@ impl GroupDriver {
         self: &Arc<Self>,
         state: &mut State,
         event: Event<Payload>,
-        head: Option<&LogHead>,
+        head: Option<(&LogHead, &DecodedChanges)>,
     ) {
         let Some(node) = self.node.upgrade() else {
             return;
@@ -112,7 +113,7 @@ impl GroupDriver {
         state: &mut State,
         action: Action<Payload>,
         replica: Option<&Arc<Replica>>,
-        head: Option<&LogHead>,
+        head: Option<(&LogHead, &DecodedChanges)>,
     ) {
         let driver = self.clone();
         match action {
@@ -184,7 +185,7 @@ impl GroupDriver {
         state: &mut State,
         action: Action<Payload>,
         replica: &Arc<Replica>,
-        head: Option<&LogHead>,
+        head: Option<(&LogHead, &DecodedChanges)>,
     ) {
         let driver = self.clone();
         match action {
@@ -223,9 +224,10 @@ impl GroupDriver {
                 });
             }
             Action::DiscardUnstored => replica.volume.discard_undurable_changes(),
-            Action::ApplyHead => replica
-                .volume
-                .observe_head(head.expect("the event was a head")),
+            Action::ApplyHead => {
+                let (head, decoded) = head.expect("the event was a head");
+                replica.volume.apply_head(head, decoded)
+            }
             Action::Activate { epoch } => {
                 let pending = state
                     .seals
