@@ -6,21 +6,18 @@
 use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use bytes::{Buf, BufMut, Bytes, BytesMut};
-use futures::{SinkExt, StreamExt};
+use bytes::{Buf, Bytes};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
     sync::{mpsc, oneshot},
     time::{sleep, timeout},
 };
 use tokio_rustls::{client::TlsStream, rustls::pki_types::ServerName};
-use tokio_util::{
-    codec::{Framed, LengthDelimitedCodec},
-    sync::CancellationToken,
-};
+use tokio_util::{codec::LengthDelimitedCodec, sync::CancellationToken};
 
 use crate::{
     CallError, Lane, Node, Transport,
@@ -35,6 +32,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const MAX_FRAME_BYTES: usize = 1 << 30;
+const MAX_FRAMES_PER_FLUSH: usize = 64;
 const LISTEN_BACKLOG: u32 = 4096;
 
 type ReplySender = oneshot::Sender<Result<Bytes, CallError>>;
@@ -77,16 +75,31 @@ async fn exchange_frames(
     outgoing: impl futures::Stream<Item = (u64, Bytes)>,
     mut receive: impl FnMut(u64, Bytes),
 ) -> io::Result<()> {
-    let codec = LengthDelimitedCodec::builder()
+    let (reader, writer) = tokio::io::split(stream);
+    let mut frames = LengthDelimitedCodec::builder()
         .max_frame_length(MAX_FRAME_BYTES)
-        .new_codec();
-    let (mut sink, mut frames) = Framed::new(stream, codec).split();
-    let mut outgoing = std::pin::pin!(outgoing.map(|(call_id, message)| {
-        let mut frame = BytesMut::with_capacity(8 + message.len());
-        frame.put_u64(call_id);
-        frame.put(message);
-        Ok(frame.freeze())
-    }));
+        .new_read(reader);
+    let send_frames = async {
+        // Small messages share a TLS record. A large one bypasses the buffer, and is not copied.
+        let mut writer = BufWriter::new(writer);
+        let mut batches = std::pin::pin!(outgoing.ready_chunks(MAX_FRAMES_PER_FLUSH));
+        while let Some(batch) = batches.next().await {
+            for (call_id, message) in batch {
+                let length = size_of_val(&call_id) + message.len();
+                if length > MAX_FRAME_BYTES {
+                    return Err(io::Error::other(format!(
+                        "a frame of {length} bytes exceeds {MAX_FRAME_BYTES}"
+                    )));
+                }
+                let header = [&(length as u32).to_be_bytes()[..], &call_id.to_be_bytes()].concat();
+                writer
+                    .write_all_buf(&mut Buf::chain(&header[..], message))
+                    .await?;
+            }
+            writer.flush().await?;
+        }
+        Ok(())
+    };
     let receive_frames = async {
         while let Some(mut frame) = frames.next().await.transpose()? {
             receive(frame.try_get_u64()?, frame.freeze());
@@ -94,7 +107,7 @@ async fn exchange_frames(
         Ok(())
     };
     tokio::select! {
-        result = sink.send_all(&mut outgoing) => result,
+        result = send_frames => result,
         result = receive_frames => result,
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefill_format::{NodeIdentity, TenantName};
+use pagefill_format::{NodeIdentity, TenantName, envelope::serialize_value};
 use pagefill_storage::TenantSize;
 use serde::{Deserialize, Serialize};
 
@@ -89,9 +89,7 @@ impl Response {
 }
 
 pub(crate) fn encode_message(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message)
-        .expect("serializing to memory cannot fail")
-        .into()
+    serialize_value(message, 0).into()
 }
 
 fn report_malformed_message(error: postcard::Error) -> Response {

@@ -1,12 +1,24 @@
 //! The versioned, checksummed container of every metadata structure.
 
 use bytes::Bytes;
+use postcard::ser_flavors::Size;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{FormatError, compute_checksum};
 
 const MAGIC_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
+
+/// Serializes `value` into a buffer that has room for `spare_byte_count` more bytes.
+///
+/// The size is computed first, since a growing buffer would copy the pages of a commit several times.
+pub fn serialize_value(value: &impl Serialize, spare_byte_count: usize) -> Vec<u8> {
+    let serialize = || {
+        let byte_count: usize = postcard::serialize_with_flavor(value, Size::default())?;
+        postcard::to_io(value, Vec::with_capacity(byte_count + spare_byte_count))
+    };
+    serialize().expect("serializing to memory cannot fail")
+}
 
 /// A structure stored as magic, version, postcard body and checksum.
 pub trait Envelope: Serialize + DeserializeOwned {
@@ -30,9 +42,7 @@ pub trait Envelope: Serialize + DeserializeOwned {
     }
 
     fn encode(&self) -> Bytes {
-        let header = [&Self::MAGIC[..], &[Self::VERSION]].concat();
-        let mut bytes =
-            postcard::to_extend(self, header).expect("serializing to memory cannot fail");
+        let mut bytes = serialize_value(&(Self::MAGIC, Self::VERSION, self), CHECKSUM_BYTES);
         bytes.extend(compute_checksum(&[&bytes]).to_le_bytes());
         bytes.into()
     }

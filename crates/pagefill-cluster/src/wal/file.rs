@@ -163,9 +163,12 @@ impl LogFiles {
             runs,
         };
         let body = batch.encode();
-        let mut bytes = [&(body.len() as u64).to_le_bytes()[..], &body].concat();
-        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
-        let length = bytes.len() as u64;
+        let length = (LENGTH_BYTES + body.len()).next_multiple_of(BLOCK_BYTES);
+        let mut bytes = Vec::with_capacity(length);
+        bytes.extend((body.len() as u64).to_le_bytes());
+        bytes.extend_from_slice(&body);
+        bytes.resize(length, 0);
+        let length = length as u64;
         let (index, (file, offset, max_length)) = match active {
             Some(active) => (self.active_index, active),
             None => {
