@@ -173,6 +173,7 @@ impl State {
         self.changes.push_back(change);
     }
 
+    /// `is_retained` holds for one range of txids.
     fn retain_changes(&mut self, is_retained: impl Fn(Txid) -> bool) {
         let (retained, dropped): (VecDeque<_>, _) = self
             .changes
@@ -181,7 +182,9 @@ impl State {
         self.changes = retained;
         for (page_number, _) in dropped.iter().flat_map(|change| &change.pages) {
             if self.versions.get_mut(page_number).is_some_and(|versions| {
-                versions.retain(|(txid, _)| is_retained(*txid));
+                let is_dropped = |(txid, _): &mut (Txid, Bytes)| !is_retained(*txid);
+                while versions.pop_front_if(is_dropped).is_some() {}
+                while versions.pop_back_if(is_dropped).is_some() {}
                 versions.is_empty()
             }) {
                 self.versions.remove(page_number);
