@@ -102,7 +102,7 @@ pub fn check_schema(connection: &Connection) -> Result<()> {
 
 /// Fails if a B-tree or the freelist is damaged. Leaked pages and violated constraints are accepted,
 /// since SQLite reads and writes such a database normally.
-fn check_pages(connection: &Connection) -> Result<()> {
+pub fn check_pages(connection: &Connection) -> Result<()> {
     connection.pragma_update(None, "ignore_check_constraints", true)?;
     let first_message = connection.query_row("PRAGMA quick_check", [], |row| {
         Ok(String::from_utf8_lossy(row.get_ref(0)?.as_bytes()?).into_owned())

@@ -17,7 +17,7 @@ use super::chain::{ChainError, Cursor, plan_chain};
 use super::fence::{compute_checksum, is_fenced, read_checksum};
 use super::mirror::Mirror;
 use super::replica::{FileDeleted, FileEntry, Replica};
-use crate::import_check::check_database;
+use crate::import_check::{check_pages, check_schema};
 
 const DOWNLOAD_CONCURRENCY: usize = 8;
 /// Other polls list only the new files of level 0.
@@ -214,7 +214,11 @@ impl Follower {
                 let connection = mirror.open_connection()?;
                 // Checking the pages reads all of them, which a cutover cannot wait for.
                 if is_new_snapshot {
-                    check_database(&connection)?;
+                    check_schema(&connection)?;
+                    check_pages(&connection).context(
+                        "the replica is damaged; if its database is intact, Litestream has lost \
+                         commits, and `pagefill import TENANT FILE --cutover` needs no replica",
+                    )?;
                 }
                 let Some(expected) = read_checksum(&connection)? else {
                     return Ok(false);

@@ -119,6 +119,17 @@ async fn damaged_replica_is_refused_and_creates_no_tenant() {
 }
 
 #[tokio::test]
+async fn replica_that_lacks_pages_is_refused_with_the_remedy() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    writer.lose_commit("CREATE TABLE lost (value); CREATE TABLE last (value)");
+    writer.commit("INSERT INTO last VALUES (1); ALTER TABLE last RENAME TO renamed");
+    let command = fixture.build_store_command("import", &IMPORT);
+    expect_failure(command, "pagefill import TENANT FILE --cutover").await;
+    expect_no_tenant(&fixture).await;
+}
+
+#[tokio::test]
 async fn replica_with_two_lineages_is_refused() {
     let fixture = Fixture::new().await;
     let mut earlier = ReplicaWriter::new(&fixture, "earlier.db", "replica");
