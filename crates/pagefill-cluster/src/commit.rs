@@ -30,7 +30,7 @@ const MAX_RESIDENT_BYTES: u64 = 4 << 20;
 const MAX_INLINE_ENCODING_PAGE_COUNT: usize = 16;
 
 /// Writes are refused once an entry has not become durable for this long.
-const STALL_THRESHOLD: Duration = Duration::from_secs(5);
+pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 /// A write waits this long for a stall to end before it is refused. An owner that a partition has
 /// just released needs a round trip to learn that its records are stored, or that it has a successor.
 const STALL_RECOVERY_TIMEOUT: Duration = Duration::from_secs(1);

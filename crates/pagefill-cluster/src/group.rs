@@ -39,6 +39,7 @@ type Confirmation = Result<u64, ConfirmationError>;
 struct PendingSeal {
     seal: Seal,
     takeover: Option<Takeover>,
+    started_at: Instant,
     outcome: oneshot::Sender<bool>,
 }
 
@@ -147,6 +148,13 @@ impl GroupDriver {
 
     pub fn get_status(&self) -> Status {
         self.state.lock().machine.get_status()
+    }
+
+    /// Returns for how long a seal has been undecided, unless it is waiting for a member's entries.
+    pub fn get_seal_age(&self) -> Option<Duration> {
+        let state = self.state.lock();
+        let age = state.seals.first()?.started_at.elapsed();
+        (!state.machine.get_status().is_tail_missing).then_some(age)
     }
 
     /// Returns whether another server has just begun to take over, and should be left to finish.
@@ -275,6 +283,7 @@ impl GroupDriver {
         state.seals.push(PendingSeal {
             seal,
             takeover,
+            started_at: Instant::now(),
             outcome,
         });
         self.step(&mut state, Event::Seal { epoch, nonce, mode }, None);

@@ -16,9 +16,9 @@ use tokio::{
 
 use crate::{
     Node,
+    commit::STALL_THRESHOLD,
     failure_detector::Liveness,
     message::{Reply, TenantRequest},
-    owner::Owner,
     peers::FAILURE_TIMEOUT,
     placement::GroupPeers,
     replica::Replica,
@@ -37,6 +37,14 @@ async fn probe_write(store: &Store, tenant: &TenantName, probe_timeout: Duration
         timeout(probe_timeout, store.probe_write(&key)).await,
         Ok(Ok(()))
     )
+}
+
+impl Replica {
+    /// Returns whether this server's commits or its seal have waited long for the store.
+    fn is_stalled(&self) -> bool {
+        self.get_owner().is_some_and(|owner| owner.is_stalled())
+            || self.driver.get_seal_age() > Some(STALL_THRESHOLD)
+    }
 }
 
 impl Node {
@@ -90,16 +98,16 @@ impl Node {
         }
     }
 
-    /// Keeps one task for each owned tenant that may need a successor.
+    /// Keeps one task for each tenant that this server owns or is taking over, and that may need a successor.
     async fn watch_owners(self: &Arc<Self>) {
         let mut tasks = BTreeMap::<TenantName, JoinHandle<_>>::new();
         loop {
             sleep_until(self.get_next_tick(CHECK_INTERVAL)).await;
             tasks.retain(|_, task| !task.is_finished());
-            for (replica, owner) in self.list_owners() {
-                if self.is_cut_off() || owner.is_stalled() {
+            for replica in self.list_replicas() {
+                if (self.is_cut_off() && replica.get_owner().is_some()) || replica.is_stalled() {
                     let entry = tasks.entry(replica.tenant.clone());
-                    entry.or_insert_with(|| self.spawn(owner.pass_on(self.clone(), replica)));
+                    entry.or_insert_with(|| self.spawn(self.clone().pass_on(replica)));
                 }
             }
         }
@@ -113,7 +121,9 @@ impl Node {
     async fn find_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
         let outsiders =
             self.choose_group(&replica.tenant, replica.get_size(), &GroupPeers::default());
-        for peer in replica.get_peers().iter().chain(outsiders.iter()) {
+        // Until its seal has won, this server is one of the peers.
+        let peers = replica.get_peers();
+        for peer in (peers.iter().chain(outsiders.iter())).filter(|peer| **peer != self.identity) {
             let load = self.peers.probe(peer, FAILURE_TIMEOUT).await;
             if load.is_some_and(|load| load.accepts_tenants()) {
                 return Some(peer.clone());
@@ -121,22 +131,16 @@ impl Node {
         }
         None
     }
-}
 
-impl Owner {
     /// Returns whether the tenant's prefix keeps taking writes from `successor`, and none from this server.
-    async fn is_alone_without_prefix(
-        &self,
-        node: &Node,
-        tenant: &TenantName,
-        successor: &NodeIdentity,
-    ) -> bool {
+    async fn is_alone_without_prefix(&self, replica: &Replica, successor: &NodeIdentity) -> bool {
+        let tenant = &replica.tenant;
         for _ in 0..CHECK_COUNT {
             let request = TenantRequest::ProbeWrite.address(tenant);
-            let reply = node.peers.call_live(successor, request).await;
+            let reply = self.peers.call_live(successor, request).await;
             if !matches!(reply, Ok(Reply::Done))
-                || probe_write(&node.store, tenant, OWNER_PROBE_TIMEOUT).await
-                || !self.is_stalled()
+                || probe_write(&self.store, tenant, OWNER_PROBE_TIMEOUT).await
+                || !replica.is_stalled()
             {
                 return false;
             }
@@ -146,23 +150,24 @@ impl Owner {
     }
 
     /// Passes the tenant on, with its commits in flight, if another server can store them and this one cannot.
-    async fn pass_on(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
-        let Some(successor) = node.find_successor(&replica).await else {
+    async fn pass_on(self: Arc<Self>, replica: Arc<Replica>) {
+        let epoch = replica.log.get_position().epoch;
+        let Some(successor) = self.find_successor(&replica).await else {
             return;
         };
-        if !node.is_cut_off() {
-            let mut is_cut_off = node.bucket_lease.is_cut_off.subscribe();
+        if !self.is_cut_off() {
+            let mut is_cut_off = self.bucket_lease.is_cut_off.subscribe();
             let is_alone = tokio::select! {
                 biased;
-                is_alone = self.is_alone_without_prefix(&node, &replica.tenant, &successor) => is_alone,
+                is_alone = self.is_alone_without_prefix(&replica, &successor) => is_alone,
                 _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off) => true,
             };
             if !is_alone {
                 return sleep(OWNER_PROBE_TIMEOUT).await;
             }
         }
-        if !self.stepped_down.is_cancelled() {
-            _ = self.request_succession(&node, &replica, &successor).await;
+        if replica.get_owner().is_some() || replica.is_stalled() {
+            _ = self.request_succession(&replica, epoch, &successor).await;
         }
     }
 }

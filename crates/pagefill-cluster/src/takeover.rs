@@ -275,20 +275,20 @@ impl Replica {
     }
 }
 
-impl Owner {
-    pub async fn request_succession(
+impl Node {
+    /// Asks `successor` to end `epoch`, which this server owns or is trying to end.
+    pub(crate) async fn request_succession(
         &self,
-        node: &Arc<Node>,
         replica: &Replica,
+        epoch: Epoch,
         successor: &NodeIdentity,
     ) -> Result<(), RequestError> {
-        let epoch = self.get_epoch();
         let request = TenantRequest::TakeOver { epoch }.address(&replica.tenant);
-        match node.peers.call_live(successor, request).await? {
+        match self.peers.call_live(successor, request).await? {
             Reply::Route(route)
-                if route.position.epoch > epoch && route.get_owner() != Some(&node.identity) =>
+                if route.position.epoch > epoch && route.get_owner() != Some(&self.identity) =>
             {
-                node.learn_route(&replica.tenant, route.clone());
+                self.learn_route(&replica.tenant, route.clone());
                 replica
                     .driver
                     .handle_event(Event::EpochBegun(route.position.epoch));
@@ -300,7 +300,9 @@ impl Owner {
             ))),
         }
     }
+}
 
+impl Owner {
     /// Passes the tenant to `successor`. Writes wait for one round trip, and none fails.
     pub async fn hand_over(
         &self,
@@ -311,7 +313,10 @@ impl Owner {
         let _quiescence = self.quiesce(replica).await?;
         match self.stepped_down.is_cancelled() {
             true => Ok(()),
-            false => self.request_succession(node, replica, successor).await,
+            false => {
+                node.request_succession(replica, self.get_epoch(), successor)
+                    .await
+            }
         }
     }
 

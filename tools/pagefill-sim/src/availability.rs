@@ -49,13 +49,12 @@ impl Cluster {
         let cut_index = standby_index
             .filter(|_| draw_chance(0.4))
             .unwrap_or(owner_index);
-        let mut faults = vec![
+        let fault = choose(&[
             StoreFault::Down,
             StoreFault::Unreachable,
             StoreFault::Forbidden,
-        ];
-        faults.extend((cut_index == owner_index).then_some(StoreFault::WritesDown));
-        let fault = choose(&faults);
+            StoreFault::WritesDown,
+        ]);
         let (is_write, style) = (
             fastrand::bool(),
             choose(&[Style::Batch, Style::Interactive, Style::Unconditional]),

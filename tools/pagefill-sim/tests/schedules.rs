@@ -37,6 +37,11 @@ fn overloaded_store_moves_no_tenant_and_stops_no_server() {
 }
 
 #[test]
+fn server_without_the_store_keeps_no_tenant_down() {
+    run_simulator(&["run", "--profile=store-cutoff", "--count=24"]);
+}
+
+#[test]
 fn seed_determines_the_trace() {
     let replay =
         |seed: u64, log| run_simulator(&["replay", &seed.to_string(), "--log", log]).stdout;
