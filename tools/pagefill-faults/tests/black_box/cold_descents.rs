@@ -3,7 +3,7 @@
 //! Run-ahead searches outlines of these trees, and placeholders that copy rows of virtual tables.
 //! Writes between the cold starts make the outlines stale.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use fastrand::Rng;
 
 use crate::scenario::*;
@@ -85,9 +85,12 @@ fn generate_write(rng: &mut Rng) -> String {
 
 async fn run_cold_starts(seed: u64, pragmas: &str) -> Result<()> {
     let mut rng = Rng::with_seed(add_test_seed(seed)?);
-    let mut scenario = Scenario::start(build_stable_options(2, "8"), &build_setup(pragmas)).await?;
+    // The first read leads to an owner, whose fill must not end during the others, however slow they are.
+    let options = build_stable_options(2, "0.05");
+    let mut scenario = Scenario::start(options, &build_setup(pragmas)).await?;
     for start_index in 0..COLD_START_COUNT {
         println!("cold start {start_index}");
+        scenario.deployment.start_stopped_servers().await?;
         // A pause would make an owner, which loads the page indexes and the interior pages.
         for _ in 0..READS_PER_COLD_START {
             scenario.execute(&generate_read(&mut rng)).await?;
@@ -100,7 +103,11 @@ async fn run_cold_starts(seed: u64, pragmas: &str) -> Result<()> {
         scenario.count_missing_pages().await?;
         scenario.run_actions(&["compact"]).await?;
         scenario.deployment.wipe_servers().await?;
-        scenario.deployment.start_stopped_servers().await?;
+    }
+    for server in &mut scenario.deployment.servers {
+        let mut arguments = server.arguments.iter_mut();
+        arguments.find(|argument| *argument == "--fill-mb-per-s");
+        *arguments.next().context("the fill has no rate")? = "100".into();
     }
     scenario.finish().await
 }
