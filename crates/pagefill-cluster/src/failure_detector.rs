@@ -41,6 +41,12 @@ pub(crate) struct PeerHealth {
 }
 
 impl PeerHealth {
+    /// Returns the last reported load, unless a ping has failed or met `threshold` of silence since.
+    /// A busy server reads the outcome of a ping late, when the next one may be slightly overdue.
+    pub fn get_load_unless_silent(&self, threshold: Duration) -> Option<Load> {
+        self.load.filter(|_| self.silence < threshold)
+    }
+
     pub fn get_liveness(&self) -> Liveness {
         match self.silence {
             Duration::ZERO => Liveness::Alive,
@@ -141,6 +147,21 @@ mod tests {
 
     const PEER: u64 = 7;
     const MILLISECOND: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn reply_counts_until_a_later_ping_meets_the_threshold() {
+        let (mut detector, now) = (FailureDetector::default(), Instant::now());
+        detector.record_reply(PEER, Load::default(), Duration::ZERO, now);
+        for (silence, has_load) in [
+            (MIN_SUSPICION_TIMEOUT, true),
+            (MIN_TAKEOVER_TIMEOUT, false),
+            (Duration::MAX, false),
+        ] {
+            detector.record_silence(PEER, silence, now);
+            let load = (detector.get_health(PEER)).get_load_unless_silent(MIN_TAKEOVER_TIMEOUT);
+            assert_eq!(load.is_some(), has_load, "{silence:?}");
+        }
+    }
 
     #[test]
     fn peer_passes_through_suspect_and_dead_and_is_reported_once() {

@@ -457,7 +457,7 @@ impl Peers {
         };
         let wait_for_ping = async {
             let health = *health.wait_for(is_decided).await.ok()?;
-            health.load.filter(|_| health.silence.is_zero())
+            health.get_load_unless_silent(threshold)
         };
         // After a failed ping the silence no longer grows, so the threshold is timed here.
         match start.silence {
