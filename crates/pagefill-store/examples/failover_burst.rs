@@ -26,6 +26,9 @@ struct Arguments {
     read_count: usize,
     #[arg(long, default_value_t = 4096)]
     read_bytes: u64,
+    /// One limit for the whole bucket
+    #[arg(long, default_value_t = f64::INFINITY)]
+    reads_per_s: f64,
     /// A fill saturates the egress when the rack is lost
     #[arg(long)]
     fill: bool,
@@ -60,7 +63,7 @@ async fn main() {
     let tenant_count = arguments.servers * arguments.lost_tenants_per_server;
     let network = Network::new(
         EGRESS_MB_PER_S_PER_TENANT * tenant_count as f64,
-        f64::INFINITY,
+        arguments.reads_per_s,
     );
     network.lock().is_long_tailed = arguments.long_tail;
     let stores = Vec::from_iter((0..arguments.servers).map(|_| {

@@ -30,10 +30,12 @@ const PARTS_PER_PREFETCH_WINDOW: f64 = 16.0;
 /// Fewer bytes than this in flight build no lasting queue on a link of 1 Gbit/s or more.
 const NEGLIGIBLE_BYTES: u64 = 1_500_000;
 /// A background window that was unused for this long no longer describes the link.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const MEAN_SAMPLE_WEIGHT: f64 = 0.05;
 /// The server's mean inflation above this is left to the server's window.
 const UNSHARED_INFLATION: f64 = 0.05;
+/// No more than this is left to it. It reacts slowly, and all of a server's tenants may share one slow path.
+const MAXIMUM_SHARED_INFLATION: f64 = 0.07;
 const THROTTLE_REACTION_INTERVAL: Duration = Duration::from_millis(200);
 const MAXIMUM_REQUEST_COST: f64 = 16e6;
 const REQUEST_COST_HALF_LIFE_S: f64 = 20.0;
@@ -90,9 +92,12 @@ impl CongestionControl {
         (self.background_used_at).is_none_or(|used_at| used_at.elapsed() > IDLE_TIMEOUT)
     }
 
+    fn get_initial_bytes(&self) -> f64 {
+        (CLUSTER_INITIAL_BYTES / self.server_count as f64).max(MINIMUM_INITIAL_BYTES)
+    }
+
     fn restart_background(&mut self) {
-        let bytes = CLUSTER_INITIAL_BYTES / self.server_count as f64;
-        self.background = Window::new(&window::BACKGROUND, bytes.max(MINIMUM_INITIAL_BYTES));
+        self.background = Window::new(&window::BACKGROUND, self.get_initial_bytes());
     }
 
     fn is_window_halved(&self, unix_time_ms: u64) -> bool {
@@ -110,14 +115,17 @@ impl CongestionControl {
         }
     }
 
-    /// Starts a tenant's window at an equal share of the server's, and keeps it from starving.
+    /// Starts a tenant's window, and keeps it from starving.
+    ///
+    /// The server's window grew on other paths, so a new tenant gets no more than its initial size.
     pub fn prepare_tenant_window<'a>(
         &self,
         window: &'a mut Option<Window>,
         tenant_count: usize,
     ) -> &'a Window {
         let equal_share_bytes = self.background.get_bytes() / tenant_count as f64;
-        let window = window.get_or_insert_with(|| Window::new(&window::TENANT, equal_share_bytes));
+        let initial_bytes = equal_share_bytes.min(self.get_initial_bytes());
+        let window = window.get_or_insert_with(|| Window::new(&window::TENANT, initial_bytes));
         window.raise_to(MINIMUM_TENANT_SHARE * equal_share_bytes);
         window
     }
@@ -195,7 +203,8 @@ impl CongestionControl {
             self.prefetch = Window::new(&window::PREFETCH, bytes);
         }
         self.mean_inflation += (inflation - self.mean_inflation) * MEAN_SAMPLE_WEIGHT;
-        Some(inflation - (self.mean_inflation - UNSHARED_INFLATION).max(0.0))
+        let shared_inflation = self.mean_inflation - UNSHARED_INFLATION;
+        Some(inflation - shared_inflation.clamp(0.0, MAXIMUM_SHARED_INFLATION))
     }
 
     fn get_request_cost(&self) -> f64 {

@@ -11,7 +11,7 @@ use std::{
 
 use tokio::{sync::Notify, time::Instant};
 
-use crate::window::Window;
+use crate::{congestion::IDLE_TIMEOUT, expiring_map::ExpiringMap, window::Window};
 
 /// This many throttled tenants halve a lane's connection limit. One may have exceeded the rate of
 /// its own prefix, but many have met a limit that further requests would meet too.
@@ -61,6 +61,8 @@ pub(crate) struct FairQueue {
     flows: BTreeMap<u64, Flow>,
     /// The bytes in flight, turn and id of each flow that has a waiter and may send.
     ready_flows: BTreeSet<(u64, u64, u64)>,
+    /// A tenant that reads in serial steps keeps its window between them.
+    idle_windows: ExpiringMap<Window>,
     sequence_number: u64,
     request_limit: usize,
     /// A tenant may have this many requests in flight, however slow its replies are.
@@ -75,6 +77,7 @@ impl FairQueue {
         Self {
             flows: BTreeMap::new(),
             ready_flows: BTreeSet::new(),
+            idle_windows: ExpiringMap::new(IDLE_TIMEOUT),
             sequence_number: 0,
             request_limit,
             minimum_flow_limit,
@@ -101,6 +104,7 @@ impl FairQueue {
     pub fn update_flow<T>(&mut self, flow_id: u64, update: impl FnOnce(&mut Flow) -> T) -> T {
         let flow = self.flows.entry(flow_id).or_insert_with(|| Flow {
             turn: self.sequence_number,
+            window: self.idle_windows.remove(flow_id),
             ..Flow::default()
         });
         (self.ready_flows).remove(&(flow.bytes_in_flight, flow.turn, flow_id));
@@ -115,6 +119,9 @@ impl FairQueue {
         if !flow.waiters.is_empty() && may_send {
             (self.ready_flows).insert((flow.bytes_in_flight, flow.turn, flow_id));
         } else if flow.waiters.is_empty() && flow.request_count == 0 && !flow.is_paused {
+            if let Some(window) = flow.window.take() {
+                self.idle_windows.insert(flow_id, window);
+            }
             self.flows.remove(&flow_id);
         }
         output

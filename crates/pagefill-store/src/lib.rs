@@ -15,6 +15,7 @@ mod connections;
 mod credentials;
 mod deletion;
 mod error;
+mod expiring_map;
 mod fair_queue;
 mod hedging;
 mod http;

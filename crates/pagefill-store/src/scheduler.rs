@@ -180,7 +180,7 @@ impl Scheduler {
         Self(Arc::new(Mutex::new(State {
             queues: Lane::REQUEST_LIMITS.map(create_queue),
             congestion: CongestionControl::new(clock),
-            slow_paths: SlowPaths::default(),
+            slow_paths: SlowPaths::new(),
             tuning,
             next_background_at: now,
             next_fill_at: now,

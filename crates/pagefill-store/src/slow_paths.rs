@@ -2,11 +2,9 @@
 //!
 //! A tenant's keys share one path through the store. Its next request, in any lane, meets the same queue.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use tokio::time::Instant;
-
-use crate::hedging::OVERLOAD_LATENCY;
+use crate::{expiring_map::ExpiringMap, hedging::OVERLOAD_LATENCY};
 
 const EXPIRY: Duration = Duration::from_secs(10);
 
@@ -19,29 +17,22 @@ pub(crate) struct PathDelay {
     pub latency: Duration,
 }
 
-#[derive(Default)]
-pub(crate) struct SlowPaths {
-    /// By flow id, the delay and when it was measured.
-    delays: BTreeMap<u64, (PathDelay, Instant)>,
-}
+pub(crate) struct SlowPaths(ExpiringMap<PathDelay>);
 
 impl SlowPaths {
+    pub fn new() -> Self {
+        Self(ExpiringMap::new(EXPIRY))
+    }
+
     pub fn get_delay(&self, flow_id: u64) -> PathDelay {
-        match self.delays.get(&flow_id) {
-            Some((delay, time)) if time.elapsed() < EXPIRY => *delay,
-            _ => PathDelay::default(),
-        }
+        self.0.get(flow_id).copied().unwrap_or_default()
     }
 
     pub fn record_wait(&mut self, flow_id: u64, wait: Duration, has_reply: bool) {
         let latency = if has_reply { wait } else { Duration::ZERO };
-        let entry = (PathDelay { wait, latency }, Instant::now());
-        if wait < OVERLOAD_LATENCY {
-            self.delays.remove(&flow_id);
-        } else if self.delays.insert(flow_id, entry).is_none()
-            && self.delays.len().is_power_of_two()
-        {
-            self.delays.retain(|_, (_, time)| time.elapsed() < EXPIRY);
+        match wait < OVERLOAD_LATENCY {
+            true => _ = self.0.remove(flow_id),
+            false => self.0.insert(flow_id, PathDelay { wait, latency }),
         }
     }
 }

@@ -168,6 +168,38 @@ async fn one_slow_store_link_does_not_collect_the_window() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn short_loads_of_many_tenants_build_no_standing_queue_on_a_slow_link() {
+    let (network, stores) = create_servers(30, Tuning::default());
+    network.lock().links = Vec::from([8e6, 50e6, 50e6, 50e6].map(Link::new));
+    let load_tenants = async |store: &Store| loop {
+        store.set_server_count(stores.len());
+        let key = format!("{}/{}", fastrand::u8(..4), fastrand::u64(..));
+        (store.get_range(&key, 0..READ_BYTES, Maintenance).await).unwrap();
+    };
+    let loads = join_all(stores.iter().cycle().take(2 * 30).map(load_tenants));
+    let measure = async {
+        sleep(Duration::from_secs(5)).await;
+        measure_p99(&stores[0], "0/b", Commit).await
+    };
+    let p99 = tokio::select! {
+        biased;
+        p99 = measure => p99,
+        _ = loads => unreachable!("the loads never finish"),
+    };
+    assert!(p99 <= 160, "p99 is {p99} ms on the slowest link");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_keeps_its_window_between_serial_reads() {
+    let (_, stores) = create_servers(1, Tuning::default());
+    stores[0].set_server_count(600);
+    let reader = Reader::start(&stores[0], "a/a", Maintenance, 1);
+    sleep(Duration::from_secs(3)).await;
+    let rate = reader.measure_mb_per_s(5).await;
+    assert!(rate >= 8.0, "{rate} MB/s");
+}
+
+#[tokio::test(start_paused = true)]
 async fn baseline_learned_behind_a_queue_does_not_outlast_it() {
     let (network, stores) = create_servers(1, Tuning::default());
     for extra_ms in [500, 0] {
