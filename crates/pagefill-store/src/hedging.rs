@@ -20,6 +20,8 @@ const MAXIMUM_FAILOVER_TENANT_BYTES: u64 = 16 << 10;
 /// A long tail hardly ever delays two attempts by this much.
 pub(crate) const OVERLOAD_LATENCY: Duration = Duration::from_millis(250);
 const SUSPENSION: Duration = Duration::from_secs(2);
+/// A store that has throttled a request would throttle a failover's burst, so that is not hedged for this long.
+const FAILOVER_SUSPENSION: Duration = Duration::from_secs(600);
 const LATE_TOKEN_CAPACITY: f64 = 32.0;
 const LATE_TOKENS_PER_S: f64 = 4.0;
 /// The budget grows while more than one late hedge in this many wins.
@@ -44,6 +46,7 @@ pub(crate) struct HedgePolicy {
     latencies: [LatencyEstimate; 2],
     late_tokens: TokenBucket,
     suspended_until: Instant,
+    failover_suspended_until: Instant,
 }
 
 fn compute_token_count(size: u64) -> f64 {
@@ -60,6 +63,7 @@ impl HedgePolicy {
             latencies: [latency; 2],
             late_tokens: TokenBucket::new(LATE_TOKEN_CAPACITY, LATE_TOKENS_PER_S),
             suspended_until: Instant::now(),
+            failover_suspended_until: Instant::now(),
         }
     }
 
@@ -70,6 +74,7 @@ impl HedgePolicy {
             && load.request_count <= MAXIMUM_SERVER_REQUEST_COUNT
             && load.bytes <= MAXIMUM_SERVER_BYTES
             && !(load.is_failover && load.tenant_bytes > MAXIMUM_FAILOVER_TENANT_BYTES)
+            && !(load.is_failover && Instant::now() < self.failover_suspended_until)
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -79,6 +84,11 @@ impl HedgePolicy {
     /// Suspends immediate hedges, after a throttled reply or when several attempts are all late.
     pub fn record_overload(&mut self) {
         self.suspended_until = Instant::now() + SUSPENSION;
+    }
+
+    pub fn record_throttle(&mut self) {
+        self.record_overload();
+        self.failover_suspended_until = Instant::now() + FAILOVER_SUSPENSION;
     }
 
     /// Returns the time without progress after which a foreground request is late.

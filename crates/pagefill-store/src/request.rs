@@ -391,7 +391,7 @@ impl Request {
         self.client.record_failure(Some(cause));
         if let Failure::Throttled(_) = failure {
             self.increment_counter("pagefill_store_throttled_total", 1);
-            self.client.hedging.lock().record_overload();
+            self.client.hedging.lock().record_throttle();
             self.client.reachability.lock().record_throttle();
             permit.record_throttle(self.operation == Operation::Get);
         }

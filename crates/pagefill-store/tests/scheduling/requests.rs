@@ -156,6 +156,14 @@ async fn immediate_hedges_follow_the_load_and_the_failover_state() {
     stores[0].yield_background();
     assert_eq!(count_hedges(5, 20).await, 5 * 4);
     assert_eq!(count_hedges(500, 1).await, 128);
+
+    network.lock().request_limit = Link::new(100.0);
+    count_hedges(50, 1).await;
+    network.lock().request_limit = Link::new(f64::INFINITY);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(count_hedges(5, 1).await, 5);
+    stores[0].yield_background();
+    assert_eq!(count_hedges(5, 1).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
