@@ -157,4 +157,11 @@ async fn first_write_after_a_rack_loss_waits_for_one_store_request() {
         (STORE_LATENCY..2 * STORE_LATENCY).contains(&duration),
         "{duration:?}"
     );
+    for (destination, message) in fixture.network.messages.lock().iter() {
+        let is_expected = [&fixture.owner, &fixture.standby].contains(&destination);
+        assert!(
+            is_expected || !String::from_utf8_lossy(message).contains(INSERT),
+            "{destination}"
+        );
+    }
 }
