@@ -167,7 +167,7 @@ async fn standby_stays_until_the_target_of_a_move_has_loaded() {
     sleep(SETTLING_TIME).await;
     network.stores.lock()["target"].config_mut(|config| config.wait_get_per_call = GET_LATENCY);
 
-    // For each tenant and epoch, the time for which it has had no loaded standby.
+    // For each tenant, the time for which it has had no loaded standby.
     let mut unprotected_times = BTreeMap::<_, Duration>::new();
     let started_at = Instant::now();
     loop {
@@ -176,8 +176,7 @@ async fn standby_stays_until_the_target_of_a_move_has_loaded() {
             break;
         }
         for status in statuses.iter().filter(|status| status.standby.is_none()) {
-            let key = (status.name.clone(), status.epoch);
-            *unprotected_times.entry(key).or_default() += POLL_INTERVAL;
+            *unprotected_times.entry(status.name.clone()).or_default() += POLL_INTERVAL;
         }
         assert!(
             started_at.elapsed() < Duration::from_secs(120),
