@@ -17,6 +17,7 @@ impl Volume {
     pub fn reset_hot_page_reports(&self) {
         let mut hot_set = self.hot_set.lock();
         hot_set.unreported = hot_set.list_pages();
+        hot_set.sent.clear();
     }
 
     pub fn has_unreported_hot_pages(&self) -> bool {
@@ -33,14 +34,17 @@ impl Volume {
     /// Returns some of the hot pages that no earlier batch held, and whether more are due. It reads the disk.
     pub fn take_hot_page_batch(&self) -> (PageBatch, bool) {
         self.record_hot_siblings();
-        let (page_numbers, has_more) = {
+        let ((new_pages, reused_pages), has_more) = {
             let (state, max_count) = (self.state.read(), MAX_BATCH_BYTES / self.page_size.get());
             let is_changed = |page| state.find_version(page, Txid::MAX).is_some();
             let mut hot_set = self.hot_set.lock();
-            let page_numbers = hot_set.take_unreported(max_count, is_changed);
-            (page_numbers, !hot_set.unreported.is_empty())
+            let pages = hot_set.take_unreported(max_count, is_changed).into_iter();
+            let pages = pages.partition(|page| hot_set.sent.insert(*page));
+            (pages, !hot_set.unreported.is_empty())
         };
-        (self.read_page_batch(page_numbers), has_more)
+        let mut batch = self.read_page_batch(new_pages);
+        batch.add_page_numbers(reused_pages);
+        (batch, has_more)
     }
 
     /// Adds the pages to the hot set, and installs each absent one that is provably the base version here.

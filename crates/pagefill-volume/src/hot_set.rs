@@ -24,6 +24,8 @@ pub(crate) struct HotSet {
     older: VecDeque<RoaringBitmap>,
     /// Pages that entered the current generation and were not yet reported to the standby.
     pub unreported: RoaringBitmap,
+    /// Reported pages that have stayed in the set, so that the standby has their contents.
+    pub sent: RoaringBitmap,
     /// Notified when pages become unreported.
     pub report_due: Arc<Notify>,
     /// Unreported pages that wait for a checkpoint, as a commit has changed them.
@@ -48,6 +50,7 @@ impl HotSet {
                 self.older.push_front(std::mem::take(&mut self.current));
                 self.current_length = 0;
                 self.written.clear();
+                self.sent &= self.list_pages();
             }
         }
         self.notify_reporter();

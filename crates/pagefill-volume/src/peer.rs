@@ -28,7 +28,7 @@ struct PeerPage {
     page_number: PageNumber,
     /// The page did not change between this txid and the batch's.
     unchanged_since: Txid,
-    /// Empty if the sender does not have the page.
+    /// Empty if the sender does not have the page, or has sent it before.
     contents: Bytes,
 }
 
@@ -42,6 +42,16 @@ pub struct PageBatch {
 impl PageBatch {
     pub(crate) fn iter_page_numbers(&self) -> impl Iterator<Item = PageNumber> {
         self.pages.iter().map(|page| page.page_number)
+    }
+
+    /// Names pages without their contents.
+    pub(crate) fn add_page_numbers(&mut self, page_numbers: Vec<PageNumber>) {
+        let create_page = |page_number| PeerPage {
+            page_number,
+            unchanged_since: Txid::MAX,
+            contents: Bytes::new(),
+        };
+        self.pages.extend(page_numbers.into_iter().map(create_page));
     }
 
     pub fn count_bytes(&self) -> usize {

@@ -124,3 +124,28 @@ async fn read_outside_the_local_sections_and_pages_returns_nothing() {
     assert_eq!(read_pages(vec![0, PageNumber::MAX]), 0);
     assert_eq!(read_pages(vec![1; 10_000]), 1 << 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn page_that_stays_hot_is_sent_once_to_each_standby() {
+    // More than one generation of the hot set, and less than two.
+    const HOT_PAGE_COUNT: u32 = 600;
+    let pages = Pages::generate(4096, 100_000);
+    let owner = Owner::import(&create_slow_store(LATENCY), "app", pages, DAY).await;
+    let server = Server::start_follower(&owner, &Disk::new()).await;
+    server.check_filled_file(&owner).await;
+    let volume = &server.volume;
+    let count_sent_pages = || {
+        assert!(volume.has_unreported_hot_pages());
+        let mut byte_count = 0;
+        while volume.has_unreported_hot_pages() {
+            byte_count += volume.take_hot_page_batch().0.count_bytes();
+        }
+        byte_count as u32 / 4096
+    };
+    for expected_count in [HOT_PAGE_COUNT, 0, 0, 0] {
+        volume.record_hot_pages(1..=HOT_PAGE_COUNT);
+        assert_eq!(count_sent_pages(), expected_count);
+    }
+    volume.reset_hot_page_reports();
+    assert_eq!(count_sent_pages(), HOT_PAGE_COUNT);
+}
