@@ -11,13 +11,18 @@ use std::{
 
 use tokio::{sync::Notify, time::Instant};
 
-use crate::{congestion::IDLE_TIMEOUT, expiring_map::ExpiringMap, window::Window};
+use crate::{
+    congestion::IDLE_TIMEOUT, expiring_map::ExpiringMap, scheduler::SMALL_REQUEST_BYTES,
+    window::Window,
+};
 
 /// This many throttled tenants halve a lane's connection limit. One may have exceeded the rate of
 /// its own prefix, but many have met a limit that further requests would meet too.
 const THROTTLED_FLOW_COUNT: f64 = 8.0;
 /// Up to this latency a tenant keeps its whole request limit.
 const FULL_LIMIT_LATENCY: Duration = Duration::from_millis(500);
+/// So many requests with few bytes in all may always be in flight, such as a log probe or pipelined commits.
+const SMALL_FLOW_REQUEST_COUNT: usize = 16;
 
 /// Orders a flow's waiters: whether the request is large, then its arrival number.
 type Rank = (bool, u64);
@@ -44,9 +49,11 @@ pub(crate) struct Flow {
 impl Flow {
     /// A tenant may use half of a lane. Behind a queue, its limit falls faster than the latency
     /// rises, so that a longer queue gets fewer requests.
-    fn compute_request_limit(&self, lane_limit: usize, minimum: usize) -> f64 {
+    fn is_below_limit(&self, lane_limit: usize) -> bool {
         let slowdown = self.latency.div_duration_f64(FULL_LIMIT_LATENCY).max(1.0);
-        (lane_limit as f64 / 2.0 / slowdown.powi(2)).max(minimum as f64)
+        (self.request_count as f64) < lane_limit as f64 / 2.0 / slowdown.powi(2)
+            || (self.request_count < SMALL_FLOW_REQUEST_COUNT
+                && self.bytes_in_flight < SMALL_REQUEST_BYTES)
     }
 }
 
@@ -65,22 +72,19 @@ pub(crate) struct FairQueue {
     idle_windows: ExpiringMap<Window>,
     sequence_number: u64,
     request_limit: usize,
-    /// A tenant may have this many requests in flight, however slow its replies are.
-    minimum_flow_limit: usize,
     throttled_flow_count: usize,
     pub request_count: usize,
     pub bytes_in_flight: u64,
 }
 
 impl FairQueue {
-    pub fn new(request_limit: usize, minimum_flow_limit: usize) -> Self {
+    pub fn new(request_limit: usize) -> Self {
         Self {
             flows: BTreeMap::new(),
             ready_flows: BTreeSet::new(),
             idle_windows: ExpiringMap::new(IDLE_TIMEOUT),
             sequence_number: 0,
             request_limit,
-            minimum_flow_limit,
             throttled_flow_count: 0,
             request_count: 0,
             bytes_in_flight: 0,
@@ -112,8 +116,7 @@ impl FairQueue {
         let output = update(flow);
         self.throttled_flow_count += usize::from(flow.is_throttled);
         let is_window_full = |window: &Window| flow.bytes_in_flight as f64 >= window.get_bytes();
-        let limit = flow.compute_request_limit(self.request_limit, self.minimum_flow_limit);
-        let may_send = (flow.request_count as f64) < limit
+        let may_send = flow.is_below_limit(self.request_limit)
             && !flow.is_paused
             && !flow.window.as_ref().is_some_and(is_window_full);
         if !flow.waiters.is_empty() && may_send {

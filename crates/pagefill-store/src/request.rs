@@ -151,7 +151,9 @@ impl Request {
         loop {
             let mut deadline = self.compute_deadline();
             // Misses that arrive faster than a slow path serves them would wait without bound.
+            // A read of a whole object belongs to an open or a probe, which has no other way to finish.
             if self.lane == Lane::Read
+                && self.size > 0
                 && self.client.scheduler.is_flow_slow(self.lane, self.flow_id)
             {
                 deadline = deadline.min(self.created_at + SLOW_PATH_QUEUE_TIMEOUT);

@@ -44,18 +44,8 @@ pub(crate) enum Lane {
 }
 
 impl Lane {
-    /// In the order of the variants: the most requests in flight, and the least that a slow tenant
-    /// may have. A tenant's pipelined commits all fit, since they put no bytes into a download queue.
-    const REQUEST_LIMITS: [(usize, usize); 8] = [
-        (512, 2),
-        (512, 16),
-        (64, 2),
-        (384, 2),
-        (128, 1),
-        (384, 1),
-        (32, 2),
-        (128, 16),
-    ];
+    /// In the order of the variants.
+    const REQUEST_LIMITS: [usize; 8] = [512, 512, 64, 384, 128, 384, 32, 128];
 
     pub fn select(priority: Priority, operation: Operation, size: u64) -> Self {
         let is_large = size > SMALL_REQUEST_BYTES;
@@ -173,9 +163,9 @@ pub(crate) struct Scheduler(Arc<Mutex<State>>);
 impl Scheduler {
     pub fn new(tuning: Tuning, clock: Arc<StoreClock>) -> Self {
         let now = Instant::now();
-        let create_queue = |(limit, minimum_flow_limit)| match tuning.scheduler_disabled {
-            true => FairQueue::new(usize::MAX, usize::MAX),
-            false => FairQueue::new(limit, minimum_flow_limit),
+        let create_queue = |limit| match tuning.scheduler_disabled {
+            true => FairQueue::new(usize::MAX),
+            false => FairQueue::new(limit),
         };
         Self(Arc::new(Mutex::new(State {
             queues: Lane::REQUEST_LIMITS.map(create_queue),
