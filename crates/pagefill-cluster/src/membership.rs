@@ -92,8 +92,8 @@ impl Membership {
     /// Adds the record of one server, in place of those of its earlier incarnations.
     pub fn add_record(&mut self, entry: (String, MemberRecord), now: Instant) {
         let identity = &entry.1.identity;
-        // A duplicate of this server is about to exit.
-        if identity.id != self.identity.id {
+        // A duplicate of this server is about to exit, and a sender that is leaving may be another's.
+        if identity.id != self.identity.id && !self.is_excluded(identity.incarnation) {
             (self.listing).retain(|(_, record)| record.identity.id != identity.id);
             self.listing.push(entry.clone());
             self.additions.push((entry, now));
@@ -209,6 +209,17 @@ mod tests {
         assert_eq!(membership.list_members(), [own.clone(), new]);
         membership.apply_listing(create_listing(&[&own]), later, later);
         assert_eq!(membership.list_members(), [own]);
+    }
+
+    #[test]
+    fn duplicate_that_is_leaving_does_not_replace_the_running_server() {
+        let [own, running, duplicate] = [("a", 1), ("b", 2), ("b", 3)]
+            .map(|(id, incarnation)| create_identity(id, incarnation));
+        let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
+        membership.apply_listing(create_listing(&[&own, &running]), now, now);
+        membership.set_excluded(duplicate.incarnation, true);
+        membership.add_record(create_listing(&[&duplicate]).remove(0), now);
+        assert_eq!(membership.list_members(), [own, running]);
     }
 
     #[test]

@@ -148,7 +148,7 @@ impl Peers {
     pub async fn send(&self, peer: &NodeIdentity, message: Message) -> Result<Response, CallError> {
         let result = if *peer == self.identity {
             let node = self.node.upgrade().ok_or(CallError::NotSent)?;
-            node.dispatch_message(peer.incarnation, message).await
+            node.dispatch_message(message).await
         } else {
             self.exchange(peer, &message, Lane::Data).await?
         };

@@ -127,7 +127,7 @@ impl Node {
                 return Err(Rejection::WrongIncarnation);
             }
         }
-        self.dispatch_message(sender, message).await
+        self.dispatch_message(message).await
     }
 
     /// Fails unless `sender` has a record in this server's bucket.
@@ -136,6 +136,10 @@ impl Node {
     /// cannot have put it into the original.
     async fn verify_sender(&self, sender: u64, message: &Message) -> Result<(), Rejection> {
         let registry = &self.peers.registry;
+        if let Message::Leave = message {
+            // Otherwise the verification would make it a member.
+            registry.set_excluded(sender, true);
+        }
         match (registry.get_standing(sender), message) {
             (_, Message::Join) => registry.verify_sender(sender, true).await,
             (Standing::Verified, _) => Ok(()),
@@ -152,17 +156,12 @@ impl Node {
 
     pub(crate) async fn dispatch_message(
         self: &Arc<Self>,
-        sender: u64,
         message: Message,
     ) -> Result<Response, Rejection> {
         Ok(match message {
             Message::Ping => Response::Load(self.report_load().ok_or(Rejection::Stalled)?),
-            // Verifying the sender has made it a member.
-            Message::Join => Response::Done,
-            Message::Leave => {
-                self.peers.registry.set_excluded(sender, true);
-                Response::Done
-            }
+            // Verifying the sender has made it a member, or has excluded it.
+            Message::Join | Message::Leave => Response::Done,
             Message::Request(request) => {
                 let handler = self.clone().spawn_handler(request);
                 Response::Reply(handler.await.unwrap_or(Reply::Interrupted))
