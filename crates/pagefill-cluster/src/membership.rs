@@ -89,6 +89,10 @@ impl Membership {
         &self.listing
     }
 
+    pub fn has_node_id(&self, node_id: &str) -> bool {
+        (self.listing.iter()).any(|(_, record)| record.identity.id == node_id)
+    }
+
     /// Adds the record of one server, in place of those of its earlier incarnations.
     pub fn add_record(&mut self, entry: (String, MemberRecord), now: Instant) {
         let identity = &entry.1.identity;

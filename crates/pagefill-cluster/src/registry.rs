@@ -97,7 +97,11 @@ impl Registry {
             );
         }
         let mut membership = self.membership.lock();
-        if let Some(entry) = entry {
+        // A server that has not joined may be a duplicate, which must not displace the running one.
+        let is_addable = |(_, record): &(_, MemberRecord)| {
+            is_joining || !membership.has_node_id(&record.identity.id)
+        };
+        if let Some(entry) = entry.filter(is_addable) {
             membership.add_record(entry, Instant::now());
             self.publish_members(&membership);
         }
