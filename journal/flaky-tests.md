@@ -1,0 +1,49 @@
+# Flaky tests
+
+## Problem
+
+CI failed on one test that passed on the development machine: `scan_of_50000_missing_pages_takes_hundreds_of_requests`, with "34816 pages took 38 requests". One run of a suite says little about a test that fails once in fifty, so the aim was to make such failures frequent, and then to find the cause of each.
+
+## How to provoke a failure
+
+| Condition | How | What it found |
+|---|---|---|
+| Busy | Builds beside the tests, at a load average of 100 to 260 on 32 cores | Little while the builds had a lower priority than the tests. At equal priority, the missing log record |
+| Two cores | `taskset`, so the harness runs two tests at a time | Nothing of its own |
+| Oversubscribed | `taskset` to 6 cores with `--test-threads 32` | The most: three of the first three runs failed |
+| Stalls | SIGSTOP for 60 to 400 ms, for each process about every 0.7 to 10 s | Everything that assumed an unchanged owner |
+| Slow disk | A preloaded library adds 5 to 55 ms to each sync, and 700 ms to one in 100 | Nothing of its own |
+
+Use the oversubscribed run first. The stall injector has a false positive: its SIGCONT can thaw a server that the test has frozen meanwhile.
+
+## Defects in the product
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `run_limits.py`: `STREAM_EXPIRED` during a burst of 1,200 writes, in 4 of 9 runs | A probe waited for its ping, then read the peer's *latest* health and required no silence at all. With many waiters on a busy runtime, the next ping was often 4 ms overdue by then. So a healthy owner was deposed, whatever the timeout | The probe compares the silence with its threshold. 0 failures in the next 10 runs |
+| `takeover_succeeds_against_an_owner_that_writes_flat_out`: `OUTCOME_UNKNOWN`, in 2 of 47 runs with stalls | Two ways into the backoff of 5 s, which outlasts 2,048 request ids. A successor named its silent predecessor as standby, and a standby was exempt from the backoff, so it retook the tenant across the same partition. And a candidate whose seal merely lost counted as a deposed owner | A deposed server backs off until its successor has reached it or a ping has failed. A candidate that never owned does not. In virtual time its write takes 1.8 s; with only the first change it took 3.3 s |
+| `standby_without_the_store_does_not_block_a_failover`: no write for 60 s, in 2 of 3 oversubscribed runs | Inferred from the logs and the code: a `Join` is dropped after 400 ms, and no other message made its sender a member. A standby that then lost the store knew no live peer to compare itself with, so it never declared itself cut off | `60e25ca` makes every verified sender a member. A test in virtual time now covers the lost `Join` |
+| `node_id_of_a_live_server_is_refused…`, in every run after `60e25ca` | The refused duplicate's `Leave` made it a verified sender, whose record replaced that of the running server | Only a `Join` replaces a record |
+| `persistent_throttling_fails_with_its_cause…`: the error said "no reply", once with stalls | A late attempt overwrote the outage's real cause | Already fixed by the work on store overload |
+
+**A wrong guess.** I first took the failover in `run_limits.py` for a real stall of 45 ms, which moves a tenant by design, and added `--takeover-timeout`. The test failed twice more with a timeout of 3 s, and only that led to the probe. Our checks had missed it because in virtual time a woken task runs before the clock moves, so the simulation cannot read a value late. The option stays, as real stalls move tenants too.
+
+## Defects in tests
+
+| Test | Cause | Replacement |
+|---|---|---|
+| `scan_of_50000_missing_pages…` | I expected a fill that ran before its pause. But 34,816 is a round number in binary, like a count of whole batches. A fetched page is staged in memory and counts as missing until a background task writes it. On a busy machine the status showed 37,888 pages right after the scan, and 54,994 after a checkpoint | It counts after a checkpoint, and requires 50,000 pages in place of 40,000 |
+| `missing_middle_change_file_is_an_error…` | A new owner compacts its tail after 0.5 to 1.5 s. If that fell between the writes and the kill, the deleted record was redundant, and `verify` was right to accept the log | Manifest writes fail until the record is deleted and checked |
+| `cold_queries_through_divided_…` | The first read leads to an owner. Twelve reads took 6 s, and its fill of 8 MB/s ended first | The fill runs at 0.05 MB/s until the final comparison, so more reads are cold |
+| `usage_survives_handover_shutdown_and_crash` | A stall moved the tenant, and a request in flight counted twice, as documented | `--takeover-timeout 3s`. The counts stay exact; bounds that widen with each takeover would have been weaker |
+| Other tests that need their owner and only ever kill servers | The same by inspection: a move ends transactions and a pause of the fill | The same option, in the differential, file format, backup chain, fill, client and status page tests. Tests with freezes or partitions between servers keep the default |
+| Ports of the Python tests | Ephemeral ports were released before the servers bound them. Of 20,000 other binds, 25 took one of a cluster's 7 ports | A bound socket that does not listen reserves each port: 0 of 20,000 |
+| Ports of the Rust tests | A port was probed by listening. A child that another thread is spawning holds a copy until `exec`: 660 of 128,757 probes beside two spawning threads, 4 of them for 10 ms or more | The probe does not listen |
+
+Neither port race was seen in a test. One run failed because its stand-in store received a stray SIGTERM, which looked like an outage; a deployment now reports such an exit.
+
+## What still depends on time
+
+- `startup_check_refuses_conditional_writes_that_are_not_atomic` needs 16 writes to arrive within 200 ms. With a stall every 0.7 s it once missed the first race and refused the store in the second, with another message. It passed 32 of 32 runs without stalls.
+- Tests with `MAX_ATTEMPT_COUNT` set their state up again if a stall prevents it.
+- A process that is stopped for 3 s loses its tenants in any test.
