@@ -270,6 +270,12 @@ impl Owner {
                     return;
                 }
             }
+            // Thousands of standbys may be loading, and frequent polls would delay them all.
+            // Hot pages are not delayed, as each batch restarts the backoff.
+            if !self.replication.is_standby_loaded() {
+                let poll_time = link.last_batch.max(link.load_due_at).elapsed();
+                sleep_until(Instant::now() + (poll_time / 4).min(HEARTBEAT_INTERVAL)).await;
+            }
             let interval = match is_busy {
                 true => HOT_PAGE_INTERVAL,
                 false => UPDATE_INTERVAL,
@@ -300,6 +306,7 @@ impl Owner {
             if standby != link.standby {
                 *self.replication.standby.lock() = None;
                 (link.standby, link.last_update) = (standby, None);
+                link.load_due_at = link.load_due_at.max(Instant::now());
             }
             let planned_move = self.replication.planned_move.lock().clone();
             preparation = match planned_move {

@@ -314,3 +314,31 @@ async fn candidate_whose_seal_loses_to_a_group_change_tries_again_at_once() {
     let delay = started_at.elapsed();
     assert!(delay < Duration::from_secs(3), "{delay:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn request_that_waits_for_a_live_owner_is_not_woken_by_its_pings() {
+    let fixture = Fixture::start().await;
+    let group = fixture.get_owner_and_standby().await;
+    let delay = Duration::from_secs(2);
+    fixture.network.stores.lock()[&group[0]].config_mut(|config| config.wait_put_per_call = delay);
+    let router = fixture.list_new_routers(&group)[0];
+    let write = execute_sql(router, &fixture.tenant, "INSERT INTO item VALUES (1)");
+    let (mut write, mut poll_count) = (std::pin::pin!(write), 0);
+    let (started_at, message_count) = (
+        tokio::time::Instant::now(),
+        fixture.network.messages.lock().len(),
+    );
+    let count_polls = std::future::poll_fn(|context| {
+        poll_count += 1;
+        write.as_mut().poll(context)
+    });
+    count_polls.await.unwrap();
+    assert!(started_at.elapsed() >= delay);
+    let messages = &fixture.network.messages.lock()[message_count..];
+    let call_count = messages.iter().filter(|(id, _)| *id == group[0]).count();
+    assert!(call_count >= 80, "the owner was called {call_count} times");
+    assert!(
+        poll_count <= 20,
+        "the request was polled {poll_count} times"
+    );
+}
