@@ -1,6 +1,7 @@
 //! The S3 request bill: every store request of a steady state by kind, priced for a fleet.
 //!
-//! Requests for a tenant's objects are scaled by commits, and all others by servers.
+//! Requests for a tenant's objects are scaled by commits, and all others by servers. That
+//! overstates the listings of the members, which a larger cluster repeats less often.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,8 +15,6 @@ use crate::tenant::RequestKind;
 use crate::traffic::{PlannedRequest, generate_arrivals, run_schedule};
 
 const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
-/// A listing returns at most this many keys, so that of a fleet's members may take several requests.
-const KEYS_PER_LISTING: u32 = 1000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Arguments {
@@ -86,12 +85,8 @@ fn price_requests(
                 (name, "1,000 commits", rate, rate * commit_rate)
             }
             ObjectKind::Server(name) => {
-                let page_count = match (name, method) {
-                    ("nodes", "LIST") => arguments.fleet_servers.div_ceil(KEYS_PER_LISTING),
-                    _ => 1,
-                };
                 let rate = count as f64 / server_seconds;
-                let fleet_rate = rate * f64::from(arguments.fleet_servers * page_count);
+                let fleet_rate = rate * f64::from(arguments.fleet_servers);
                 (name, "1,000 s of a server", rate, fleet_rate)
             }
         };
@@ -159,4 +154,33 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
         servers.verify_writes(tenants).await?,
     );
     Ok(report)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tenant_requests_scale_by_commits_and_the_others_by_servers() {
+        let arguments = Arguments {
+            tenants: 2,
+            write_rate: 0.5,
+            warm_up: Duration::ZERO,
+            duration: Duration::from_secs(10),
+            fleet_servers: 100,
+            fleet_tenants: 1000,
+        };
+        let access_log = "PUT 4f/app/log/1-1\nGET 4f/app/manifest\nLIST nodes/\nDELETE \n";
+        let report = price_requests(&arguments, access_log, 2, 10);
+        // 50 PUTs, 50 GETs and 5 LISTs a second.
+        for (name, expected) in [
+            ("$ a month: PUT log", 648.0),
+            ("$ a month: GET manifest", 51.84),
+            ("$ a month: LIST nodes", 64.8),
+            ("$ a month, all requests", 764.64),
+        ] {
+            let actual = report.values[name][0];
+            assert!((actual - expected).abs() < 1e-6, "{name}: {actual}");
+        }
+    }
 }
