@@ -24,8 +24,51 @@ Our checks had missed it because no workload had a queue that long, and a store 
 
 An open still costs about 60 requests, most of them the windows of the owner and the standby. A standby is told where the log ends, so its window is now only that long.
 
-## First writes at 40,000 are still not proportional
+## First writes at 40,000 were not proportional
 
 Reads after the loss of all disks take 1.8 to 2.0 ms a tenant from 2,500 to 40,000 (`fault-workloads.md`). First writes take 0.9, 1.2 and 2.1 ms, and their CPU time rises from 14 to 48 ms a tenant.
 
-My guess was that owners ask each standby ten times a second whether it has loaded, which is quadratic while thousands wait. `10a0756` backed that off to a quarter of the time already waited. One run at 40,000 then took 79 s against 85 to 100, at 42 ms of CPU a tenant. Two more had not finished after about 150 s, on a host that kept the machine's cores waiting 17 times as long. That shows no gain, and that the phase can slow down sharply when CPU is short. The next commit that touches `replication.rs` removes the change. The phase has not been profiled; each owner also runs three periodic checks twice a second.
+My guess was that owners ask each standby ten times a second whether it has loaded, which is quadratic while thousands wait. `10a0756` backed that off to a quarter of the time already waited. One run at 40,000 then took 79 s against 85 to 100, at 42 ms of CPU a tenant. Two more had not finished after about 150 s, on a host that kept the machine's cores waiting 17 times as long. That shows no gain, and that the phase can slow down sharply when CPU is short. The next commit that touches `replication.rs` removes the change.
+
+## The profile
+
+`perf record -F 199 -e cpu-clock` of 8,000 first writes on 6 servers, on a machine with a load average of 100 to 150. After a minute 5,400 tenants had an owner, and requests were failing.
+
+No function of ours was near the top. The samples were in `FuturesUnordered::poll_next`, tower's `Oneshot`, axum's middleware, hyper's dispatcher, `Notify::notify_waiters` and the timer wheel: the servers were polling HTTP requests that had nothing to do.
+
+Every request that waits for a peer called `Peers::wait_for_silence`. That was a loop with its own 20 ms timer, and it subscribed to the peer's health, which every ping changes two or three times. So each waiting request was polled through its whole stack of middleware over a hundred times a second. The cost was waiting requests times their wait, and it lengthened the wait. That is also why the phase did not end when CPU was short.
+
+**Wrong guesses.** The three 500 ms loops of each owner were about 2% of the samples by their own symbols. And the backoff of standby polls was right after all: its gain had been hidden by this larger cost.
+
+## The changes
+
+| Change | Effect |
+|---|---|
+| All waits for one peer and threshold share one ping loop, and a waiter is woken only when it ends (`shared_wait.rs`, `7530c4a`) | The symbols above left the top of the profile. The same 8,000 writes then gave 7,986 owners in under 50 s without an error, at a load average of 200 |
+| A healthy group is checked on events. One periodic check of each peer serves all groups with that peer. The server's load takes one pass over its tenants, not three (`8de77f3`) | With the next row: an idle server with 700 owned and 700 standby tenants uses 5.9% of a core, not 7.9% (`pagefill-bench idle --servers 3 --tenants-per-server 700 --templates 200KB`, both under load) |
+| The owner of a loaded standby sleeps until its heartbeat is due | |
+| A loading standby is polled after a quarter of the time since the load began or the last hot pages were sent, 3 s at most | The last two rows below |
+
+Seconds, and CPU milliseconds of all servers for each tenant. `pagefill-faults open --no-restarts --tenant-count N` on 32 quiet cores, with the data in memory; the last two rows alternated, three times each.
+
+| Build | 2,500 | 10,000 | 40,000 |
+|---|---|---|---|
+| Before, from `fault-workloads.md` | 2.3; 14 | 12 | 85; 48 |
+| `95c240c`, without the backoff | 2.1 to 2.3; 11 to 13 | 10.9 to 13.8; 17 to 24 | 70; 36. Two runs were stopped at about 73 |
+| With the backoff | 2.2 to 2.4; 12 to 13 | 10.2 to 11.4; 16 to 17 | 57 to 64; 27 to 29 |
+
+The timed backoff counted from the start of the load. It would have slowed a large hot set to one batch in 3 s, so each batch now restarts it. The burst's tenants send one batch.
+
+## What is left
+
+A tenant still takes 0.9, 1.0 and 1.5 ms. Two things account for that.
+
+**The short phase ends before its work does.** After the answer, the standby opens the tenant and the owner compacts the tail. At 2,500 most of that follows the phase, and at 40,000 it is inside it. The store's requests show this: 32, 37 and 58 for each tenant. Only 4,000 tenants, paced by `--concurrency 400` to take 42 s, sent 63 each. So the requests for each tenant do not grow with their number.
+
+**An idle tenant is not free yet.** The idle figure above is about 80 µs a second for each tenant, which is about a tenth of the CPU time of the largest burst. A profile shows the standby's heartbeat, which is one call for each tenant every 3 s and includes a `stat` of its files, then the follower's tick of 1 s and the pass for the load. One heartbeat for each pair of servers would remove most of it. A longer interval would not do: the heartbeat is how an idle owner learns that it was deposed, and its absence is how a replaced standby learns that. Neither was built.
+
+With only about two cores for the six servers, at a load average of 230, a burst of 8,000 had 390 owners after 40 s. That was before the backoff, and was not repeated.
+
+## Why our checks missed it
+
+The simulation's time is virtual, so polling costs it nothing. The burst counts errors and seconds, and nobody had profiled it. A test now counts how often a request is polled while it waits 2 s for a live owner.
