@@ -353,3 +353,79 @@ Two earlier runs on the groups failed: one lost all three disks of a group, and 
 - A server that starts while the store misbehaves, a suspended host, WebSockets, tokens, rolling upgrades, `copy` and imports from Litestream.
 - Any S3 server but the stand-in.
 - A disk that is rolled back by less than 2 s while both other members are lost. The manual excludes it.
+
+## After the standby, overload, commit, bill and cold-path changes
+
+The reader had written none of the servers' code. It read the protocol crate, the cluster's write-ahead log, shipping, group, takeover, routing and settings, the storage crate's undo, copy and collection, the Litestream import and the SQL front end. It then ran scripted clients against real processes, read every commit after 7bc43ec, and repeated the long runs. It also wrote the fixes below, which nobody else has reviewed. [prior-art.md](prior-art.md#recovery-of-a-replicated-log) has the comparison with celld and Neon.
+
+### Promises that are new
+
+| # | Promise | Check |
+|---|---|---|
+| P44 | A `replicated` tenant opens when any member returns with its disk, also after a start without it | **Had none.** Now `replica_groups::disk_that_returns_…` |
+| P45 | The bucket is at most 60 s or 128 MiB behind, and until then writes go on without it | Script only |
+| P46 | `copy`, `verify`, `fork` and `restore` work whenever a member's log survives | **Had none for an idle tenant.** Now `idle_tenant` |
+| P47 | After `revoke` or `quota` succeeds, no server accepts the token or the growth, through a failover | CLI tests; `idle_tenant`; script |
+| P48 | After a rotation, no server accepts the retired key's tokens | CLI tests. **A server that missed it had none**; now `server_with_no_key_…` |
+| P49 | A cutover loses no write, or fails and names the remedy | CLI tests; real Litestream in `tests/clients`; script |
+| P50 | A slow store moves no tenant, and a server whose writes fail keeps none down | Simulation: `store-overload`, `store-cutoff` |
+| P51 | A merge that takes pages from the owner's file stores the same bytes | `volume::merge`; every audit of the harness and the simulation |
+
+### What it found
+
+Findings 1 to 6 were reproduced on real processes, and each of their fixes has a test that failed before it.
+
+| # | Finding | Why our checks missed it | Fix |
+|---|---|---|---|
+| 1 | **Lost writes.** All three members are killed, and start once without their disks, as with an unmounted volume or a forgotten `--wal-dir`. The error advises starting one with its disk. That start judged the intact log old, since the empty start had replaced its mark, and overwrote it. Five acknowledged commits were gone | Every disk fault was permanent: a disk was wiped or rolled back, and never came back | ec07de4: the mark keeps the positions of missing logs |
+| 2 | **No end.** An idle `replicated` tenant loses its owner and standby. Nothing reopens it, so `copy`, `verify`, `fork` and `restore` fail until a client sends a query | Every test queries its tenant after a fault, and a recent commit in a log causes a takeover by itself | 68fa614: after 2 s they ask four servers, through the bucket, to take over |
+| 3 | `revoke` and `quota` returned 503 during every failover of a member. For the idle tenant of finding 2 that lasts until the dead servers' records expire, at both levels | The tests changed the setting before the kill, and one asserted the 503 | 68fa614: they cause the takeover and wait up to 15 s. They now also wait for groups that are not fenced yet |
+| 4 | **A leak.** A server that was down during a key rotation started as healthy and accepted the retired key's tokens. It took `bucket` tenants from peers that it could not call, which stalled writes for 7 s, and advised `accept-data-loss` for healthy `replicated` ones | The rotation test had every server up, and only a reload compared keys | 7270ed0: a start tries its keys on up to 8 members, and fails if most of those that run in this bucket reject them |
+| 5 | **No end.** The standby can read the bucket and not write it, and the owner dies. No write succeeded in 70 s, at either level. The standby chose itself as its successor, and a candidate with no commit was not watched | The simulation gave that fault to the owner only | a391bcf: 6 to 11 s. Before it, 18 of 150 seeds of `store-cutoff` fail with the fault allowed; after it, none |
+| 6 | A replica that lacks pages was reported as a corrupt database, with the advice to run `.recover` | The test's lost commit added no page | d7b64c0: the error names `import --cutover` |
+| 7 | A refused duplicate's `Leave` replaced the running server's record on its peers, until their next listing. It came with 60e25ca | It needs the record to be read before it is deleted; an existing test failed on it once | A sender that is leaving adds no record. Its unit test was not run against the old code |
+
+Finding 6 came from Litestream 0.5.10 itself. With 200 commits a second of 3 kB, on a machine at a load average of about 200, its replica was damaged in 7 of 7 runs, without any `litestream sync`. In the 5 runs that tried it, `litestream restore` failed too. The import refused every one, and in those 5 `import --cutover` then finished; the 4 that were compared lacked no row.
+
+For finding 1, a new log id for each empty start would also keep an unreadable log from being overwritten, but would leave 128 MiB of files each time. For finding 2, a sweep by each server would need no request, but would read every closed tenant's log. For finding 4, refusing whenever no peer answers would also stop a server in a partition, and would add 4 s to every start after a full outage. None of these was built.
+
+### Scripts that found nothing
+
+They ran on 7bc43ec, with three or four servers on loopback. They are not in the repository.
+
+| Run | Result |
+|---|---|
+| `replicated`, with the store down or stalled for 75 s | Writes were acknowledged for 57 s and then refused, and reads went on. Nothing was lost, also after a kill of all three with two disks wiped |
+| The same with writes of 1 MB | Refused after 134 of them; one disk then supplied all |
+| 60 changes of level through the CLI and the API, under autocommit writes and interactive transactions | 1,967 writes, and no failed request |
+| SIGTERM of all four servers at once, then every disk wiped | Nothing was lost. Requests in flight keep the last server up for 15 s |
+| `revoke`, `quota`, `delete`, `undelete`, `copy` and `usage` at once, through the CLI and the API, with an owner killed every 3 to 9 s; 120 s at `bucket` and 180 s at `replicated` | 103 revocations, 393 quota cycles, 99 undeletions, 31 copies and 19,088 acknowledged writes. No wrong result; only finding 3 |
+| `@libsql/client` over WebSocket, with pipelined transactions, 10 kills or pauses and a revocation, at both levels | 5,508 transactions, none torn or lost; all 884 requests after the revocation were refused |
+| A key rotation with kills between its steps, at both levels | Only requests to a killed server failed |
+| A start under each of 13 store faults | It serves, or exits with the cause, and starts afterwards |
+
+### Operator features without a test
+
+| Feature | No test in the repository covers |
+|---|---|
+| Restore in place | Nothing: both levels, under load and after a failover |
+| Undelete | The CLI under load or a failover. The harness's `--undo` has both, through the API |
+| Import with cutover | A failover or the `replicated` level during it. The import needs no server, and has no admin API |
+| `copy` | A failover during a round. It has no admin API |
+| Revocation | `replicated` on real processes; an open WebSocket through a failover |
+| Key rotation | A failover, or `replicated` |
+| Quotas and usage | A change of quota during a failover on real processes |
+
+### Review of the commits and test changes
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| Merges from local pages (518bb38) | Sound | A page is taken only under the file lock, if the base's layer for it is the merged one, and with its checksum. A wrong cached page would now reach the backup, so a filled file and a restore are no longer independent; the comparisons with stock SQLite and the models still are |
+| A follower's read before its confirmation (d30fed4) | Sound | The result counts only if the generation and txid before the run equal the confirmed ones. An aborted run can commit nothing |
+| Pages from the owner (f29e0e2) | Sound | The rule for versions is unchanged, and a batch from before a restore in place is refused |
+| Deletion of old revocations (60e25ca) | Sound | They go after 14 days, and a process without a lease for 7 never votes again |
+| Scan of 50,000 pages (8365c0d) | Stricter | 50,000 pages in place of 40,000, with the same limit on requests |
+| Missing middle record (3b2306d), cold descents (90978f2) | As strict | They prevent a compaction, and a complete fill, that would have made the test void |
+| `--takeover-timeout 3s` in tests (ff43a99) | As strict in their assertions | The fencing tests that freeze or partition an owner keep the default, and so does the harness. The client tests no longer run with the default |
+| The quota test's 503 (68fa614) | Changed by this reader | It now requires that the silent owner is replaced before the command returns. No test reaches the 503 after 15 s |
+| The golden `wal-v1/mark` (ec07de4) | Replaced by this reader | The format is unreleased, and gained a field. The log files are unchanged |
