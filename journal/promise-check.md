@@ -429,3 +429,12 @@ They ran on 7bc43ec, with three or four servers on loopback. They are not in the
 | `--takeover-timeout 3s` in tests (ff43a99) | As strict in their assertions | The fencing tests that freeze or partition an owner keep the default, and so does the harness. The client tests no longer run with the default |
 | The quota test's 503 (68fa614) | Changed by this reader | It now requires that the silent owner is replaced before the command returns. No test reaches the 503 after 15 s |
 | The golden `wal-v1/mark` (ec07de4) | Replaced by this reader | The format is unreleased, and gained a field. The log files are unchanged |
+| A moving tenant's time without a standby (e3c1256) | **Weaker; restored** | The limit went from each tenant's total to each epoch's. 291a262 bounds the total again |
+| Pipelined replicated entries, decoding outside the lock, the new framing (fc120a2, ea31961, f8e5ccf) | Sound | What makes an entry durable is unchanged, decoded changes are keyed by layer id, and the golden fixtures still match |
+| The same duplicate's `Leave` (f3673e4) | Sound | It fixes finding 7 a second way, and landed at the same time. Either fix is enough |
+
+### Open
+
+- **A server whose GETs alone fail** keeps its lease, which is a LIST, so it is never cut off. As a standby it blocked a failover for the whole 40 s of the fault, at both levels. Counting failed GETs as loss of the store needs the peers to report theirs too, or a failure for everybody would cut off every server. docs/operations.md states the limit.
+- By reading: a server outside the group that misses a revocation's message can answer a read for the revoked token for up to 2.5 s, until it reads the manifest again.
+- A running server that misses both reloads of a rotation keeps the old key. `key reload` names it and exits with status 1.
