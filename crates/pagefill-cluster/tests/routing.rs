@@ -1,16 +1,18 @@
 //! Which servers a request reaches when its owner falls silent. Time is virtual.
 
+#[path = "support/fixture.rs"]
+mod fixture;
 mod support;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
+use fixture::Fixture;
 use futures::future::try_join_all;
 use pagefill_cluster::{ErrorKind, Node, Operation};
 use pagefill_format::{Durability, TenantName};
 use pagefill_hrana::Access;
 use serde_json::{Value, json};
-use support::{Network, execute_sql, start_cluster};
-use tempfile::TempDir;
+use support::{execute_sql, start_cluster};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -19,33 +21,15 @@ use tokio::{
 /// Long enough for a standby to load and for a sweep of the members.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 
-struct Fixture {
-    network: Arc<Network>,
-    nodes: Vec<Arc<Node>>,
-    tenant: TenantName,
-    _directory: TempDir,
-}
-
 impl Fixture {
     async fn start() -> Self {
         Self::start_servers(12).await
     }
 
     async fn start_servers(server_count: usize) -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let (network, nodes) = start_cluster(directory.path(), server_count).await;
-        let tenant = "app".parse().unwrap();
-        nodes[0].create_tenant(&tenant).await.unwrap();
-        execute_sql(&nodes[0], &tenant, "CREATE TABLE item (body)")
-            .await
-            .unwrap();
+        let fixture = Self::start_with_tenant(server_count, &["CREATE TABLE item (body)"]).await;
         sleep(SETTLING_TIME).await;
-        Self {
-            network,
-            nodes,
-            tenant,
-            _directory: directory,
-        }
+        fixture
     }
 
     async fn get_owner_and_standby(&self) -> [String; 2] {

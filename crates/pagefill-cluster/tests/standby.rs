@@ -1,16 +1,17 @@
 //! Where a new standby gets its working set, and what a paused fill counts as. Time is virtual.
 
+#[path = "support/fixture.rs"]
+mod fixture;
 #[allow(dead_code)]
 mod support;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
+use fixture::Fixture;
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use pagefill_cluster::{Node, Operation, TenantStatus};
-use pagefill_format::TenantName;
-use support::{Network, execute_sql, start_cluster};
-use tempfile::TempDir;
+use support::{execute_sql, start_cluster};
 use tokio::time::{Instant, sleep};
 
 /// Long enough for the replacement of a standby, and for its load.
@@ -23,36 +24,19 @@ const SCHEMA: [&str; 3] = [
 ];
 const HOT_READ: &str = "SELECT 'row-' || id, length(body) FROM item WHERE code = 'code-12345'";
 
-struct Fixture {
-    network: Arc<Network>,
-    nodes: Vec<Arc<Node>>,
-    tenant: TenantName,
-    _directory: TempDir,
-}
-
 impl Fixture {
     /// Creates a complete tenant of 11 MB. It returns as soon as the snapshot is in the bucket.
     async fn start() -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let (network, nodes) = start_cluster(directory.path(), 6).await;
-        let tenant = "app".parse().unwrap();
-        nodes[0].create_tenant(&tenant).await.unwrap();
-        for sql in SCHEMA {
-            execute_sql(&nodes[0], &tenant, sql).await.unwrap();
-        }
+        let fixture = Self::start_with_tenant(6, &SCHEMA).await;
+        let Self { nodes, tenant, .. } = &fixture;
         sleep(SETTLING_TIME).await;
         // Without a change, a snapshot that compaction has written meanwhile would stay.
         for sql in ["DELETE FROM item WHERE id = 1", HOT_READ] {
-            execute_sql(&nodes[0], &tenant, sql).await.unwrap();
+            execute_sql(&nodes[0], tenant, sql).await.unwrap();
         }
-        let snapshot = nodes[0].run_operation(&tenant, Operation::Snapshot);
+        let snapshot = nodes[0].run_operation(tenant, Operation::Snapshot);
         snapshot.await.unwrap();
-        Self {
-            network,
-            nodes,
-            tenant,
-            _directory: directory,
-        }
+        fixture
     }
 
     fn get_live_node(&self) -> &Node {
