@@ -7,13 +7,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefill_format::PageNumber;
+use pagefill_format::{LayerId, PageNumber};
 use pagefill_storage::{StorageError, Writeback, run_blocking};
 use parking_lot::MutexGuard;
 use roaring::RoaringBitmap;
 use tokio::time::sleep;
 
-use crate::{Volume, VolumeError, disk_task::CHECKPOINT_INTERVAL, state::Checkpoint};
+use crate::{
+    Volume, VolumeError,
+    disk_task::CHECKPOINT_INTERVAL,
+    state::{Checkpoint, State},
+};
 
 const PAGES_PER_FLUSH: usize = 1024;
 /// One small read restores a database of this size, so a restart keeps none of its pages.
@@ -109,41 +113,68 @@ impl Volume {
         self.sync_due.notify_one();
     }
 
-    /// Writes the staged pages to the file.
+    /// Writes the base versions that `select_pages` returns in ascending order, and marks them present.
+    /// Returns them, so that they are freed outside the locks.
     ///
-    /// Invariant: a backup page never overwrites a local write. A checkpoint holds the same lock,
-    /// and unstages the pages that it writes.
+    /// Invariant: a backup page never overwrites a local write. The pages are selected under the
+    /// lock that a checkpoint holds, which unstages the pages that it writes and makes them present.
+    fn write_base_pages(
+        &self,
+        select_pages: impl FnOnce(&State) -> Vec<(PageNumber, Bytes)>,
+    ) -> Result<Vec<(PageNumber, Bytes)>, VolumeError> {
+        let file = self.lock_file()?;
+        let state = self.state.read();
+        let pages = select_pages(&state);
+        let (base_revision, page_count) = (state.base_revision, state.base.stack.get_page_count());
+        drop(state);
+        if pages.is_empty() {
+            return Ok(pages);
+        }
+        let result = self.write_pages(page_count, &pages);
+        let page_numbers = pages.iter().map(|(page_number, _)| *page_number).collect();
+
+        let mut state = self.state.write();
+        if result.is_ok() && state.base_revision == base_revision {
+            state.record_written_pages(&page_numbers);
+        }
+        drop(state);
+        MutexGuard::unlock_fair(file);
+        self.pages_flushed.notify_waiters();
+        result?;
+        self.sync_due.notify_one();
+        Ok(pages)
+    }
+
+    /// Writes the staged pages to the file.
     pub(crate) fn flush_staged_pages(&self) -> Result<(), VolumeError> {
         let mut next_page_number = 0;
         loop {
-            let file = self.lock_file()?;
-            let state = self.state.read();
-            let staged = state
-                .staged
-                .iter_from(next_page_number)
-                .take(PAGES_PER_FLUSH);
-            let pages =
-                Vec::from_iter(staged.map(|(page_number, page)| (page_number, page.clone())));
-            let (base_revision, page_count) =
-                (state.base_revision, state.base.stack.get_page_count());
-            drop(state);
+            let pages = self.write_base_pages(|state| {
+                let staged = state.staged.iter_from(next_page_number);
+                Vec::from_iter(
+                    (staged.take(PAGES_PER_FLUSH)).map(|(number, page)| (number, page.clone())),
+                )
+            })?;
             let Some((last_page_number, _)) = pages.last() else {
                 return Ok(());
             };
             next_page_number = last_page_number + 1;
-            let result = self.write_pages(page_count, &pages);
-            let page_numbers = pages.iter().map(|(page_number, _)| *page_number).collect();
-
-            let mut state = self.state.write();
-            if result.is_ok() && state.base_revision == base_revision {
-                state.record_written_pages(&page_numbers);
-            }
-            drop(state);
-            self.pages_flushed.notify_waiters();
-            result?;
-            self.sync_due.notify_one();
-            MutexGuard::unlock_fair(file);
         }
+    }
+
+    /// Writes each of `pages`, which ascend, that is absent and whose base version is in layer `layer_id`.
+    pub(crate) fn install_pages(
+        &self,
+        layer_id: LayerId,
+        mut pages: Vec<(PageNumber, Bytes)>,
+    ) -> Result<(), VolumeError> {
+        let pages = self.write_base_pages(|state| {
+            pages.retain(|(page_number, _)| state.accepts_page(layer_id, *page_number));
+            pages
+        })?;
+        let page_numbers = Vec::from_iter(pages.iter().map(|(page_number, _)| *page_number));
+        self.page_waiters.notify_pages(&page_numbers);
+        Ok(())
     }
 
     /// Takes the file lock, since it may create the file.

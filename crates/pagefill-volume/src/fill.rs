@@ -102,10 +102,8 @@ impl Volume {
             frames.split()?.iter().try_for_each(|part| {
                 // Many reads were in flight at the first check.
                 check_space(&volume)?;
-                volume.stage_frames(layer.get_id(), part, |page_number| {
-                    pages.contains(page_number)
-                })?;
-                volume.flush_staged_pages()
+                let decoded = part.decode(|page_number| pages.contains(page_number))?;
+                volume.install_pages(layer.get_id(), decoded)
             })
         })
         .await
