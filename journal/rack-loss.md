@@ -267,7 +267,7 @@ Medians fell by a third to two thirds, and every p99 target is missed.
 | `0d2f97a`, one run | 0 | 3 | 17 | 78 | 45 |
 | `e674704`, three runs | 0 | 0 to 27 | 38 to 116 | 103 to 201 | 553 to 743 |
 
-The slow hot reads were on returned servers that were standbys with no pages yet; an FTS5 lookup then waits nine times. Hints raised a standby's download from 1.2 to 4.5 MB, and a later change bounded index downloads in flight to 8 MiB a server. The rebalancing also moves whole tenants to a returned rack over the same links. These three were not separated, and the two series ran on different machines. The first thing to try is to load standbys before any fill or move.
+The slow hot reads were on returned servers that were standbys with no pages yet; an FTS5 lookup then waits nine times. Hints raised a standby's download from 1.2 to 4.5 MB, and a later change bounded index downloads in flight to 8 MiB a server. The rebalancing also moves whole tenants to a returned rack over the same links. These three were not separated, and the two series ran on different machines. The first thing to try is to load standbys before any fill or move. [standby-reload.md](standby-reload.md) separates them, and loads standbys from their owners instead.
 
 **The fleet of 200 MB tenants collapsed at its fourth loss.** Failovers from live servers were 2 to 25 in each 10 s until the fifth loss, then over 100, and about 2,000 from the sixth on. Shard 16 was the first to run out of descriptors, seconds after the fourth fault. The servers' machines were then at 95% CPU, with the tunnels taking over a core. Servers of returned racks exited again and again, as their start-up probe timed out. Disks had 16 GB free, but moves "for lack of disk space" were running, since placement counts the pages that paused fills will need. I stopped the run and repeated it with tenants of 20 MB, whose setup is half as long. That run stayed healthy through seven losses, which points to the volume of standby loads and fills, not to the number of servers.
 
