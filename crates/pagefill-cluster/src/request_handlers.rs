@@ -54,13 +54,15 @@ impl Node {
         &self,
         request: impl Future<Output = Result<Reply, RequestError>>,
     ) -> Result<Reply, RequestError> {
+        tokio::select! { biased; result = request => result, () = self.wait_for_cut_off() => Ok(Reply::Refused) }
+    }
+
+    /// Returns once this server is cut off from the store, and a request that needs no store has had time to end.
+    async fn wait_for_cut_off(&self) {
         let mut is_cut_off = self.bucket_lease.is_cut_off.subscribe();
-        let refuse = async {
-            _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off).await;
-            // An owner's group can still confirm a read of local pages.
-            tokio::time::sleep(CUT_OFF_TIMEOUT).await;
-        };
-        tokio::select! { biased; result = request => result, () = refuse => Ok(Reply::Refused) }
+        _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off).await;
+        // An owner's group can still confirm a read of local pages.
+        tokio::time::sleep(CUT_OFF_TIMEOUT).await;
     }
 
     pub(crate) async fn handle_read(
@@ -188,7 +190,16 @@ impl Node {
             self.execute_as_owner(&replica, &owner, &pipeline, attempt.request_id, arrived_at)
                 .await
         };
-        let result = execute.await;
+        // A former owner commits nothing more, and without the store the request's pages never arrive.
+        let abandon = async {
+            owner.stepped_down.cancelled().await;
+            self.wait_for_cut_off().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = execute => result,
+            () = abandon => return Ok(Reply::Interrupted),
+        };
         if result
             .as_ref()
             .is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown)

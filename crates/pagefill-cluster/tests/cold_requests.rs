@@ -87,3 +87,33 @@ async fn hot_requests_are_answered_while_cold_ones_fill_their_limit() {
         assert!(!response.unwrap().contains("error"));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn cold_write_leaves_an_owner_that_has_lost_the_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 3).await;
+    let tenant = open_sparse_tenant(directory.path(), &network, &nodes[0]).await;
+    let owner_id = nodes[0]
+        .get_tenant_status(&tenant)
+        .await
+        .unwrap()
+        .owner
+        .unwrap();
+    network.stores.lock()[&owner_id].config_mut(|config| {
+        let delay = Duration::from_secs(3600);
+        (config.wait_get_per_call, config.wait_put_per_call) = (delay, delay);
+        config.wait_list_per_call = delay;
+    });
+    let router = &nodes[(owner_id.parse::<usize>().unwrap() + 1) % nodes.len()];
+
+    // The owner's own read of the page fails after 10 s.
+    let sql = "UPDATE item SET version = version + 1 WHERE id = 9000";
+    let write = tokio::time::timeout(Duration::from_secs(9), execute_sql(router, &tenant, sql));
+    write
+        .await
+        .expect("the write is sent to the successor")
+        .unwrap();
+    let sql = "SELECT version FROM item WHERE id = 9000";
+    let response = execute_sql(router, &tenant, sql).await.unwrap();
+    assert!(response.contains(r#""value":"3""#), "{response}");
+}
