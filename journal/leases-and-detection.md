@@ -58,3 +58,17 @@ Counting any message from the peer as a sign of life was rejected. In a one-way 
 A stuck control connection would now go unnoticed, as pings succeed on the other lane, so it has a `TCP_USER_TIMEOUT` of 3 s.
 
 The detector is now a type without I/O or a clock, `FailureDetector`, and `Peers` only feeds it. The first silence beyond the jitter margin also makes the store client hold its background requests.
+
+## A server that can list and write, but not read
+
+The independent check found that a server whose GETs alone fail keeps its bucket lease, which is a listing. It was never cut off, and as a standby it blocked the failover for as long as the fault lasted. A missing right to decrypt does that on S3. Our checks had missed it because the simulation failed all of a server's requests, or its writes, and never its GETs. With that fault added, 5 of 60 `store-cutoff` seeds made no progress in 30 s.
+
+| Option | Verdict |
+|---|---|
+| Renew the lease with a GET too | Every idle server would pay 1.25 more requests a second, and slow GETs would end votes |
+| Report failing GETs in the ping, as the lease is | If GETs fail everywhere, idle peers do not know yet, so tenants would move to them |
+| **Once GETs have gone unanswered for 3 s under a live lease, probe a random prefix here and on six peers** | Chosen. It costs nothing until GETs fail, and the live lease shows that the link is not merely slow |
+
+That alone left 8 of 150 seeds failing. The standby had written its seal, the hedged copy had been refused, and it could not read the slot to learn that the seal was its own. It asked a peer to succeed it in the old epoch, which the peer declined, as that epoch had ended. It now asks again for the epoch that the reply names. One seed in 300 was left, in which a request kept waiting for a page on the deposed server.
+
+That trace also showed that a request whose pages cannot be read fails after up to 30 s, not the 10 that the manual gave: the prefetch, run-ahead and the read itself each wait out a timeout. Remembering a failed fetch would shorten that, but would also fail requests just after the store has returned. The manual now gives the true bound.

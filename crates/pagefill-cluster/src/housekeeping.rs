@@ -72,7 +72,7 @@ impl Node {
         let mut incoming = self.incoming_tenants.lock().clone();
         let mut load = Load {
             is_draining: self.is_draining(),
-            has_store_access: self.bucket_lease.is_live(),
+            has_store_access: self.has_store_access(),
             is_cut_off: self.is_cut_off(),
             available_bytes: BackgroundLimits::measure_fill_space(&self.options.data_dir),
             ..Load::default()
@@ -121,7 +121,7 @@ impl Node {
         let is_running = measured_at.is_none_or(|time| time.elapsed() <= MAX_LOAD_AGE);
         is_running.then(|| Load {
             is_draining: self.is_draining(),
-            has_store_access: self.bucket_lease.is_live(),
+            has_store_access: self.has_store_access(),
             is_cut_off: self.is_cut_off(),
             ..load
         })

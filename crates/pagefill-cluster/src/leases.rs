@@ -130,7 +130,9 @@ impl Node {
             sleep(READ_LEASE).await;
         }
         *self.bucket_lease.start.lock() = Some(start);
-        (self.bucket_lease.is_cut_off).send_if_modified(std::mem::take);
+        if !self.store.has_unanswered_gets() {
+            (self.bucket_lease.is_cut_off).send_if_modified(std::mem::take);
+        }
         if !finished_keys.is_empty() {
             let store = self.store.clone();
             self.spawn(async move { store.delete(&finished_keys, Priority::Commit).await });

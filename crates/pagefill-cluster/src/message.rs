@@ -185,6 +185,8 @@ pub(crate) enum Request {
     Tenant(TenantName, Box<TenantRequest>),
     /// Asks for the routes of the tenants that the receiver owns.
     ListRoutes,
+    /// Asks whether the store promptly answers a GET of the receiver.
+    ProbeRead,
 }
 
 impl TenantRequest {

@@ -377,6 +377,7 @@ impl Node {
                     recent_failovers: recent.into(),
                 });
             }
+            Request::ProbeRead => return Ok(self.answer_read_probe().await),
             Request::ListRoutes => return Ok(Reply::Routes(self.list_owned_routes())),
             Request::ListOwnedTenants => {
                 return Ok(Reply::Tenants(

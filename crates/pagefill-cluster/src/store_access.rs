@@ -18,7 +18,7 @@ use crate::{
     Node,
     commit::STALL_THRESHOLD,
     failure_detector::Liveness,
-    message::{Reply, TenantRequest},
+    message::{Reply, Request, TenantRequest},
     peers::FAILURE_TIMEOUT,
     placement::GroupPeers,
     replica::Replica,
@@ -28,7 +28,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// This many checks in a row must agree.
 const CHECK_COUNT: u32 = 3;
 const SAMPLED_PEER_COUNT: usize = 6;
-/// A successor's write must be answered within `CHECK_INTERVAL`, and the owner's not within this.
+/// A peer's probe must be answered within `CHECK_INTERVAL`, and this server's not within this.
 const OWNER_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 async fn probe_write(store: &Store, tenant: &TenantName, probe_timeout: Duration) -> bool {
@@ -52,6 +52,10 @@ impl Node {
         *self.bucket_lease.is_cut_off.borrow()
     }
 
+    pub(crate) fn has_store_access(&self) -> bool {
+        self.bucket_lease.is_live() && !self.is_cut_off()
+    }
+
     /// Returns `Reply::Done` if the tenant's commits would be prompt on this server.
     pub(crate) async fn answer_write_probe(&self, tenant: &TenantName) -> Reply {
         let is_prompt = !self.store.is_overloaded()
@@ -63,32 +67,73 @@ impl Node {
         }
     }
 
+    /// Reads a key under a random prefix, so that the failure of one prefix proves nothing.
+    async fn probe_read(&self, probe_timeout: Duration) -> bool {
+        let key = format!("{:02x}/access-check", fastrand::u8(..));
+        let read = self.bucket_lease.store.get(&key, Priority::Commit);
+        matches!(timeout(probe_timeout, read).await, Ok(Ok(_)))
+    }
+
+    pub(crate) async fn answer_read_probe(&self) -> Reply {
+        match self.probe_read(CHECK_INTERVAL).await {
+            true => Reply::Done,
+            false => Reply::Refused,
+        }
+    }
+
+    /// Returns whether at least half of the sampled peers that answer `check` have the store.
+    async fn have_peers_access<F>(&self, check: impl FnMut(NodeIdentity) -> F) -> bool
+    where
+        F: Future<Output = Option<bool>>,
+    {
+        let mut peers = self.sample_peers(usize::MAX);
+        peers.sort_by_cached_key(|peer| self.peers.get_liveness(peer) == Liveness::Dead);
+        let checks = peers.into_iter().take(SAMPLED_PEER_COUNT).map(check);
+        let answers: Vec<_> = join_all(checks).await.into_iter().flatten().collect();
+        let access_count = answers.iter().filter(|has_access| **has_access).count();
+        access_count > 0 && 2 * access_count >= answers.len()
+    }
+
     /// Returns whether the store fails this server and not most others. A lapsed lease alone may
     /// mean that one prefix fails for everybody.
     async fn is_alone_without_store(&self) -> bool {
-        let mut peers = self.sample_peers(usize::MAX);
-        peers.sort_by_cached_key(|peer| self.peers.get_liveness(peer) == Liveness::Dead);
-        let probes = (peers.iter().take(SAMPLED_PEER_COUNT))
-            .map(|peer| self.peers.probe(peer, FAILURE_TIMEOUT));
-        let loads: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
-        let access_count = loads.iter().filter(|load| load.has_store_access).count();
-        if access_count == 0 || 2 * access_count < loads.len() {
-            return false;
-        }
-        let key = format!("{:02x}/access-check", fastrand::u8(..));
-        let read = self.bucket_lease.store.get(&key, Priority::Commit);
-        !matches!(timeout(CHECK_INTERVAL, read).await, Ok(Ok(_)))
+        let has_lease = |peer| async move {
+            Some(
+                self.peers
+                    .probe(&peer, FAILURE_TIMEOUT)
+                    .await?
+                    .has_store_access,
+            )
+        };
+        self.have_peers_access(has_lease).await
+            && !self.probe_read(CHECK_INTERVAL).await
+            && !self.bucket_lease.is_live()
+    }
+
+    /// Returns whether the store answers this server's listings but not its GETs, and answers those of most others.
+    async fn is_alone_without_gets(&self) -> bool {
+        let can_read = |peer| async move {
+            let reply = self.peers.call_live(&peer, Request::ProbeRead).await.ok()?;
+            Some(matches!(reply, Reply::Done))
+        };
+        self.store.has_unanswered_gets()
+            && !self.probe_read(OWNER_PROBE_TIMEOUT).await
+            && self.have_peers_access(can_read).await
+            && self.store.has_unanswered_gets()
     }
 
     async fn detect_cut_off(&self) {
         let mut check_count = 0;
         loop {
             let next_check = self.get_next_tick(CHECK_INTERVAL);
-            let is_alone = !self.bucket_lease.is_live()
-                && self.is_alone_without_store().await
-                && !self.bucket_lease.is_live();
+            let has_lease = self.bucket_lease.is_live();
+            let is_alone = match has_lease {
+                true => self.is_alone_without_gets().await,
+                false => self.is_alone_without_store().await,
+            };
             check_count = if is_alone { check_count + 1 } else { 0 };
-            let is_cut_off = check_count >= CHECK_COUNT && self.store.is_unreachable();
+            let is_cut_off =
+                check_count >= CHECK_COUNT && (has_lease || self.store.is_unreachable());
             if self.bucket_lease.is_cut_off.send_replace(is_cut_off) != is_cut_off && is_cut_off {
                 tracing::error!(
                     "other servers reach the object store and this one does not; giving up its tenants"

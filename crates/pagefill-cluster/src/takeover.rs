@@ -280,24 +280,27 @@ impl Node {
     pub(crate) async fn request_succession(
         &self,
         replica: &Replica,
-        epoch: Epoch,
+        mut epoch: Epoch,
         successor: &NodeIdentity,
     ) -> Result<(), RequestError> {
-        let request = TenantRequest::TakeOver { epoch }.address(&replica.tenant);
-        match self.peers.call_live(successor, request).await? {
-            Reply::Route(route)
-                if route.position.epoch > epoch && route.get_owner() != Some(&self.identity) =>
-            {
-                self.learn_route(&replica.tenant, route.clone());
-                replica
-                    .driver
-                    .handle_event(Event::EpochBegun(route.position.epoch));
-                Ok(())
+        loop {
+            let request = TenantRequest::TakeOver { epoch }.address(&replica.tenant);
+            let route = match self.peers.call_live(successor, request).await? {
+                Reply::Route(route) if route.position.epoch > epoch => route,
+                _ => {
+                    return Err(ErrorKind::Unavailable.with_message(format!(
+                        "server {} declined tenant {}",
+                        successor.id, replica.tenant
+                    )));
+                }
+            };
+            epoch = route.position.epoch;
+            // Otherwise a seal of this server has won, which it may be unable to read.
+            if route.get_owner() != Some(&self.identity) {
+                self.learn_route(&replica.tenant, route);
+                replica.driver.handle_event(Event::EpochBegun(epoch));
+                return Ok(());
             }
-            _ => Err(ErrorKind::Unavailable.with_message(format!(
-                "server {} declined tenant {}",
-                successor.id, replica.tenant
-            ))),
         }
     }
 }

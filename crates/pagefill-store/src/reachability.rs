@@ -19,6 +19,8 @@ pub(crate) struct Reachability {
     /// When a read or a listing last succeeded.
     read_at: Instant,
     is_throttled: bool,
+    /// When the first GET since the last successful one was requested.
+    get_requested_at: Option<Instant>,
 }
 
 impl Reachability {
@@ -26,11 +28,22 @@ impl Reachability {
         Self {
             read_at: Instant::now(),
             is_throttled: false,
+            get_requested_at: None,
         }
     }
 
-    pub fn record_read(&mut self) {
-        *self = Self::new();
+    pub fn record_request(&mut self, operation: Operation) {
+        if operation == Operation::Get {
+            self.get_requested_at.get_or_insert_with(Instant::now);
+        }
+    }
+
+    pub fn record_success(&mut self, operation: Operation) {
+        match operation {
+            Operation::Get => *self = Self::new(),
+            Operation::List => (self.read_at, self.is_throttled) = (Instant::now(), false),
+            _ => {}
+        }
     }
 
     pub fn record_throttle(&mut self) {
@@ -47,6 +60,13 @@ impl Store {
                 true => THROTTLED_READ_TIMEOUT,
                 false => READ_TIMEOUT,
             }
+    }
+
+    /// Returns whether GETs have been requested for seconds, and none has succeeded.
+    pub fn has_unanswered_gets(&self) -> bool {
+        let reachability = self.client.reachability.lock();
+        !reachability.is_throttled
+            && (reachability.get_requested_at).is_some_and(|time| time.elapsed() >= READ_TIMEOUT)
     }
 
     /// Returns whether a request has just been throttled, or has been late on several connections.

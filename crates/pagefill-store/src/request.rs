@@ -96,6 +96,7 @@ impl Request {
         size: u64,
         priority: Priority,
     ) -> Result<Arc<Self>, StoreError> {
+        client.reachability.lock().record_request(operation);
         let mut hasher = DefaultHasher::new();
         (key.split('/').take(2)).for_each(|segment| segment.hash(&mut hasher));
         Ok(Arc::new(Self {
@@ -380,9 +381,7 @@ impl Request {
     fn record_success(&self, permit: &Permit, attempt_duration: Duration) {
         *self.client.outage.lock() = None;
         self.is_finished.store(true, Relaxed);
-        if matches!(self.operation, Operation::Get | Operation::List) {
-            self.client.reachability.lock().record_read();
-        }
+        (self.client.reachability.lock()).record_success(self.operation);
         let transfer_time = Duration::from_secs_f64(self.size as f64 / TYPICAL_BYTES_PER_S);
         permit.record_reply(attempt_duration.saturating_sub(transfer_time));
     }

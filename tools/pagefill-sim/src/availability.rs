@@ -54,6 +54,7 @@ impl Cluster {
             StoreFault::Unreachable,
             StoreFault::Forbidden,
             StoreFault::WritesDown,
+            StoreFault::GetsDown,
         ]);
         let (is_write, style) = (
             fastrand::bool(),

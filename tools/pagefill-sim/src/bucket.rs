@@ -55,6 +55,8 @@ pub enum StoreFault {
     LayerReadsDown,
     /// Only writes fail, so reads and leases go on.
     WritesDown,
+    /// Only GETs fail, as without the right to decrypt, so commits and leases go on.
+    GetsDown,
 }
 
 pub struct StoreFaultPeriod {
@@ -186,6 +188,7 @@ impl Bucket {
                 && match period.fault {
                     StoreFault::LayerReadsDown => method == "store GET" && key.contains("/layers/"),
                     StoreFault::WritesDown => method == "store PUT",
+                    StoreFault::GetsDown => method == "store GET",
                     _ => true,
                 }
                 && draw_chance(period.probability)
@@ -242,7 +245,12 @@ impl BucketClient {
             };
             sleep(draw_latency(StoreFault::SlowRequest)).await;
             match fault {
-                Some(StoreFault::Down | StoreFault::LayerReadsDown | StoreFault::WritesDown) => {
+                Some(
+                    StoreFault::Down
+                    | StoreFault::LayerReadsDown
+                    | StoreFault::WritesDown
+                    | StoreFault::GetsDown,
+                ) => {
                     return Err(create_error("connection refused"));
                 }
                 Some(StoreFault::Forbidden) => {
