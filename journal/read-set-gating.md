@@ -83,7 +83,7 @@ run each, with a Python client on a machine at load 90; the final sum was checke
 At the `replicated` level (`--durability replicated --templates 50MB --duration 3s`, 32 quiet cores,
 `f5b526b` and `e8ca6e2`), the benchmark's 16 clients commit 343 to 429 transactions a second with the
 write-ahead logs on disk (four runs), and 460 and 498 on tmpfs. The target is 500. By the code, the cycle
-is one commit's latency and then one client round trip for `COMMIT`; it was not traced.
+is one commit's latency and then one client round trip for `COMMIT`; `commit-throughput.md` has the trace, which shows a second path of equal length.
 
 What would remove the commit from that cycle is to answer *inside* a write transaction without waiting,
 as early lock release does: if the predecessor is lost, so is the transaction. Committed transactions
