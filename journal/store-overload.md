@@ -143,7 +143,6 @@ A frozen process may return at any time, and must then find its revocations.
 
 ## Left open
 
-- A server whose GETs alone fail keeps its lease, so it is not cut off. Counting those failures needs a probe on the peers too, or a failure of all GETs would cut off every server.
 - All leases are listed under one prefix, so one slow link still ends them all. Reads then go to the store.
 - A server that alone is slow, but still answered, keeps its tenants unless their commits stall.
 - **Recovery under a tight limit on the bucket is not shown.** `overload` with 1,500 reads a second and 80% of requests throttled for 20 s gave no result in 170 s on either build. With 900 a second, near the traffic's own demand, most requests still failed 30 s after the throttling, both before and with the first version of these changes. That version had no early retry of the lease, and the machine was oversubscribed.
