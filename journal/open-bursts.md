@@ -67,8 +67,8 @@ A tenant still takes 0.9, 1.0 and 1.5 ms. Two things account for that.
 
 **An idle tenant is not free yet.** The idle figure above is about 80 µs a second for each tenant, which is about a tenth of the CPU time of the largest burst. A profile shows the standby's heartbeat, which is one call for each tenant every 3 s and includes a `stat` of its files, then the follower's tick of 1 s and the pass for the load. One heartbeat for each pair of servers would remove most of it. A longer interval would not do: the heartbeat is how an idle owner learns that it was deposed, and its absence is how a replaced standby learns that. Neither was built.
 
-With only about two cores for the six servers, at a load average of 230, a burst of 8,000 had 390 owners after 40 s. That was before the backoff, and was not repeated.
+**Short of CPU, the burst ends but is slow.** With the store, the client and six servers pinned to five cores that other programs also used, 8,000 first writes took 182 s. They met 6,136 refusals and 6,307 timeouts, and sent 112 store requests each. `7bc43ec` had 1,225 owners when it was stopped after 170 s. All requests advance together, so they time out together, and their retries repeat work. A limit on concurrent opens should finish them in order; it was not tried.
 
 ## Why our checks missed it
 
-The simulation's time is virtual, so polling costs it nothing. The burst counts errors and seconds, and nobody had profiled it. A test now counts how often a request is polled while it waits 2 s for a live owner.
+The simulation's time is virtual, so polling costs it nothing. The burst counts errors and seconds, and nobody had profiled it. A test now counts how often a request is polled while it waits 2 s for a live owner: at most 20 times, against 204 without the shared loop.

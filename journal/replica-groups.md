@@ -81,5 +81,5 @@ Tenants that lose only a peer were about as slow in the next 10 s as tenants tha
 
 - **One tenant's `replicated` throughput** is 6,100 to 7,800 commits a second on 32 cores and 4,500 across machines, against 10,000. A profile of the owner on a busy machine was flat, with a quarter of the samples in the kernel's scheduler and wakeups. A commit crosses about fifteen task or thread boundaries.
 - **Interactive transactions** reach 343 to 429 a second on loopback, against 500. Each reads a page that the previous one wrote, so the cycle is one commit and one client round trip.
-- **The bill** at one write a second was 0.20 PUTs and 0.67 GETs a commit, where shipping alone predicts about 0.1 PUTs. Marks add 0.05 in a test of only 30 tenants on three servers. The rest was not attributed.
+- **The bill** at one write a second was 0.20 PUTs and 0.67 GETs a commit, where shipping alone predicts about 0.1 PUTs. Marks add 0.05 in a test of only 30 tenants on three servers. `store-bill.md` attributes the rest.
 - Revocations for a process that has ended are never deleted, as nothing proves that a frozen process will not return.

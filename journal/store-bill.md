@@ -42,6 +42,15 @@ Dollars a month, at `replicated`. The real runs lasted 25 minutes with tenants o
 
 The two real runs differ in log PUTs by chance, not by a change. An entry that some member has not persisted within 20 ms is shipped at once, so each stall costs a PUT. A quieter run had 0.097 a commit, and these had 0.116 and 0.103. Disks whose syncs take over 20 ms once in a hundred add up to $5,000.
 
+Two later runs had the fleet's 67 tenants a server, which changes only how the requests are summed:
+
+| 200 tenants | Commit p99 | Log PUTs a commit | Total |
+|---|---|---|---|
+| 15 minutes, with the store on a shared disk, and partly beside two bursts of 8,000 opens | 762 ms | 0.220 | $147,200 |
+| 4.5 minutes, with the store in memory. It includes each tenant's first, short tail, and hardly a snapshot | 18 ms | 0.097 | $76,000 |
+
+The first had revocations, so servers stalled for long. Its logs were not kept, and the cause is inferred from the second. No long run of 200 tenants on a quiet machine exists. At `bucket`, 30 tenants in 15 minutes gave 1.084 PUTs and 0.24 GETs a commit, or $584,000.
+
 **Wrong guess:** that the GETs were the standby's. In a trace of 3,300 virtual commits it read only the manifest, since it takes its pages from the records that the owner sends it. The tail was already merged from memory too.
 
 ## Merges read in small parts
@@ -99,4 +108,4 @@ A failover to a standby reads no tail. But the new owner compacts it within 1.5 
 
 ## Why our checks missed it
 
-The benchmark reported totals by method, for a window shorter than the cycle that it was meant to include. A test now counts the calls of 20 virtual minutes by kind.
+The benchmark reported totals by method, for a window shorter than the cycle that it was meant to include. A test now counts the calls of 20 virtual minutes by kind. It fails with a tail of 12 records. Other tests fail if a merge ignores which layer a local page is from, or if an epoch's first compaction absorbs.
