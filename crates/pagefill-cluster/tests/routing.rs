@@ -159,15 +159,15 @@ async fn owner_that_is_lost_soon_after_its_standby_loses_no_write() {
 /// It reaches the bucket, and to it every other member has been down for the expiry timeout.
 #[tokio::test(start_paused = true)]
 async fn server_that_is_cut_off_does_not_empty_the_membership() {
-    const NODE_COUNT: usize = 6;
+    const SERVER_COUNT: usize = 6;
     let directory = tempfile::tempdir().unwrap();
-    let (network, nodes) = start_cluster(directory.path(), NODE_COUNT).await;
+    let (network, nodes) = start_cluster(directory.path(), SERVER_COUNT).await;
     network.silent_ids.lock().insert("0".to_owned());
     sleep(Duration::from_secs(16 * 60)).await;
     for _ in 0..30 {
         // Besides that server, two members can be waiting to register again.
         let member_count = nodes[1].list_nodes().await.unwrap().len();
-        assert!(member_count >= NODE_COUNT - 3, "{member_count} members");
+        assert!(member_count >= SERVER_COUNT - 3, "{member_count} members");
         sleep(Duration::from_secs(1)).await;
     }
 }
