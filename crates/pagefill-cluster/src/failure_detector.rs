@@ -14,6 +14,8 @@ pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_millis(400);
 const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(45);
 const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(4);
 const MAX_SUSPICION_TIMEOUT: Duration = Duration::from_millis(12);
+/// The suspicion timeout of a peer whose pings stay slow rises up to this.
+const MAX_SLOW_PEER_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_JITTER: Duration = Duration::from_millis(250);
 const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
 
@@ -34,6 +36,8 @@ pub(crate) struct PeerHealth {
     /// What the peer last reported.
     pub load: Option<Load>,
     pub failing_since: Option<Instant>,
+    /// The moving mean of its round trips, which one stall hardly moves.
+    mean_round_trip: Duration,
     is_pinging: bool,
     last_ping_start: Option<Instant>,
     /// Whether the current silence or failure has been reported as a probable outage.
@@ -86,6 +90,13 @@ impl FailureDetector {
         (MIN_SUSPICION_TIMEOUT * (step_count as u32 + 1)).min(MAX_SUSPICION_TIMEOUT)
     }
 
+    /// Returns the silence after which a request for `peer` also goes to the next server.
+    pub fn get_hedge_timeout(&self, peer: u64) -> Duration {
+        let timeout = (2 * self.get_health(peer).mean_round_trip).min(MAX_SLOW_PEER_TIMEOUT);
+        let step_count = timeout.div_duration_f64(MIN_SUSPICION_TIMEOUT) as u32;
+        (MIN_SUSPICION_TIMEOUT * step_count).max(self.get_suspicion_timeout())
+    }
+
     /// Returns the silence that justifies a takeover.
     pub fn get_takeover_timeout(&self, now: Instant) -> Duration {
         MIN_TAKEOVER_TIMEOUT + self.get_jitter_margin(now)
@@ -123,6 +134,8 @@ impl FailureDetector {
         let round_trip = now - health.last_ping_start.unwrap_or(now);
         self.mean_round_trip =
             (15 * self.mean_round_trip + round_trip.min(MAX_SUSPICION_TIMEOUT)) / 16;
+        let max_sample = (3 * health.mean_round_trip).max(MAX_SUSPICION_TIMEOUT);
+        health.mean_round_trip = (7 * health.mean_round_trip + round_trip.min(max_sample)) / 8;
         (health.silence, health.load) = (Duration::ZERO, Some(load));
         (health.failing_since, health.is_reported) = (None, false);
     }
@@ -186,6 +199,25 @@ mod tests {
         assert_eq!(detector.get_health(PEER).get_liveness(), Liveness::Alive);
         assert_eq!(detector.get_health(PEER).failing_since, None);
         assert!(detector.record_silence(PEER, Duration::MAX, now));
+    }
+
+    #[test]
+    fn hedge_timeout_follows_a_slow_peer_and_ignores_one_stall() {
+        let (mut detector, mut now) = (FailureDetector::default(), Instant::now());
+        let mut record_pings = |ping_count, round_trip| {
+            for _ in 0..ping_count {
+                detector.begin_ping(PEER, Duration::ZERO, now);
+                now += round_trip * MILLISECOND;
+                detector.record_reply(PEER, Load::default(), Duration::ZERO, now);
+                detector.end_ping(PEER);
+            }
+            [PEER, PEER + 1].map(|peer| detector.get_hedge_timeout(peer).as_millis())
+        };
+        assert_eq!(record_pings(50, 3), [12, 12]);
+        assert_eq!(record_pings(1, 300), [12, 12]);
+        assert_eq!(record_pings(50, 31), [60, 12]);
+        assert_eq!(record_pings(50, 300), [100, 12]);
+        assert_eq!(record_pings(50, 3), [12, 12]);
     }
 
     #[test]

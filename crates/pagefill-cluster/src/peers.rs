@@ -268,14 +268,18 @@ impl Peers {
         self.get_health(peer).silence
     }
 
-    /// Returns the silence after which a request also goes to the next server. For a read that
-    /// costs only duplicate work, and a standby that is asked to take over waits for more itself.
-    pub fn get_suspicion_timeout(&self) -> Duration {
+    fn get_suspicion_timeout(&self) -> Duration {
         self.detection.lock().detector.get_suspicion_timeout()
     }
 
+    /// Returns the silence after which a request also goes to the next server. For a read that
+    /// costs only duplicate work, and a standby that is asked to take over waits for more itself.
+    pub fn get_hedge_timeout(&self, peer: &NodeIdentity) -> Duration {
+        (self.detection.lock().detector).get_hedge_timeout(peer.incarnation)
+    }
+
     pub async fn wait_for_suspicion(self: &Arc<Self>, peer: &NodeIdentity) {
-        self.wait_for_silence(peer, self.get_suspicion_timeout())
+        self.wait_for_silence(peer, self.get_hedge_timeout(peer))
             .await
     }
 

@@ -321,7 +321,7 @@ impl Node {
             };
             let is_usable = |route: Route| {
                 route.get_owner().is_some_and(|owner| {
-                    self.peers.get_silence(owner) < self.peers.get_suspicion_timeout()
+                    self.peers.get_silence(owner) < self.peers.get_hedge_timeout(owner)
                 })
             };
             if (needs_lookup || !find_route().is_some_and(is_usable))

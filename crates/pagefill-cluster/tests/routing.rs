@@ -326,3 +326,30 @@ async fn request_that_waits_for_a_live_owner_is_not_woken_by_its_pings() {
         "the request was polled {poll_count} times"
     );
 }
+
+/// Copies would add the load of the whole tenant to a standby that lacks its pages.
+#[tokio::test(start_paused = true)]
+async fn reads_of_an_owner_that_stays_slow_are_not_copied_to_its_standby() {
+    const SQL: &str = "SELECT count(*) AS row_count FROM item";
+    const READ_COUNT: usize = 200;
+    let fixture = Fixture::start().await;
+    let ids = fixture.get_owner_and_standby().await;
+    let router = fixture.list_new_routers(&ids)[0];
+    fixture.network.slow_ids.lock().insert(ids[0].clone());
+    for _ in 0..2 {
+        fixture.network.messages.lock().clear();
+        for _ in 0..READ_COUNT {
+            execute_sql(router, &fixture.tenant, SQL).await.unwrap();
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+    let copy_count = (fixture.network.messages.lock().iter())
+        .filter(|(id, message)| *id == ids[1] && String::from_utf8_lossy(message).contains(SQL))
+        .count();
+    assert!(copy_count <= READ_COUNT / 20, "{copy_count} copies");
+
+    fixture.network.silent_ids.lock().insert(ids[0].clone());
+    let started_at = Instant::now();
+    execute_sql(router, &fixture.tenant, SQL).await.unwrap();
+    assert!(started_at.elapsed() < Duration::from_millis(120));
+}
