@@ -282,3 +282,37 @@ Mistakes in the method:
 - `5647c01` failed 3,709 reads of written rows in one run, and the held-out run 3,595, because waiting requests delayed the read-back until the servers had stopped. The long-tailed run failed 145 on its overloaded tenant. Those rows are unchecked.
 - One of the eight clients did not record the fourth loss of the 200 MB fleet, so that sample lacks an eighth of the lost tenants.
 - The run with one read limit for the bucket was dropped to pay for the second large run. No tenant was larger than 2 GB.
+
+## The fourth campaign
+
+It followed the work on [standbys](standby-reload.md), [overload](store-overload.md) and the [busy tenant](busy-tenant.md), and had 14 core-hours. That bought 16 machines for 12 minutes: three runs back to back, none repeated. [docs/fleet.md](../docs/fleet.md#a-rack-among-12-small-servers) has the figures, where the recent build is `85beed4` and the earlier one `e674704`.
+
+| Ordinary mix, median / p99 | Loss 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Lost tenants, `85beed4` | 111 | 152 | 207 | 251 | 297 | 335 |
+| `85beed4` | 345 / 774 | 234 / 968 | 119 / 546 | 128 / 344 | 115 / 408 | 167 / 487 |
+| `5647c01` | 132 / 846 | 137 / 847 | 220 / 842 | 261 / 841 | | |
+
+**My mistake was the size of the machines.** I halved the servers' cores and the number of clients, and kept the hottest tenant at 500 requests a second with replies of 400 kB. Reads of all tenants had a median of 27 ms on `5647c01` before any fault. From the third loss on there were also more than the 4 lost tenants a core that the target allows. So the run measures an overload, and only the held-out schema's first loss (43 / 358) compares with the earlier series.
+
+**In that overload the new build was worse for the hottest tenant, and at the first two losses for all.** The store throttled 75,875 requests, against none, and that tenant failed 57% of its requests, against 11%. Its standby's log shows reads that waited 3 to 20 s for pages while the owner was alive. A router copied a read to the standby after at most 12 ms of silence, and the pings of a saturated owner are always later than that. So the standby ran the tenant's whole read load with 2% of its pages, on the same prefix as the owner. Why `5647c01`, which has the same hedge, was not throttled is not known. A likely difference is that a standby now runs a read while it confirms it, and that requests which wait for pages no longer hold a thread, which had limited them.
+
+Our checks had missed it because the test of a slow owner checks only that no read fails.
+
+| Option | Verdict |
+|---|---|
+| No hedge while replies from the owner arrive | At 40 requests a second for each router, the gaps exceed 12 ms |
+| The owner's longest recent silence | One stall would delay its failover by that much for many seconds |
+| Cancel the copy when the owner answers | It removes the long waits, but not the page reads that were sent. Not built |
+| **Twice the owner's own mean round trip, up to 100 ms, with each sample capped at three times the mean** (`1d6a628`) | Chosen. One stall of 300 ms leaves the timeout at 12 ms |
+
+In virtual time, with an owner that answers in 20 to 70 ms, copies fell from 200 of 200 reads to at most 10. The cost is up to 100 ms more for the first read if that owner then fails silently. On six cores of an overloaded machine, three alternating runs of `failover --templates overflow:200MB --ordinary-traffic` made 341, 271 and 264 store requests a second before the fault without it, and 93, 159 and 230 with it. Requests that failed before the fault fell from 75, 26 and 0 to none. The machine's load fell during those runs, and both builds still refused requests after the fault, so that is weak evidence. It has not run on real machines.
+
+Left open:
+
+- In the held-out run, the hottest tenant's misses waited up to 18 s once its fill was paused, with no throttling. Its 50 cold requests a second probably need about as many reads as one tenant may have in flight. An unpaused fill should end that; it was not tried.
+- "Lost tenants without a standby", 12 s before each loss, were 271 of 1,353, against 121 of 743 for `5647c01`. The listing comes 2 s after a rack's return. The held-out run had 3 of 349 at its second loss, so standbys still load slowly when the machines are saturated.
+- Owner and standby lost together took 1,513 ms for a read and 2,832 for a write, with a third of the servers gone and 11 lost tenants a core. That is no test of the shorter wait for a silent rack.
+- Half of the store's egress was idle during the last fill. The limit was not traced.
+
+The power-loss run was repeated on `85beed4`: three cuts each of one, two and all members, 7,368 acknowledged writes and 26,166 reads, and no violation.

@@ -48,6 +48,8 @@ On real machines the margin is added to the first column only. Neither change ha
 
 If those racks still reach the bucket, but no peer, the same write took 9.4 s. I did not trace it; the likely cause is the isolated standby deposing the witness, which then waits out its backoff of 5 s.
 
+Neither was the main cause. Tests on a busy machine later showed that a probe which read its result late took *any* overdue ping for a silence past the timeout; [flaky-tests.md](flaky-tests.md) has that fix. With both fixes, seven losses of one rack on 12 real servers had no failover from a live server, and the loss of two racks at once had four. `5647c01` also had none in four losses there, so these machines do not show the gain.
+
 ## A cold write no longer blocks the others
 
 The same runs showed a hot write waiting 474 ms behind a cold one of its tenant. Writers prefetch before they take the write lock, but a miss that run-ahead did not predict was waited for under the lock.

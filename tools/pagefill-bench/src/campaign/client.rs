@@ -179,7 +179,7 @@ pub async fn run(
         "read-back of written rows",
         servers.verify_writes(&client.tenants).await?,
     );
-    tracing::info!("read every written row back");
+    tracing::info!("finished the read-back of written rows");
     Ok(report)
 }
 
