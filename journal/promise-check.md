@@ -432,9 +432,51 @@ They ran on 7bc43ec, with three or four servers on loopback. They are not in the
 | A moving tenant's time without a standby (e3c1256) | **Weaker; restored** | The limit went from each tenant's total to each epoch's. 291a262 bounds the total again |
 | Pipelined replicated entries, decoding outside the lock, the new framing (fc120a2, ea31961, f8e5ccf) | Sound | What makes an entry durable is unchanged, decoded changes are keyed by layer id, and the golden fixtures still match |
 | The same duplicate's `Leave` (f3673e4) | Sound | It fixes finding 7 a second way, and landed at the same time. Either fix is enough |
+| A fill that writes without staging (b1d1318) | Sound | Pages are selected under the file lock by the same rule as before |
+| A write that leaves a former owner (eac74bb) | Sound | It ends as `Interrupted`, so the retry looks for its receipt |
+| A server whose GETs alone fail (008de52), and hedges by each owner's round trip (1d6a628) | Sound | They decide only who is asked and when. This check had found that such a standby blocked a failover for all 40 s of its fault; the same script now recovers in 1.0 s at `bucket` and 4.4 s at `replicated` |
+
+### Runs
+
+Release builds on 20 of 32 shared cores, on tmpfs, at a load average of 70 to 270. Each run drew all 50 kinds of fault. No judged history had a violation. **One cluster failed the bound on memory**; see below.
+
+| Commit | Arguments of `pagefill-faults run` | Faults | Acknowledged writes | Acknowledged reads | Indeterminate writes | Restores checked | Deletions | Longest recovery |
+|---|---|---|---|---|---|---|---|---|
+| 85beed4 | `--seed 8000 --cluster-count 6 --fault-count 100 --durability bucket,replicated,switched` | 604 | 29,327 | 94,920 | 670 | 958 | 916 | 5.9 s |
+| 85beed4 | `--seed 8100 --cluster-count 3 --fault-count 80 --row-count 5000 --durability bucket,replicated,switched --first-byte-ms 30-80 UNDO` | 242 | 12,296 | 46,529 | 270 | 374 | 293 | 8.0 s |
+| 85beed4 | `--seed 8200 --cluster-count 2 --fault-count 90 --server-count 10 --idle-server-count 6 --row-count 5000 --durability replicated,bucket --first-byte-ms 30-80` | 180 | 14,752 | 49,668 | 205 | 300 | 207 | 6.3 s |
+| 85beed4 | `--seed 8300 --cluster-count 3 --fault-count 100 --server-count 3 --durability replicated,switched,bucket --first-byte-ms 30-80` | 301 | 24,796 | 98,353 | 336 | 382 | 377 | 5.9 s |
+| 85beed4 | `--seed 8400 --cluster-count 2 --fault-count 90 --server-count 6 --row-count 5000 --durability replicated,switched UNDO`; **seed 8400 failed** | 104 | 24,514 | 79,871 | 112 | 118 | 261 | 6.1 s |
+| 1d6a628 | `--seed 8500 --cluster-count 6 --fault-count 70 --durability bucket,replicated,switched` | 421 | 26,335 | 87,346 | 462 | 540 | 672 | 5.0 s |
+| 1d6a628 | `--seed 8600 --cluster-count 2 --fault-count 60 --server-count 7 --row-count 5000 --durability replicated,bucket --first-byte-ms 30-80 UNDO` | 120 | 12,373 | 53,635 | 146 | 151 | 165 | 8.5 s |
+
+`UNDO` is `--undo -- --retention 1h --fill-mb-per-s 1`. Some restores and forks failed during faults, each with an error that named its cause; most met corrupt bodies.
+
+| Commit | Command | Result |
+|---|---|---|
+| 85beed4 | `pagefill-sim run --first-seed 8000000 --count 10000` | No failed seed; 371,790 writes, 391,391 reads and 1,337 restores in place |
+| 1d6a628 | `pagefill-sim run --first-seed 8100000 --count 4000` | No failed seed; 148,683 writes and 156,359 reads |
+| 85beed4 | `pagefill-model search` | 33 scenarios and 16,619,589 states, with no counterexample. The protocol has not changed since 7bc43ec |
+| 85beed4 | The script of operator features, 120 s at each level | 78 revocations, 287 quota cycles, 80 undeletions and 24 copies under kills. No wrong result, and no 503 |
+
+### The failed bound on memory
+
+After 14 faults of seed 8400, one server stayed above the bound of 512 MiB for all 60 s, and ended at 829 MB with a peak of 879 MB. It owned one `replicated` tenant of 3 MB with 16 KiB pages, at about 100 commits a second. It had owned it through 18 s of a throttling store, and had held a second tenant for 4 s. No other run had a server above 320 MiB after a recovery. **The cause was not found, and nothing was changed.** These runs were for diagnosis only:
+
+| Experiment | Result |
+|---|---|
+| The first 14 faults of the seed again, on 85beed4 and on 7bc43ec | Not reproduced: at most 259 and 300 MiB. A seed fixes the kinds of fault, and not their timing |
+| The harness for 110 s with no restart | The owner of that tenant reaches 372 MiB, and 357 on 7bc43ec. With `MIMALLOC_PURGE_DELAY=0` it reaches 175 |
+| 20,000 commits to a tenant of constant size | With that variable, level at 92 to 121 MiB, and at 82 to 111 on 7bc43ec; without it, 174 rising to 228. So no commit leaks |
+| A growing tenant with 16 KiB pages, at 380 commits a second of 20 kB | The owner and one peer reach 680 and 720 MiB, and have 326 and 545 after 12 idle seconds; with the variable, 238 and 404 |
+
+So the growth is not new, and about half of a busy server's memory is freed memory that the allocator keeps. The likeliest explanation is a peak from the backlog during the throttling, which was then kept. That is a guess. The figure is within the sizing in docs/operations.md, which allows `--page-memory` under heavy writes.
 
 ### Open
 
-- **A server whose GETs alone fail** keeps its lease, which is a LIST, so it is never cut off. As a standby it blocked a failover for the whole 40 s of the fault, at both levels. Counting failed GETs as loss of the store needs the peers to report theirs too, or a failure for everybody would cut off every server. docs/operations.md states the limit.
+- The memory above.
+- In the run of 10 servers, one `wipe-owner-and-standby` took 35.5 s until every server answered, against a limit of 60 s, at a load average of up to 270. No other fault took over 12 s. The harness keeps no files of a run that passes, so it was not diagnosed.
+- In one of three runs of the constant-size tenant, its status named no loaded standby during 90 s of 220 commits a second, and named one once it was idle. It was not diagnosed.
 - By reading: a server outside the group that misses a revocation's message can answer a read for the revoked token for up to 2.5 s, until it reads the manifest again.
 - A running server that misses both reloads of a rotation keeps the old key. `key reload` names it and exits with status 1.
+- Not checked: the 10 s by which the bucket may be behind while it is reachable, a suspended host outside the simulation, rolling upgrades on real processes, and any S3 server but the stand-in.
