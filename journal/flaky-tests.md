@@ -24,6 +24,7 @@ Use the oversubscribed run first. The stall injector has a false positive: its S
 | `takeover_succeeds_against_an_owner_that_writes_flat_out`: `OUTCOME_UNKNOWN`, in 2 of 47 runs with stalls | Two ways into the backoff of 5 s, which outlasts 2,048 request ids. A successor named its silent predecessor as standby, and a standby was exempt from the backoff, so it retook the tenant across the same partition. And a candidate whose seal merely lost counted as a deposed owner | A deposed server backs off until its successor has reached it or a ping has failed. A candidate that never owned does not. In virtual time its write takes 1.8 s; with only the first change it took 3.3 s |
 | `standby_without_the_store_does_not_block_a_failover`: no write for 60 s, in 2 of 3 oversubscribed runs | Inferred from the logs and the code: a `Join` is dropped after 400 ms, and no other message made its sender a member. A standby that then lost the store knew no live peer to compare itself with, so it never declared itself cut off | `60e25ca` makes every verified sender a member. A test in virtual time now covers the lost `Join` |
 | `node_id_of_a_live_server_is_refused…`, in every run after `60e25ca` | The refused duplicate's `Leave` made it a verified sender, whose record replaced that of the running server | Only a `Join` replaces a record |
+| `log_is_read_and_sealed_while_every_request_outlasts…`, in every run for a while | A new limit on queueing behind a slow store failed a log probe's reads. The change was tested without the storage suite | Fixed in the store client |
 | `persistent_throttling_fails_with_its_cause…`: the error said "no reply", once with stalls | A late attempt overwrote the outage's real cause | Already fixed by the work on store overload |
 
 **A wrong guess.** I first took the failover in `run_limits.py` for a real stall of 45 ms, which moves a tenant by design, and added `--takeover-timeout`. The test failed twice more with a timeout of 3 s, and only that led to the probe. Our checks had missed it because in virtual time a woken task runs before the clock moves, so the simulation cannot read a value late. The option stays, as real stalls move tenants too.
@@ -41,6 +42,23 @@ Use the oversubscribed run first. The stall injector has a false positive: its S
 | Ports of the Rust tests | A port was probed by listening. A child that another thread is spawning holds a copy until `exec`: 660 of 128,757 probes beside two spawning threads, 4 of them for 10 ms or more | The probe does not listen |
 
 Neither port race was seen in a test. One run failed because its stand-in store received a stray SIGTERM, which looked like an outage; a deployment now reports such an exit.
+
+## Tallies
+
+Failed runs / runs of a whole suite, over all conditions. "After" is from `82ae426`, which has every fix, to `85beed4`.
+
+| Suite | Before and during the fixes | After | Conditions after |
+|---|---|---|---|
+| `black_box` | 6 / 35 | 0 / 23 | 16 oversubscribed, 4 on two cores, 3 with stalls |
+| `cli` | 12 / 40 | 0 / 27 | 17 oversubscribed, 5 on two cores, 3 with stalls, 2 busy |
+| Simulation | 0 / 1 | 0 / 3 | Busy, one on two cores |
+| Other Rust test binaries, in sum | 8 / 1,032 | 0 / 1,796 | Mostly the cluster's tests in virtual time; each once on two cores |
+| `run_limits.py` | 4 / 13 | 0 / 5 | Stalls |
+| Other client scripts, each | 0 / 13 or 14 | 0 / 5 | Stalls |
+| Status page | 0 / 16 | 0 / 5 | Stalls |
+| `.ci/run` | | 0 / 2 | Busy: 9 min 25 s and 8 min 20 s, with dependencies built |
+
+Ten of the `cli` failures and six of the others are the two deterministic regressions. One `cli` failure, of a frozen server that answered, I attribute to the stall injector. With no failure in 23 runs, the rate of `black_box` under these conditions is below 12% with 95% confidence, so the runs support the fixes and prove little more.
 
 ## What still depends on time
 
