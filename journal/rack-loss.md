@@ -285,7 +285,7 @@ Mistakes in the method:
 
 ## The fourth campaign
 
-It followed the work on [standbys](standby-reload.md), [overload](store-overload.md) and the [busy tenant](busy-tenant.md), and had 14 core-hours. That bought 16 machines for 12 minutes: three runs back to back, none repeated. [docs/fleet.md](../docs/fleet.md#a-rack-among-12-small-servers) has the figures, where the recent build is `85beed4` and the earlier one `e674704`.
+It followed the work on [standbys](standby-reload.md), [overload](store-overload.md) and the [busy tenant](busy-tenant.md), and had 16 machines for 12 minutes: three runs back to back, none repeated. [docs/fleet.md](../docs/fleet.md#a-rack-among-12-small-servers) has the figures, where the recent build is `85beed4` and the earlier one `e674704`.
 
 | Ordinary mix, median / p99 | Loss 1 | 2 | 3 | 4 | 5 | 6 |
 |---|---|---|---|---|---|---|
