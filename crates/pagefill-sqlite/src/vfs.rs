@@ -339,10 +339,15 @@ unsafe extern "C" fn control_file(
     _: *mut c_void,
 ) -> c_int {
     match operation {
-        // SAFETY: SQLite passes an open handle.
-        ffi::SQLITE_FCNTL_COMMIT_PHASETWO => unsafe {
-            call_file(handle, ffi::SQLITE_IOERR_WRITE, |file| file.commit())
-        },
+        ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
+            // SAFETY: SQLite passes an open handle.
+            match unsafe { call_file(handle, ffi::SQLITE_IOERR_WRITE, |file| file.commit()) } {
+                // The pager has closed its journal and marked its pages clean. Only these codes make
+                // it discard them; after SQLITE_BUSY, SQLite would continue the transaction.
+                code @ (ffi::SQLITE_OK | ffi::SQLITE_FULL) => code,
+                _ => ffi::SQLITE_IOERR_WRITE,
+            }
+        }
         _ => ffi::SQLITE_NOTFOUND,
     }
 }
@@ -353,4 +358,88 @@ extern "C" fn get_sector_size(_: *mut ffi::sqlite3_file) -> c_int {
 
 extern "C" fn get_device_characteristics(_: *mut ffi::sqlite3_file) -> c_int {
     ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A file in memory whose next commit fails with `commit_error`.
+    #[derive(Default)]
+    struct MemoryFile {
+        committed: Vec<u8>,
+        current: Vec<u8>,
+        commit_error: Option<FileError>,
+    }
+
+    impl DatabaseFile for MemoryFile {
+        fn begin_read(&mut self) -> Result<(), FileError> {
+            Ok(())
+        }
+
+        fn begin_write(&mut self) -> Result<(), FileError> {
+            Ok(())
+        }
+
+        fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
+            let bytes = (self.current).get(offset as usize..offset as usize + buffer.len());
+            Ok(bytes.map(|bytes| buffer.copy_from_slice(bytes)).is_some())
+        }
+
+        fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
+            let end = offset as usize + data.len();
+            self.current.resize(end.max(self.current.len()), 0);
+            self.current[offset as usize..end].copy_from_slice(data);
+            Ok(())
+        }
+
+        fn truncate(&mut self, length: u64) -> Result<(), FileError> {
+            self.current.truncate(length as usize);
+            Ok(())
+        }
+
+        fn get_length(&self) -> u64 {
+            self.current.len() as u64
+        }
+
+        fn commit(&mut self) -> Result<(), FileError> {
+            self.commit_error.take().map_or(Ok(()), Err)?;
+            self.committed = self.current.clone();
+            Ok(())
+        }
+
+        fn unlock(&mut self, _keeps_read: bool) {
+            self.current = self.committed.clone();
+        }
+    }
+
+    #[test]
+    fn failed_commit_ends_the_transaction_and_discards_cached_pages_and_schema() {
+        let errors = [
+            FileError::LockTimeout(Duration::ZERO),
+            FileError::StaleSnapshot,
+            FileError::QuotaExceeded(0),
+            FileError::NotOwner,
+        ];
+        let scripts = [
+            "BEGIN; INSERT INTO t VALUES (1); CREATE TABLE audit (entry); COMMIT",
+            "INSERT INTO t VALUES (1)",
+        ];
+        for (error, script) in errors
+            .iter()
+            .flat_map(|error| scripts.map(|sql| (error, sql)))
+        {
+            let file = Arc::new(Mutex::new(MemoryFile::default()));
+            let connection = open_connection(file.clone()).unwrap();
+            connection.execute_batch("CREATE TABLE t (id)").unwrap();
+            file.lock().commit_error = Some(error.clone());
+            connection.execute_batch(script).unwrap_err();
+            assert!(connection.is_autocommit(), "{error}: {script}");
+            assert!(connection.prepare("SELECT * FROM audit").is_err());
+            (connection.execute_batch("INSERT INTO t VALUES (2)")).unwrap();
+            let sql = "SELECT group_concat(id) FROM t";
+            let ids = (open_connection(file).unwrap()).query_one(sql, [], |row| row.get(0));
+            assert_eq!(ids, Ok("2".to_owned()), "{error}: {script}");
+        }
+    }
 }
