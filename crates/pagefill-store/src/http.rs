@@ -15,6 +15,7 @@ use object_store::{
         HttpService, ReqwestConnector,
     },
 };
+use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::StoreClock;
@@ -53,6 +54,7 @@ impl HttpConnector for InspectingConnector {
             warm_permits: Semaphore::new(WARM_CONNECTION_COUNT),
             burst_pool: ReqwestConnector::default().connect(&burst_options)?,
             clock: self.clock.clone(),
+            proxy_page_etag: Mutex::default(),
         };
         Ok(self.client.get_or_init(|| HttpClient::new(service)).clone())
     }
@@ -69,13 +71,30 @@ struct InspectingService {
     warm_permits: Semaphore,
     burst_pool: HttpClient,
     clock: Arc<StoreClock>,
+    /// The ETag of the last reply that `check_document` rejected. A proxy sends the same page to a GET.
+    proxy_page_etag: Mutex<Option<String>>,
+}
+
+impl InspectingService {
+    /// Fails if the successful reply to a GetObject is a proxy's page. No object is an HTML document.
+    fn check_object(&self, response: &HttpResponse) -> Result<(), DocumentError> {
+        let is_html = get_header(response, "content-type")
+            .is_some_and(|value| value.starts_with("text/html"))
+            && get_header(response, "content-length") != Some("0");
+        let is_known_page = get_header(response, "etag")
+            .is_some_and(|etag| self.proxy_page_etag.lock().as_deref() == Some(etag));
+        match response.status() == 200 && (is_html || is_known_page) {
+            true => Err(DocumentError::ProxyPage),
+            false => Ok(()),
+        }
+    }
 }
 
 #[async_trait]
 impl HttpService for InspectingService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let root_element = get_expected_root_element(&request);
-        let is_single_delete = request.method() == "DELETE";
+        let expects_empty_body = request.method() == "PUT" || request.method() == "DELETE";
         let local_address = request.extensions().get::<LocalAddress>().cloned();
         let sent_at = Instant::now();
         let mut response = match self.warm_permits.try_acquire() {
@@ -88,12 +107,17 @@ impl HttpService for InspectingService {
         if !response.status().is_success() {
             return Ok(response);
         }
-        if root_element.is_some() || is_single_delete {
+        let report_error = |error| HttpError::new(HttpErrorKind::Decode, error);
+        if root_element.is_some() || expects_empty_body {
+            let etag = get_header(&response, "etag").map(str::to_owned);
             let (parts, body) = response.into_parts();
             let body = body.bytes().await?;
             check_document(&String::from_utf8_lossy(&body), root_element)
-                .map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
+                .inspect_err(|_| *self.proxy_page_etag.lock() = etag)
+                .map_err(report_error)?;
             response = HttpResponse::from_parts(parts, body.into());
+        } else {
+            self.check_object(&response).map_err(report_error)?;
         }
         // Any other reply may come from a proxy, with another clock.
         if (root_element.is_some() || response.headers().contains_key("etag"))
@@ -105,8 +129,12 @@ impl HttpService for InspectingService {
     }
 }
 
+fn get_header<'a>(response: &'a HttpResponse, name: &str) -> Option<&'a str> {
+    response.headers().get(name)?.to_str().ok()
+}
+
 fn parse_date(response: &HttpResponse) -> Option<u64> {
-    let date = httpdate::parse_http_date(response.headers().get("date")?.to_str().ok()?).ok()?;
+    let date = httpdate::parse_http_date(get_header(response, "date")?).ok()?;
     Some(date.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
@@ -123,14 +151,16 @@ fn get_expected_root_element(request: &HttpRequest) -> Option<&'static str> {
 enum DocumentError {
     #[error("the body of the HTTP 200 reply is not a {0} document")]
     WrongRootElement(&'static str),
-    #[error("the successful reply to DeleteObject has a body")]
+    #[error("the successful reply to PutObject or DeleteObject has a body, so a proxy sent it")]
     UnexpectedBody,
+    #[error("the HTTP 200 reply to GetObject is a proxy's page")]
+    ProxyPage,
     #[error("the listing is truncated and has no NextContinuationToken; ListObjectsV2 is required")]
     MissingContinuationToken,
 }
 
 /// `object_store` parses any XML document, such as a proxy's HTML page, as an empty listing or as
-/// a successful deletion, and ends a listing at the first page without a continuation token.
+/// a successful write or deletion, and ends a listing at the first page without a continuation token.
 fn check_document(document: &str, root_element: Option<&'static str>) -> Result<(), DocumentError> {
     let Some(root_element) = root_element else {
         return (document.trim().is_empty().then_some(())).ok_or(DocumentError::UnexpectedBody);

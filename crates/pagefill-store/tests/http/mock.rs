@@ -5,8 +5,8 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use axum::{Router, http::StatusCode};
-use pagefill_store::{Priority, Store, StoreError, StoreOptions, Tuning};
+use axum::{Router, http::StatusCode, response::IntoResponse};
+use pagefill_store::{CreateOutcome, Priority, Store, StoreError, StoreOptions, Tuning};
 use tokio::net::TcpListener;
 
 /// Answers with each of `replies` in turn, and then with the last. Returns the request count too.
@@ -15,6 +15,12 @@ async fn start_mock(replies: &[(u16, &str)]) -> (Store, Arc<AtomicUsize>) {
         (replies.iter())
             .map(|(status, body)| (StatusCode::from_u16(*status).unwrap(), body.to_string())),
     );
+    start_mock_with_replies(replies).await
+}
+
+async fn start_mock_with_replies(
+    replies: Vec<impl IntoResponse + Clone + Send + Sync + 'static>,
+) -> (Store, Arc<AtomicUsize>) {
     let request_count = Arc::new(AtomicUsize::new(0));
     let counter = request_count.clone();
     let router = Router::new().fallback(async move || {
@@ -91,4 +97,43 @@ async fn truncated_or_unordered_listing_is_not_returned() {
     .await;
     let error = store.list("a", Priority::Maintenance).await.unwrap_err();
     assert!(error.to_string().contains("a/1 after a/2"), "{error}");
+}
+
+type TaggedReply = ([(&'static str, &'static str); 2], &'static str);
+
+const HTML_PAGE: TaggedReply = (
+    [("etag", "\"page\""), ("content-type", "text/html")],
+    "<html>Down for maintenance</html>",
+);
+const JSON_PAGE: TaggedReply = (
+    [("etag", "\"page\""), ("content-type", "application/json")],
+    r#"{"status": "maintenance"}"#,
+);
+
+fn create_store_reply(body: &'static str) -> TaggedReply {
+    let content_type = ("content-type", "binary/octet-stream");
+    ([("etag", "\"object\""), content_type], body)
+}
+
+#[tokio::test]
+async fn proxy_page_with_etag_does_not_acknowledge_a_write() {
+    for page in [HTML_PAGE, JSON_PAGE] {
+        let replies = vec![page, page, create_store_reply("")];
+        let (store, request_count) = start_mock_with_replies(replies.clone()).await;
+        let result = store.put("key", "x".into(), Priority::Maintenance).await;
+        assert_eq!((result, request_count.load(Ordering::Relaxed)), (Ok(()), 3));
+
+        // The second request reads the object, to find out whether the first was applied.
+        let (store, request_count) = start_mock_with_replies(replies).await;
+        let outcome = store.create("key", "x".into(), Priority::Maintenance).await;
+        assert_eq!(outcome, Ok(CreateOutcome::Created));
+        assert_eq!(request_count.load(Ordering::Relaxed), 3);
+    }
+}
+
+#[tokio::test]
+async fn proxy_page_with_etag_is_not_returned_as_an_object() {
+    let (store, _) = start_mock_with_replies(vec![HTML_PAGE, create_store_reply("x")]).await;
+    let object = store.get("key", Priority::Maintenance).await.unwrap();
+    assert_eq!(object.unwrap().bytes, "x");
 }
