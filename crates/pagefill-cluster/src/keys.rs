@@ -231,6 +231,7 @@ impl Node {
 
     async fn collect_key_ids(
         &self,
+        members: &[NodeIdentity],
         message: Message,
     ) -> Vec<(NodeIdentity, Result<Vec<KeyId>, RequestError>)> {
         let ask = async |member: &NodeIdentity| {
@@ -241,7 +242,7 @@ impl Node {
             };
             (member.clone(), result)
         };
-        join_all(self.get_members().iter().map(ask)).await
+        join_all(members.iter().map(ask)).await
     }
 
     /// Reads this server's keys again. It changes nothing if that would cut it off from a peer.
@@ -259,7 +260,9 @@ impl Node {
         let keys = ring.source.read_keys().map_err(reject)?;
         let is_kept = |id: &KeyId| keys.iter().any(|key| key.id == *id);
         if !ring.list_ids().iter().all(is_kept) {
-            for (member, ids) in self.collect_key_ids(Message::ListKeys).await {
+            for (member, ids) in
+                (self.collect_key_ids(&self.get_members(), Message::ListKeys)).await
+            {
                 if member != self.identity && ids.is_ok_and(|ids| !ids.iter().any(is_kept)) {
                     return Err(reject(format!(
                         "the key file has no key that server {} has loaded; load the new key on every server before removing the old one",
@@ -275,10 +278,13 @@ impl Node {
     }
 
     /// Returns the keys of every member, after each has read them again if `should_reload`.
-    pub async fn list_keys(&self, should_reload: bool) -> Vec<KeyStatus> {
-        let message = match should_reload {
-            true => Message::ReloadKeys,
-            false => Message::ListKeys,
+    pub async fn list_keys(&self, should_reload: bool) -> Result<Vec<KeyStatus>, RequestError> {
+        let (members, message) = match should_reload {
+            true => (
+                self.peers.registry.read_members().await?,
+                Message::ReloadKeys,
+            ),
+            false => (self.get_members(), Message::ListKeys),
         };
         let describe =
             |(member, ids): (NodeIdentity, Result<Vec<KeyId>, RequestError>)| KeyStatus {
@@ -286,7 +292,7 @@ impl Node {
                 key_ids: ids.iter().flatten().map(KeyId::to_string).collect(),
                 error: ids.err().map(|error| error.message),
             };
-        let results = self.collect_key_ids(message).await;
-        results.into_iter().map(describe).collect()
+        let results = self.collect_key_ids(&members, message).await;
+        Ok(results.into_iter().map(describe).collect())
     }
 }

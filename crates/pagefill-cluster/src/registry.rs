@@ -3,6 +3,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use pagefill_format::NodeIdentity;
+use pagefill_storage::StorageError;
 use pagefill_store::{Priority, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::{
@@ -74,6 +75,13 @@ impl Registry {
             *listed_at = Some(started_at);
         }
         Ok(self.membership.lock().get_listing().clone())
+    }
+
+    /// Returns the members, with every server that had registered before this call. `members` may
+    /// lack one for as long as the interval between listings.
+    pub async fn read_members(&self) -> Result<Arc<[NodeIdentity]>, StorageError> {
+        self.read_records().await?;
+        Ok(self.members.borrow().clone())
     }
 
     pub fn get_standing(&self, sender: u64) -> Standing {

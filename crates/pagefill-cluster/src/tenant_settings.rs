@@ -1,17 +1,18 @@
 //! Settings in a tenant's manifest, which any server changes and the tenant's group enforces.
 
-use std::time::Duration;
+use std::{iter::zip, time::Duration};
 
 use futures::future::join_all;
 use pagefill_format::{NodeIdentity, Ownership, TenantName};
-use pagefill_storage::{Log, TenantBucket};
+use pagefill_storage::{COLLECTION_GRACE, Log, StorageError, TenantBucket};
 use pagefill_store::Priority;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{ErrorKind, Node, RequestError, wire::Message};
 
 /// Longer than a group of a large cluster takes to replace and fence a failed member.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 impl Node {
@@ -31,40 +32,77 @@ impl Node {
         tenant: &TenantName,
         change: &str,
     ) -> Result<(), RequestError> {
-        let notify = async |member: NodeIdentity| {
-            let message = Message::RefreshManifest(tenant.clone());
-            let error = self.peers.send_live(&member, message).await.err()?;
-            Some((member, error))
+        let stored_at = Instant::now();
+        let report_unconfirmed = |cause: String| {
+            ErrorKind::Unavailable.with_message(format!(
+                "{change} is stored, but {cause}; repeat the request"
+            ))
         };
+        let report_store_error = |error: StorageError| {
+            report_unconfirmed(format!("its servers are not known ({error})"))
+        };
+        let mut confirmed = Vec::new();
+        let members = self.peers.registry.read_members().await;
+        let members = members.map_err(report_store_error)?;
+        if (self
+            .send_manifest_notices(tenant, &members, &mut confirmed)
+            .await)
+            .is_err()
+        {
+            // After this, a server reads the manifest before it answers outside a group, or takes over.
+            sleep_until(stored_at + COLLECTION_GRACE).await;
+        }
         let deadline = Instant::now() + ANNOUNCEMENT_TIMEOUT;
-        let mut members = self.get_members().to_vec();
         loop {
-            let failures = join_all(members.into_iter().map(notify)).await;
-            let failures: Vec<_> = failures.into_iter().flatten().collect();
-            if failures.is_empty() {
-                return Ok(());
-            }
-            // Any server outside the groups reads the manifest before it answers.
+            // A voter has no member record while it shuts down, or after its peers took it for dead.
             let log = Log::open_current(TenantBucket::new(&self.store, tenant), Priority::Commit);
-            let state = log.await?.lock_head().state.clone();
+            let state = log
+                .await
+                .map_err(report_store_error)?
+                .lock_head()
+                .state
+                .clone();
             let groups = (state.unsettled.iter().map(|(_, group)| group)).chain(&state.ownership);
-            let voters: Vec<_> = groups.flat_map(Ownership::iter_members).collect();
-            let Some((member, error)) =
-                failures.iter().find(|(member, _)| voters.contains(&member))
-            else {
-                return Ok(());
-            };
-            if Instant::now() >= deadline {
-                return Err(ErrorKind::Unavailable.with_message(format!(
-                    "{change} is stored, but server {} has not confirmed it ({error}); repeat the request",
-                    member.id
-                )));
+            let mut voters: Vec<_> = groups.flat_map(Ownership::iter_members).cloned().collect();
+            voters.retain(|voter| !confirmed.contains(voter));
+            match (self.send_manifest_notices(tenant, &voters, &mut confirmed)).await {
+                Ok(()) => return Ok(()),
+                Err(cause) if Instant::now() >= deadline => return Err(report_unconfirmed(cause)),
+                Err(_) => {}
             }
             // An owner replaces a failed peer by itself, but an idle tenant may have no owner left.
             _ = self.request_owner(tenant, None, false).await;
             sleep(RETRY_DELAY).await;
-            members = failures.into_iter().map(|(member, _)| member).collect();
         }
+    }
+
+    /// Makes `servers` read the manifest, and adds those that did to `confirmed`. An error names one that did not.
+    async fn send_manifest_notices(
+        &self,
+        tenant: &TenantName,
+        servers: &[NodeIdentity],
+        confirmed: &mut Vec<NodeIdentity>,
+    ) -> Result<(), String> {
+        let notify = |server| {
+            let notice = (self.peers).send_live(server, Message::RefreshManifest(tenant.clone()));
+            timeout(NOTICE_TIMEOUT, notice)
+        };
+        let mut result = Ok(());
+        for (server, response) in zip(servers, join_all(servers.iter().map(notify)).await) {
+            let cause = match response {
+                Ok(Ok(_)) => {
+                    confirmed.push(server.clone());
+                    continue;
+                }
+                Ok(Err(error)) => error.message,
+                Err(_) => format!("no response within {NOTICE_TIMEOUT:?}"),
+            };
+            result = Err(format!(
+                "server {} has not confirmed it ({cause})",
+                server.id
+            ));
+        }
+        result
     }
 
     /// Sets or removes the tenant's size quota, and returns once its group enforces that.

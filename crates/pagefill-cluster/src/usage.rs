@@ -154,7 +154,7 @@ impl Node {
     /// Has every server store its counts, and sums the bucket's records. Since it reports only what is
     /// stored, no later report of the same range has lower counts, whichever servers fail.
     pub async fn query_usage(&self, query: UsageQuery) -> Result<UsageReport, RequestError> {
-        let members = self.get_members();
+        let members = self.peers.registry.read_members().await?;
         let message = Message::ReportUsage(query.tenant.clone());
         let calls = (members.iter()).map(|member| self.peers.send_live(member, message.clone()));
         let (mut sizes, mut unreported_servers) = (HashMap::new(), Vec::new());

@@ -26,12 +26,12 @@ pub(crate) fn build_router() -> Router<Arc<Node>> {
         .route("/admin/v1/versions", get(get_versions))
 }
 
-async fn list_keys(State(node): NodeState) -> Json<Vec<KeyStatus>> {
-    Json(node.list_keys(false).await)
+async fn list_keys(State(node): NodeState) -> JsonResult<Vec<KeyStatus>> {
+    Ok(Json(node.list_keys(false).await?))
 }
 
-async fn reload_keys(State(node): NodeState) -> Json<Vec<KeyStatus>> {
-    Json(node.list_keys(true).await)
+async fn reload_keys(State(node): NodeState) -> JsonResult<Vec<KeyStatus>> {
+    Ok(Json(node.list_keys(true).await?))
 }
 
 async fn revoke_tokens(

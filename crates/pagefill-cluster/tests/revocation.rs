@@ -1,0 +1,84 @@
+//! Commands that must reach every server that can answer for a tenant. Time is virtual.
+
+mod support;
+
+use std::{sync::Arc, time::Duration};
+
+use pagefill_cluster::{ErrorKind, Grant, Node};
+use pagefill_format::TenantName;
+use pagefill_hrana::{Access, PipelineRequest, Stmt, StreamRequest};
+use support::{Network, execute_sql, start_cluster};
+use tempfile::TempDir;
+
+const TOKEN_GRANT: Grant = Grant {
+    access: Access::ReadWrite,
+    issued_at_ms: Some(1),
+};
+
+async fn read_with_token(node: &Node, tenant: &TenantName) -> Result<(), ErrorKind> {
+    let stmt = Stmt::new("SELECT * FROM t", Vec::new());
+    let request = PipelineRequest {
+        baton: None,
+        requests: vec![StreamRequest::Execute { stmt }, StreamRequest::Close],
+    };
+    let result = node.execute(tenant, request, TOKEN_GRANT).await;
+    result.map(drop).map_err(|error| error.kind)
+}
+
+/// Returns a server, and the owner of a tenant, whose start the former has missed.
+async fn start_unknown_owner(
+    directory: &TempDir,
+    tenant: &TenantName,
+) -> (Arc<Network>, [Arc<Node>; 2]) {
+    let (network, mut nodes) = start_cluster(directory.path(), 1).await;
+    let address = network.nodes.lock().remove("0").unwrap();
+    let owner = network.start_node(directory.path(), "1", Default::default());
+    let owner = owner.await.unwrap();
+    owner.create_tenant(tenant).await.unwrap();
+    let response = execute_sql(&owner, tenant, "CREATE TABLE t (a)").await;
+    response.unwrap();
+    // A new owner changes the manifest once, which would show it a revocation.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    network.nodes.lock().insert("0".to_owned(), address);
+    assert_eq!(nodes[0].list_keys(false).await.unwrap().len(), 1);
+    (network, [nodes.remove(0), owner])
+}
+
+#[tokio::test(start_paused = true)]
+async fn revocation_reaches_an_owner_that_the_cached_members_lack() {
+    let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
+    let (_network, [node, owner]) = start_unknown_owner(&directory, &tenant).await;
+    node.revoke_tokens(&tenant, None).await.unwrap();
+    let result = read_with_token(&owner, &tenant).await;
+    assert_eq!(result, Err(ErrorKind::TokenRejected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_reload_reaches_a_server_that_the_cached_members_lack() {
+    let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
+    let (_network, [node, _owner]) = start_unknown_owner(&directory, &tenant).await;
+    assert_eq!(node.list_keys(true).await.unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn revocation_outlasts_the_manifest_of_an_isolated_reader() {
+    let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
+    let (network, nodes) = start_cluster(directory.path(), 4).await;
+    nodes[0].create_tenant(&tenant).await.unwrap();
+    let response = execute_sql(&nodes[0], &tenant, "CREATE TABLE t (a)").await;
+    response.unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let status = nodes[0].get_tenant_status(&tenant).await.unwrap();
+    let group = [status.owner, status.standby, status.witness];
+    let is_outside = |index: &usize| !group.contains(&Some(index.to_string()));
+    let reader_index = (0..nodes.len()).find(is_outside).unwrap();
+    let (reader, other) = (&nodes[reader_index], &nodes[(reader_index + 1) % 4]);
+    network.silent_ids.lock().insert(reader_index.to_string());
+    read_with_token(reader, &tenant).await.unwrap();
+    // The next read renews the manifest.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    read_with_token(reader, &tenant).await.unwrap();
+    other.revoke_tokens(&tenant, None).await.unwrap();
+    let result = read_with_token(reader, &tenant).await;
+    assert_eq!(result, Err(ErrorKind::TokenRejected));
+}
