@@ -23,6 +23,7 @@ mod sandbox;
 mod session;
 mod statement;
 mod stored_sql;
+mod stream_effects;
 mod table;
 mod temporary_file;
 mod transaction;
@@ -41,6 +42,7 @@ pub use sandbox::Access;
 pub use session::Session;
 pub use statement::RowCounts;
 pub use stored_sql::StoredSql;
+pub use stream_effects::StreamEffects;
 pub use temporary_file::{
     TemporaryFile, TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit,
 };

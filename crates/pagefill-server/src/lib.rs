@@ -6,6 +6,8 @@ mod admin_undo;
 mod admin_usage;
 mod auth;
 mod backend;
+mod buffer_budget;
+mod client_socket;
 mod credentials;
 mod error;
 mod key;
@@ -31,6 +33,7 @@ use tower_http::cors::{AllowHeaders, CorsLayer};
 pub use admin::build_admin_router;
 pub use auth::{Authenticator, Claims, Permission, get_bearer_token};
 pub use backend::Backend;
+pub use buffer_budget::BufferBudget;
 pub use error::ApiError;
 pub use key::{KeyFile, RootKey, ServerKeys};
 pub use listener::Listener;
@@ -42,6 +45,7 @@ pub use timestamp::TimeArgument;
 pub struct AppState {
     pub backend: Arc<dyn Backend>,
     pub authenticator: Authenticator,
+    pub buffers: BufferBudget,
     /// Cancelled when connections must finish their current requests and close.
     pub shutdown: CancellationToken,
     /// The connections, WebSockets included, that shutdown waits for.
@@ -53,6 +57,7 @@ impl AppState {
         Self {
             backend,
             authenticator,
+            buffers: BufferBudget::default(),
             shutdown: CancellationToken::new(),
             tasks: TaskTracker::new(),
         }

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -20,8 +22,10 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
 
 use crate::AppState;
+use crate::client_socket::{ClientSocket, ReadLimit};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -139,11 +143,17 @@ async fn serve_http(
     router: Router,
     shutdown: CancellationToken,
 ) -> Result<()> {
+    let read_limit = ReadLimit::default();
+    let socket = ClientSocket::new(stream, read_limit.clone(), IDLE_TIMEOUT);
+    let service = router.map_request(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(read_limit.clone());
+        request
+    });
     let mut connection = pin!(
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(service))
             .with_upgrades()
     );
     let shutdown_delay = async {

@@ -1,5 +1,7 @@
 //! Tests of the endpoints on a backend over plain SQLite.
 
+mod websocket_failures;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -33,6 +35,10 @@ struct SqliteBackend {
     baton_count: Mutex<u64>,
     /// Loses each stream after its request, as an owner that is shutting down does.
     is_losing_streams: AtomicBool,
+    /// The error of the next request, which leaves its stream intact.
+    next_error: Mutex<Option<ErrorKind>>,
+    /// Requests without a baton wait while a test holds this exclusively.
+    new_stream_gate: tokio::sync::RwLock<()>,
 }
 
 #[async_trait]
@@ -43,6 +49,13 @@ impl Backend for SqliteBackend {
         request: PipelineRequest,
         grant: Grant,
     ) -> Result<Bytes, RequestError> {
+        if request.baton.is_none() {
+            drop(self.new_stream_gate.read().await);
+        }
+        if let Some(kind) = self.next_error.lock().take() {
+            let message = "injected".into();
+            return Err(RequestError { kind, message });
+        }
         let mut sessions = self.sessions.lock();
         let mut session = match request.baton {
             Some(baton) => sessions.remove(&baton).ok_or(RequestError {
@@ -84,6 +97,8 @@ impl Server {
             sessions: Mutex::default(),
             baton_count: Mutex::default(),
             is_losing_streams: AtomicBool::new(false),
+            next_error: Mutex::default(),
+            new_stream_gate: Default::default(),
         });
         let state = AppState::new(backend.clone(), authenticator);
         let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
@@ -166,8 +181,12 @@ impl Client {
         }
     }
 
-    async fn exchange_message(&mut self, message: Value) -> Value {
+    async fn send_message(&mut self, message: Value) {
         self.0.send(message.to_string().into()).await.unwrap();
+    }
+
+    async fn exchange_message(&mut self, message: Value) -> Value {
+        self.send_message(message).await;
         self.receive_message().await
     }
 

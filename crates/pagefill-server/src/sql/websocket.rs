@@ -1,32 +1,38 @@
-//! Hrana over WebSocket: the connection, with its authentication and flow control.
+//! Hrana over WebSocket: the connection, with its authentication.
+
+mod flow;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
 use axum::response::Response;
 use futures::stream::SplitStream;
 use futures::{Sink, SinkExt, StreamExt};
+use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
 use pagefill_hrana::Error;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::sync::mpsc::{self, error::SendError};
+use tokio::time::{Instant, sleep, timeout};
 
+use self::flow::{Admission, FlowControl};
 use super::MAX_REQUEST_BYTES;
-use super::json::parse_json;
+use super::json::{parse_json, run_parser};
 use super::tenant::Tenant;
 use super::websocket_drain::{Drain, QUIET_INTERVAL};
 use super::websocket_router::{Request, Route, Router};
-use super::websocket_stream::Job;
+use super::websocket_stream::{Job, Operation};
+use crate::client_socket::ReadLimit;
 use crate::{ApiError, AppState};
 
-/// Unanswered requests hold permits for their size, and at least this many, out of
-/// `MAX_REQUEST_BYTES`. Reading pauses while none are left.
-const MIN_REQUEST_PERMITS: usize = MAX_REQUEST_BYTES / 4096;
+/// The limit on the bytes that are read before `hello` has succeeded.
+const MAX_HELLO_BYTES: usize = 128 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pings keep proxies from closing an idle connection, and make TCP notice a dead client.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
@@ -43,13 +49,57 @@ enum ClientMessage {
     Request { request_id: i32, request: Request },
 }
 
-/// A message for the client, with the permits that are released once it has been sent.
-type Outgoing = (Message, Option<OwnedSemaphorePermit>);
+/// A message for the client, with the admission that is released once it has been sent.
+type Outgoing = (Message, Option<Admission>);
+
+/// What a connection shares with the tasks of its streams.
+pub(super) struct SocketState {
+    pub state: AppState,
+    pub tenant: TenantName,
+    pub drain: Drain,
+    pub flow: FlowControl,
+    /// The token of the last `hello` that succeeded.
+    token: Mutex<Option<String>>,
+}
+
+impl SocketState {
+    /// Fails if the token has expired since `hello`, or its key has been retired.
+    pub fn check_token(&self) -> Result<(), ApiError> {
+        let token = self.token.lock();
+        (self.state.authenticator).authorize_tenant(token.as_deref(), &self.tenant)?;
+        Ok(())
+    }
+}
+
+struct Closure {
+    code: u16,
+    reason: String,
+    /// Sent after every response, because a client fails its pending requests with this error.
+    hello_error: Option<Error>,
+}
+
+impl Closure {
+    fn new(code: u16, reason: impl ToString) -> Self {
+        Self {
+            code,
+            reason: reason.to_string(),
+            hello_error: None,
+        }
+    }
+
+    fn with_hello_error(code: u16, error: Error) -> Self {
+        Self {
+            code,
+            reason: error.message.clone(),
+            hello_error: Some(error),
+        }
+    }
+}
 
 /// Sends the response to one request.
 pub(super) struct Responder {
     request_id: i32,
-    permit: Option<OwnedSemaphorePermit>,
+    admission: Option<Admission>,
     outgoing: mpsc::Sender<Outgoing>,
 }
 
@@ -66,13 +116,14 @@ impl Responder {
                     .to_string()
             }
         };
-        let _is_disconnected = self.outgoing.send((text.into(), self.permit)).await;
+        let _is_disconnected = self.outgoing.send((text.into(), self.admission)).await;
     }
 }
 
 pub(super) async fn accept_upgrade(
     State(state): State<AppState>,
     Tenant(tenant): Tenant,
+    Extension(read_limit): Extension<ReadLimit>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, ApiError> {
     let upgrade = upgrade.map_err(|rejection| {
@@ -92,28 +143,40 @@ pub(super) async fn accept_upgrade(
         .max_message_size(MAX_REQUEST_BYTES)
         .max_frame_size(MAX_REQUEST_BYTES)
         .on_upgrade(|socket| async move {
-            serve_socket(socket, state, tenant).await;
+            read_limit.set(MAX_HELLO_BYTES);
+            serve_socket(socket, state, tenant, read_limit).await;
             drop(task_token);
         }))
 }
 
-async fn serve_socket(socket: WebSocket, state: AppState, tenant: TenantName) {
+async fn serve_socket(
+    socket: WebSocket,
+    state: AppState,
+    tenant: TenantName,
+    read_limit: ReadLimit,
+) {
     let (mut sink, mut source) = socket.split();
-    let drain = Drain::default();
-    let (outgoing, mut outgoing_receiver) = mpsc::channel(16);
-    let connection = Connection {
-        router: Router::new(state.clone(), tenant.clone(), drain.get_transactions()),
+    let socket = Arc::new(SocketState {
+        drain: Drain::default(),
+        flow: FlowControl::new(state.buffers.clone(), tenant.clone()),
+        token: Mutex::default(),
         state,
         tenant,
-        token: None,
-        has_hello: false,
-        permits: Arc::new(Semaphore::new(MAX_REQUEST_BYTES)),
+    });
+    let drain = &socket.drain;
+    let (outgoing, mut outgoing_receiver) = mpsc::channel(16);
+    let connection = Connection {
+        router: Router::new(socket.clone()),
+        socket: socket.clone(),
+        grant: None,
+        read_limit,
         outgoing,
     };
     // The channel closes once reading has stopped and every accepted request has been answered.
     let write_messages = async {
         loop {
-            let (message, _permit) = match timeout(PING_INTERVAL, outgoing_receiver.recv()).await {
+            let (message, _admission) = match timeout(PING_INTERVAL, outgoing_receiver.recv()).await
+            {
                 Ok(Some(outgoing)) => outgoing,
                 Ok(None) => return Ok(()),
                 Err(_) => (Message::Ping(Default::default()), None),
@@ -122,14 +185,12 @@ async fn serve_socket(socket: WebSocket, state: AppState, tenant: TenantName) {
             write_message(&mut sink, message, should_flush).await?;
         }
     };
-    let read_messages = async { Ok::<_, ()>(connection.read_messages(&mut source, &drain).await) };
-    let Ok(((code, reason), ())) = tokio::try_join!(read_messages, write_messages) else {
+    let read_messages = async { Ok::<_, ()>(connection.read_messages(&mut source, drain).await) };
+    let Ok((closure, ())) = tokio::try_join!(read_messages, write_messages) else {
         return;
     };
-    if code == close_code::AWAY {
-        // `@libsql/client` keeps using a socket until its closing handshake has finished, but
-        // gives it up at once on this message, and reconnects for its next request.
-        let error = Error::new("UNAVAILABLE", &reason);
+    let (code, reason) = (closure.code, closure.reason);
+    if let Some(error) = closure.hello_error {
         let message = json!({"type": "hello_error", "error": error}).to_string();
         let _is_disconnected = write_message(&mut sink, message.into(), false).await;
     }
@@ -160,28 +221,26 @@ async fn write_message(
 }
 
 struct Connection {
-    state: AppState,
-    tenant: TenantName,
-    token: Option<String>,
-    has_hello: bool,
+    socket: Arc<SocketState>,
+    /// The grant of the last `hello` that succeeded.
+    grant: Option<Grant>,
+    read_limit: ReadLimit,
     router: Router,
-    permits: Arc<Semaphore>,
     outgoing: mpsc::Sender<Outgoing>,
 }
 
 impl Connection {
-    /// Returns the code and reason with which to close the connection.
     async fn read_messages(
         mut self,
         source: &mut SplitStream<WebSocket>,
         drain: &Drain,
-    ) -> (u16, String) {
+    ) -> Closure {
         let mut hello_timeout = std::pin::pin!(sleep(HELLO_TIMEOUT));
         let mut has_seen_drain = false;
         while !drain.is_timed_out() {
             let message = tokio::select! {
                 biased;
-                () = self.state.shutdown.cancelled(), if !drain.is_started() => {
+                () = self.socket.state.shutdown.cancelled(), if !drain.is_started() => {
                     drain.start();
                     // A slow client answers this only after it has seen every earlier response.
                     _ = self.outgoing.send((Message::Ping(DRAIN_PING.into()), None)).await;
@@ -189,14 +248,13 @@ impl Connection {
                 }
                 message = source.next() => message,
                 () = async { sleep(QUIET_INTERVAL).await }, if has_seen_drain => {
-                    let is_answered = self.permits.available_permits() == MAX_REQUEST_BYTES;
-                    if is_answered && drain.holds_responses() {
+                    if !self.socket.flow.has_unanswered_request() && drain.holds_responses() {
                         break;
                     }
                     continue;
                 }
-                () = &mut hello_timeout, if !self.has_hello => {
-                    return (close_code::POLICY, "no hello message was received".into());
+                () = &mut hello_timeout, if self.grant.is_none() => {
+                    return Closure::new(close_code::POLICY, "no hello message was received");
                 }
             };
             let text = match message {
@@ -207,55 +265,49 @@ impl Connection {
                     continue;
                 }
                 Some(Ok(Message::Binary(_))) => {
-                    return (
+                    return Closure::new(
                         close_code::UNSUPPORTED,
-                        "only JSON text frames are supported".into(),
+                        "only JSON text frames are supported",
                     );
                 }
-                Some(Ok(Message::Close(_))) | None => return (close_code::NORMAL, String::new()),
-                Some(Err(error)) => return (close_code::PROTOCOL, error.to_string()),
+                Some(Ok(Message::Close(_))) | None => return Closure::new(close_code::NORMAL, ""),
+                Some(Err(error)) => return Closure::new(close_code::PROTOCOL, error),
             };
             let message_bytes = text.len();
             match parse_json(text.into()).await {
                 Ok(ClientMessage::Hello { jwt }) => {
                     if let Err(error) = self.handle_hello(jwt).await {
-                        return (close_code::POLICY, error.message);
+                        return Closure::with_hello_error(close_code::POLICY, error.into());
                     }
                 }
                 Ok(ClientMessage::Request {
                     request_id,
                     request,
-                }) if self.has_hello => {
-                    self.handle_request(request_id, request, message_bytes)
+                }) if let Some(grant) = self.grant => {
+                    self.handle_request(request_id, request, message_bytes, grant)
                         .await;
                 }
                 Ok(_) => {
-                    return (
-                        close_code::PROTOCOL,
-                        "the first message must be hello".into(),
-                    );
+                    return Closure::new(close_code::PROTOCOL, "the first message must be hello");
                 }
-                Err(error) => return (close_code::PROTOCOL, error.message),
+                Err(error) => return Closure::new(close_code::PROTOCOL, error.message),
             }
         }
-        (close_code::AWAY, "the server is shutting down".into())
+        // `@libsql/client` keeps using a socket until its closing handshake has finished, but
+        // gives it up at once on `hello_error`, and reconnects for its next request.
+        let error = Error::new("UNAVAILABLE", "the server is shutting down");
+        Closure::with_hello_error(close_code::AWAY, error)
     }
 
+    /// An error ends the connection, after the responses to the requests that were accepted.
     async fn handle_hello(&mut self, token: Option<String>) -> Result<(), ApiError> {
-        let result = self
-            .state
-            .authenticator
-            .authorize_tenant(token.as_deref(), &self.tenant);
-        let response = match &result {
-            Ok(_) => json!({"type": "hello_ok"}),
-            Err(error) => json!({"type": "hello_error", "error": error}),
-        };
-        (self.token, self.has_hello) = (token, true);
-        let _is_disconnected = self
-            .outgoing
-            .send((response.to_string().into(), None))
-            .await;
-        result.map(drop)
+        let SocketState { state, tenant, .. } = &*self.socket;
+        self.grant = Some((state.authenticator).authorize_tenant(token.as_deref(), tenant)?);
+        *self.socket.token.lock() = token;
+        self.read_limit.remove();
+        let response = json!({"type": "hello_ok"}).to_string();
+        let _is_disconnected = self.outgoing.send((response.into(), None)).await;
+        Ok(())
     }
 
     async fn handle_request(
@@ -263,50 +315,39 @@ impl Connection {
         request_id: i32,
         request: Request,
         mut request_bytes: usize,
+        grant: Grant,
     ) {
         let mut responder = Responder {
             request_id,
-            permit: None,
+            admission: None,
             outgoing: self.outgoing.clone(),
         };
-        // The token is checked for every request, because it may have expired since `hello`.
-        let grant = self
-            .state
-            .authenticator
-            .authorize_tenant(self.token.as_deref(), &self.tenant);
-        let routed = grant.map_err(Error::from).and_then(|grant| {
-            Ok((
-                self.router.route_request(request, &mut request_bytes)?,
-                grant,
-            ))
-        });
-        match routed {
-            Ok((Route::Stream(stream, operation), grant)) => {
-                let permit_count = request_bytes.max(MIN_REQUEST_PERMITS) as u32;
-                responder.permit = self
-                    .permits
-                    .clone()
-                    .acquire_many_owned(permit_count)
-                    .await
-                    .ok();
-                if let Err(error) = stream.send(Job {
-                    operation,
-                    grant,
-                    responder,
-                }) {
-                    error
-                        .0
-                        .responder
-                        .send_result(Err(&Error::new("STREAM_CLOSED", "the stream is closed")))
-                        .await;
-                }
+        let (stream, mut operation) = match self.router.route_request(request, &mut request_bytes) {
+            Ok(Route::Stream(stream, operation)) => (stream, operation),
+            Ok(Route::Response(response_type)) => {
+                let response = json!({"type": response_type}).to_string();
+                return responder.send_result(Ok(&response)).await;
             }
-            Ok((Route::Response(response_type), _)) => {
-                responder
-                    .send_result(Ok(&json!({"type": response_type}).to_string()))
-                    .await;
-            }
-            Err(error) => responder.send_result(Err(&error)).await,
+            Err(error) => return responder.send_result(Err(&error)).await,
+        };
+        let arrived_at = Instant::now();
+        let (admission, refusal) = self.socket.flow.admit_request(request_bytes).await;
+        responder.admission = Some(admission);
+        if let Some(error) = refusal.filter(|_| !operation.is_close()) {
+            operation = Operation::Refuse(error.into());
+        }
+        let predict = move || (operation.predict_effects(), operation);
+        let (effects, operation) = run_parser(request_bytes, predict).await;
+        let job = Job {
+            operation,
+            effects,
+            grant,
+            arrived_at,
+            responder,
+        };
+        if let Err(SendError(job)) = stream.send(job) {
+            let error = Error::new("STREAM_CLOSED", "the stream is closed");
+            job.responder.send_result(Err(&error)).await;
         }
     }
 }

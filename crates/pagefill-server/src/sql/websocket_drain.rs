@@ -3,7 +3,7 @@
 //! Hrana has no message that asks a client to stop sending. So the server holds its responses back
 //! until the client is waiting for all of them, and then sends them in one write with the closure.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -23,8 +23,9 @@ pub(super) struct Drain {
 }
 
 impl Drain {
-    pub fn get_transactions(&self) -> Weak<()> {
-        Arc::downgrade(&self.transactions)
+    /// A transaction counts as open until the result is dropped.
+    pub fn track_transaction(&self) -> Arc<()> {
+        self.transactions.clone()
     }
 
     pub fn start(&self) {

@@ -1,17 +1,16 @@
 //! The streams, cursors and stored SQL of one WebSocket connection.
 
 use std::collections::HashMap;
-use std::sync::Weak;
+use std::sync::Arc;
 
-use pagefill_format::TenantName;
 use pagefill_hrana::{Batch, Error, SqlSource, Stmt, StoredSql, StreamRequest};
 use serde::Deserialize;
 use tokio::sync::mpsc;
 
 use super::MAX_REQUEST_BYTES;
 use super::stream::BackendStream;
+use super::websocket::SocketState;
 use super::websocket_stream::{Job, Operation, serve_stream};
-use crate::AppState;
 
 const MAX_STREAM_COUNT: usize = 1024;
 
@@ -66,6 +65,19 @@ pub(super) enum Request {
     },
 }
 
+impl Request {
+    /// Returns the stream on which the request runs statements.
+    fn get_executing_stream_id(&self) -> Option<i32> {
+        match self {
+            Self::Execute { stream_id, .. }
+            | Self::Batch { stream_id, .. }
+            | Self::Sequence { stream_id, .. }
+            | Self::OpenCursor { stream_id, .. } => Some(*stream_id),
+            _ => None,
+        }
+    }
+}
+
 pub(super) enum Route {
     /// The request is complete; its response has only this type.
     Response(&'static str),
@@ -73,9 +85,7 @@ pub(super) enum Route {
 }
 
 pub(super) struct Router {
-    state: AppState,
-    tenant: TenantName,
-    transactions: Weak<()>,
+    socket: Arc<SocketState>,
     stored_sql: StoredSql,
     streams: HashMap<i32, mpsc::UnboundedSender<Job>>,
     /// Stream ids by cursor id.
@@ -83,11 +93,9 @@ pub(super) struct Router {
 }
 
 impl Router {
-    pub fn new(state: AppState, tenant: TenantName, transactions: Weak<()>) -> Self {
+    pub fn new(socket: Arc<SocketState>) -> Self {
         Self {
-            state,
-            tenant,
-            transactions,
+            socket,
             stored_sql: StoredSql::default(),
             streams: HashMap::new(),
             cursor_streams: HashMap::new(),
@@ -95,14 +103,40 @@ impl Router {
     }
 
     /// Applies `request` to the connection's state, and adds the size of any stored SQL that it
-    /// uses to `request_bytes`.
+    /// uses to `request_bytes`. A stream learns of each of its statements that is refused.
     pub fn route_request(
+        &mut self,
+        request: Request,
+        request_bytes: &mut usize,
+    ) -> Result<Route, Error> {
+        let stream_id = request.get_executing_stream_id();
+        self.apply_request(request, request_bytes).or_else(|error| {
+            // The stream or the stored SQL may be missing only because the token has expired.
+            let error = self
+                .socket
+                .check_token()
+                .map_or_else(Error::from, |()| error);
+            match stream_id.and_then(|stream_id| self.streams.get(&stream_id)) {
+                Some(stream) => Ok(Route::Stream(stream.clone(), Operation::Refuse(error))),
+                None => Err(error),
+            }
+        })
+    }
+
+    fn apply_request(
         &mut self,
         mut request: Request,
         request_bytes: &mut usize,
     ) -> Result<Route, Error> {
         self.inline_stored_sql(&mut request, request_bytes)?;
         let pipeline = Operation::Pipeline;
+        // A stream checks the token of each of its requests, in order with the others.
+        if matches!(
+            request,
+            Request::OpenStream { .. } | Request::StoreSql { .. }
+        ) {
+            self.socket.check_token()?;
+        }
         let (stream_id, operation) = match request {
             Request::Execute { stream_id, stmt } => {
                 (stream_id, pipeline(StreamRequest::Execute { stmt }))
@@ -145,7 +179,10 @@ impl Router {
                 batch,
             } => {
                 self.open_cursor(stream_id, cursor_id)?;
-                (stream_id, Operation::OpenCursor(batch))
+                (
+                    stream_id,
+                    Operation::OpenCursor(StreamRequest::SpoolBatch { batch }),
+                )
             }
             Request::FetchCursor {
                 cursor_id,
@@ -243,13 +280,11 @@ impl Router {
         }
         let (sender, jobs) = mpsc::unbounded_channel();
         let stream = BackendStream {
-            backend: self.state.backend.clone(),
-            tenant: self.tenant.clone(),
+            backend: self.socket.state.backend.clone(),
+            tenant: self.socket.tenant.clone(),
             baton: None,
         };
-        self.state
-            .tasks
-            .spawn(serve_stream(stream, jobs, self.transactions.clone()));
+        (self.socket.state.tasks).spawn(serve_stream(stream, jobs, self.socket.clone()));
         self.streams.insert(stream_id, sender);
         Ok(())
     }

@@ -1,17 +1,22 @@
 //! The task that runs the requests of one WebSocket stream, in order, as backend pipelines.
 
-use std::sync::{Arc, Weak};
+use std::collections::VecDeque;
+use std::iter::zip;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagefill_cluster::Grant;
 use pagefill_hrana::{
-    Access, Batch, Error, StreamRequest, StreamResponse, answer_rollback, find_discarded_state,
+    Access, Error, LostResult, PipelineRequest, StreamEffects, StreamRequest, StreamResponse,
+    answer_rollback, find_discarded_state,
 };
 use tokio::io::AsyncBufReadExt;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
 
 use super::stream::{BackendStream, Cursor, RawResult, report_spool_error};
-use super::websocket::Responder;
+use super::websocket::{Responder, SocketState};
+use crate::ApiError;
 
 /// Shorter than the time after which the backend expires an idle stream.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
@@ -24,81 +29,84 @@ const FETCH_BYTES: usize = 1 << 20;
 
 pub(super) enum Operation {
     Pipeline(StreamRequest),
-    OpenCursor(Batch),
-    FetchCursor { max_count: usize },
+    OpenCursor(StreamRequest),
+    FetchCursor {
+        max_count: usize,
+    },
     CloseCursor,
+    /// A request that must not run, and whose statements may be unknown.
+    Refuse(Error),
+}
+
+impl Operation {
+    /// Returns whether the operation only frees state, and so is never refused.
+    pub fn is_close(&self) -> bool {
+        matches!(
+            self,
+            Self::Pipeline(StreamRequest::Close) | Self::CloseCursor
+        )
+    }
+
+    pub fn predict_effects(&self) -> StreamEffects {
+        match self {
+            Self::Pipeline(request) | Self::OpenCursor(request) => StreamEffects::predict(request),
+            _ => StreamEffects::default(),
+        }
+    }
 }
 
 pub(super) struct Job {
     pub operation: Operation,
+    pub effects: StreamEffects,
     pub grant: Grant,
+    pub arrived_at: Instant,
     pub responder: Responder,
 }
 
 /// Runs `jobs` until their sender is dropped, and then closes the stream.
-/// Holds a strong reference to `transactions` while a transaction is open.
 pub(super) async fn serve_stream(
     stream: BackendStream,
     mut jobs: mpsc::UnboundedReceiver<Job>,
-    transactions: Weak<()>,
+    socket: Arc<SocketState>,
 ) {
     let mut task = StreamTask {
         stream,
+        socket,
+        grant: Access::ReadOnly.into(),
+        grant_checked_at: None,
         cursor: None,
-        transactions,
         transaction: None,
+        may_be_in_transaction: false,
+        is_connection_modified: false,
         failure: None,
     };
-    let mut grant = Grant::from(Access::ReadOnly);
-    let mut queued_jobs = Vec::new();
     loop {
-        match tokio::time::timeout(
-            KEEPALIVE_INTERVAL,
-            jobs.recv_many(&mut queued_jobs, MAX_PIPELINE_LENGTH),
-        )
-        .await
-        {
+        let mut queued_jobs = Vec::new();
+        let idle_transaction =
+            (task.may_be_in_transaction).then(|| task.socket.flow.track_idle_transaction());
+        let receive = jobs.recv_many(&mut queued_jobs, MAX_PIPELINE_LENGTH);
+        match timeout(KEEPALIVE_INTERVAL, receive).await {
             Ok(0) => break,
             Ok(_) => {}
-            Err(_) => task.send_keepalive(grant).await,
+            Err(_) => task.send_keepalive().await,
         }
+        drop(idle_transaction);
         if let [
             Job {
                 operation: Operation::Pipeline(request),
+                effects,
                 ..
             },
         ] = &queued_jobs[..]
+            && effects.may_modify_connection
             && is_setting(request)
         {
             let receive = jobs.recv_many(&mut queued_jobs, MAX_PIPELINE_LENGTH);
-            _ = tokio::time::timeout(CLOSE_TIMEOUT, receive).await;
+            _ = timeout(CLOSE_TIMEOUT, receive).await;
         }
-        // Clients send a statement and `close_stream` together. In one pipeline they take one
-        // round trip, and any server can answer a read.
-        let mut pipeline = Vec::new();
-        for job in queued_jobs.drain(..) {
-            if job.grant != grant || !matches!(job.operation, Operation::Pipeline(_)) {
-                task.run_pipeline(std::mem::take(&mut pipeline), grant)
-                    .await;
-                grant = job.grant;
-            }
-            let result = match job.operation {
-                Operation::Pipeline(request) => {
-                    pipeline.push((request, job.responder));
-                    continue;
-                }
-                Operation::OpenCursor(batch) => task.open_cursor(batch, grant).await,
-                Operation::FetchCursor { max_count } => task.fetch_cursor(max_count).await,
-                Operation::CloseCursor => {
-                    task.cursor = None;
-                    Ok(r#"{"type":"close_cursor"}"#.to_owned())
-                }
-            };
-            job.responder.send_result(result.as_deref()).await;
-        }
-        task.run_pipeline(pipeline, grant).await;
+        task.run_jobs(queued_jobs.into()).await;
     }
-    task.stream.close(grant).await;
+    task.stream.close(task.grant).await;
 }
 
 /// A BEGIN does not wait, as that would delay every transaction.
@@ -106,38 +114,148 @@ fn is_setting(request: &StreamRequest) -> bool {
     find_discarded_state(std::slice::from_ref(request)).is_some_and(|state| state.is_setting)
 }
 
+/// Once a request has been lost, every later one fails: otherwise the rest of a transaction could
+/// run in autocommit mode.
+struct Failure {
+    error: Error,
+    recovery: Recovery,
+}
+
+/// The statements that end a failure.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Recovery {
+    /// No transaction was open before the request that failed.
+    BeginOrRollback,
+    Rollback,
+    /// The stream's pragmas or temporary objects are lost.
+    Impossible,
+}
+
 struct StreamTask {
     stream: BackendStream,
+    socket: Arc<SocketState>,
+    /// The grant of the latest job.
+    grant: Grant,
+    /// When the latest backend call began that has accepted `grant` for `cursor`.
+    grant_checked_at: Option<Instant>,
     cursor: Option<Cursor>,
-    transactions: Weak<()>,
+    /// Present while a transaction is known to be open.
     transaction: Option<Arc<()>>,
-    /// Once a pipeline has failed, so does every later request until ROLLBACK: otherwise the rest
-    /// of a lost transaction could run in autocommit mode.
-    failure: Option<Error>,
+    may_be_in_transaction: bool,
+    /// Whether the stream cannot continue on a new connection.
+    is_connection_modified: bool,
+    failure: Option<Failure>,
 }
 
 impl StreamTask {
-    async fn run_pipeline(&mut self, pipeline: Vec<(StreamRequest, Responder)>, grant: Grant) {
-        let mut pipeline = pipeline.into_iter();
-        while let Some(error) = &self.failure
-            && let Some((request, responder)) = pipeline.next()
+    async fn run_jobs(&mut self, mut jobs: VecDeque<Job>) {
+        while let Some(job) = jobs.pop_front() {
+            if job.grant != self.grant {
+                (self.grant, self.grant_checked_at) = (job.grant, None);
+            }
+            let result = match self.intercept_job(&job).await {
+                Some(result) => result,
+                None => match job.operation {
+                    Operation::Pipeline(_) => {
+                        jobs.push_front(job);
+                        self.run_pipeline(&mut jobs).await;
+                        continue;
+                    }
+                    Operation::OpenCursor(request) => self.open_cursor(request, job.effects).await,
+                    Operation::FetchCursor { max_count } => {
+                        self.fetch_cursor(max_count, job.arrived_at).await
+                    }
+                    Operation::CloseCursor => {
+                        self.cursor = None;
+                        Ok(r#"{"type":"close_cursor"}"#.to_owned())
+                    }
+                    Operation::Refuse(error) => {
+                        self.abort_transaction(&error);
+                        Err(error)
+                    }
+                },
+            };
+            job.responder.send_result(result.as_deref()).await;
+        }
+    }
+
+    /// Returns the result of a job that cannot run because of the token or an earlier failure.
+    async fn intercept_job(&mut self, job: &Job) -> Option<Result<String, Error>> {
+        let (Operation::Pipeline(request) | Operation::OpenCursor(request)) = &job.operation else {
+            return None;
+        };
+        if job.operation.is_close() {
+            return self.failure.as_ref().map(|_| Ok(CLOSE_RESPONSE.to_owned()));
+        }
+        let effects = job.effects;
+        if let Err(error) = self.socket.check_token().map_err(Error::from) {
+            if effects.may_open_transaction
+                || effects.may_modify_connection
+                || (effects.statement_count > 0 && self.may_be_in_transaction)
+            {
+                self.abort_transaction(&error);
+            }
+            return Some(Err(error));
+        }
+        let failure = self.failure.as_ref()?;
+        if failure.recovery == Recovery::BeginOrRollback && effects.starts_with_begin {
+            self.failure = None;
+            return None;
+        }
+        let is_cursor = matches!(job.operation, Operation::OpenCursor(_));
+        let Some(response) = answer_rollback(request).filter(|_| !is_cursor) else {
+            return Some(Err(failure.error.clone()));
+        };
+        if !matches!(request, StreamRequest::Describe(_))
+            && let Err(error) = self.roll_back().await
         {
-            if request == StreamRequest::Close {
-                responder.send_result(Ok(CLOSE_RESPONSE)).await;
-            } else if let Some(response) = answer_rollback(&request) {
-                if !matches!(request, StreamRequest::Describe(_)) {
-                    self.stream.close(grant).await;
-                    self.failure = None;
+            return Some(Err(error));
+        }
+        Some(Ok(encode_response(&response)))
+    }
+
+    /// Ends the transaction of a stream that has failed, and the failure if its other state is intact.
+    async fn roll_back(&mut self) -> Result<(), Error> {
+        if self.stream.baton.is_some() {
+            let rollback = StreamRequest::Sequence("ROLLBACK".into());
+            let requests = vec![rollback, StreamRequest::GetAutocommit];
+            let result = self.stream.execute(requests, self.grant).await;
+            match result.map(|mut results| is_autocommit(results.pop())) {
+                Ok(true) => {}
+                Err(error) if self.is_connection_modified && error.code != "STREAM_EXPIRED" => {
+                    return Err(error.into());
                 }
-                let json = serde_json::to_string(&response).expect("a response is valid JSON");
-                responder.send_result(Ok(&json)).await;
-            } else {
-                responder.send_result(Err(error)).await;
+                Ok(false) => self.stream.close(self.grant).await,
+                Err(_) => self.stream.baton = None,
             }
         }
-        let (mut requests, mut responders): (Vec<_>, Vec<_>) = pipeline.unzip();
+        self.set_autocommit(true);
+        self.failure = (self.is_connection_modified && self.stream.baton.is_none()).then(|| {
+            let message =
+                "the stream has lost its pragmas and temporary objects; open a new stream";
+            Failure {
+                error: Error::new("STREAM_EXPIRED", message),
+                recovery: Recovery::Impossible,
+            }
+        });
+        Ok(())
+    }
+
+    /// Runs the first of `jobs`, with those that can share its pipeline. Clients send a statement and
+    /// `close_stream` together. In one pipeline they take one round trip, and any server can answer a read.
+    async fn run_pipeline(&mut self, jobs: &mut VecDeque<Job>) {
+        let (mut requests, mut effects, mut responders) = (Vec::new(), Vec::new(), Vec::new());
+        let grant = self.grant;
+        let is_in_pipeline =
+            |job: &mut Job| job.grant == grant && matches!(job.operation, Operation::Pipeline(_));
+        while let Some(job) = jobs.pop_front_if(is_in_pipeline) {
+            if let Operation::Pipeline(request) = job.operation {
+                requests.push(request);
+                effects.push(job.effects);
+                responders.push(job.responder);
+            }
+        }
         let (close_responder, discarded_state) = match &requests[..] {
-            [] => return,
             [requests @ .., StreamRequest::Close] => {
                 (responders.pop(), find_discarded_state(requests))
             }
@@ -148,23 +266,29 @@ impl StreamTask {
         };
         // Closing an unused stream needs no backend call.
         if !responders.is_empty() || self.stream.baton.is_some() {
-            let results = match self.stream.execute(requests, grant).await {
+            let rollback_responses = requests.iter().zip(&effects).map(|(request, effects)| {
+                (effects.may_end_transaction).then(|| answer_rollback(request))?
+            });
+            let rollback_responses: Vec<_> = rollback_responses.collect();
+            match self.stream.execute(requests, grant).await {
                 Ok(mut results) => {
                     self.set_autocommit(close_responder.is_some() || is_autocommit(results.pop()));
                     if let Some(state) = discarded_state {
                         results[state.request_index] = state.error.into();
                     }
-                    results
+                    for ((responder, result), effects) in zip(zip(responders, results), effects) {
+                        let result = result.into_result();
+                        self.record_result(effects, result.as_ref().err());
+                        let json = result.as_ref().map(|response| response.get());
+                        responder.send_result(json).await;
+                    }
                 }
                 Err(error) => {
-                    let error = self.record_failure(error.into());
-                    responders.iter().map(|_| error.clone().into()).collect()
+                    let error = Error::from(error);
+                    self.record_failure(error.clone());
+                    self.fail_requests(zip(responders, rollback_responses), &error)
+                        .await;
                 }
-            };
-            for (responder, result) in responders.into_iter().zip(results) {
-                let result = result.into_result();
-                let json = result.as_ref().map(|response| response.get());
-                responder.send_result(json).await;
             }
         }
         if let Some(responder) = close_responder {
@@ -172,47 +296,112 @@ impl StreamTask {
         }
     }
 
+    /// Answers the requests of a pipeline that has failed with `error`, each of which comes with
+    /// its response if it is a ROLLBACK. That succeeds on an expired stream.
+    async fn fail_requests(
+        &mut self,
+        requests: impl ExactSizeIterator<Item = (Responder, Option<StreamResponse>)>,
+        error: &Error,
+    ) {
+        let request_count = requests.len();
+        for (index, (responder, rollback_response)) in requests.enumerate() {
+            let result = match rollback_response.filter(|_| error.code == "STREAM_EXPIRED") {
+                // A request after the ROLLBACK was lost too, and may have been the next BEGIN.
+                Some(response) if index + 1 < request_count => Ok(encode_response(&response)),
+                Some(response) => self.roll_back().await.map(|()| encode_response(&response)),
+                None => Err(error.clone()),
+            };
+            responder.send_result(result.as_deref()).await;
+        }
+    }
+
+    /// Follows a request of a pipeline that has run. The autocommit state is that after the pipeline.
+    fn record_result(&mut self, effects: StreamEffects, error: Option<&Error>) {
+        self.is_connection_modified |= effects.may_modify_connection;
+        if effects.may_open_transaction || effects.may_end_transaction {
+            self.failure = None;
+        }
+        if let Some(error) = error
+            && effects.may_open_transaction
+            && effects.statement_count == 1
+            && !self.may_be_in_transaction
+        {
+            self.abort_transaction(error);
+        }
+    }
+
     fn set_autocommit(&mut self, is_autocommit: bool) {
-        self.transaction = self.transactions.upgrade().filter(|_| !is_autocommit);
+        self.may_be_in_transaction = !is_autocommit;
+        self.transaction = (!is_autocommit).then(|| self.socket.drain.track_transaction());
     }
 
     /// Keeps an idle stream from expiring, unless it is in a transaction. Ignores errors: if the
     /// stream is lost, its next request reports that.
-    async fn send_keepalive(&mut self, grant: Grant) {
+    async fn send_keepalive(&mut self) {
         if self.transaction.is_none()
-            && self.failure.is_none()
+            && !(self.failure.is_some() && self.may_be_in_transaction)
             && self.stream.baton.is_some()
             && let Ok(mut results) = self
                 .stream
-                .execute(vec![StreamRequest::GetAutocommit], grant)
+                .execute(vec![StreamRequest::GetAutocommit], self.grant)
                 .await
         {
             self.set_autocommit(is_autocommit(results.pop()));
         }
     }
 
-    async fn open_cursor(&mut self, batch: Batch, grant: Grant) -> Result<String, Error> {
-        if let Some(error) = &self.failure {
-            return Err(error.clone());
-        }
-        let result = self
-            .stream
-            .open_cursor(StreamRequest::SpoolBatch { batch }, grant)
-            .await;
-        self.cursor = Some(result.map_err(|error| self.record_failure(error.into()))?);
+    async fn open_cursor(
+        &mut self,
+        request: StreamRequest,
+        effects: StreamEffects,
+    ) -> Result<String, Error> {
+        let started_at = Instant::now();
+        let result = self.stream.open_cursor(request, self.grant).await;
+        let result = result.map_err(Error::from);
+        self.cursor = Some(result.inspect_err(|error| self.record_failure(error.clone()))?);
+        self.grant_checked_at = Some(started_at);
+        self.is_connection_modified |= effects.may_modify_connection;
         // The batch may have ended a transaction. The next keepalive finds out.
-        self.set_autocommit(true);
+        self.transaction = None;
+        self.may_be_in_transaction |= effects.may_open_transaction;
         Ok(r#"{"type":"open_cursor"}"#.to_owned())
     }
 
-    async fn fetch_cursor(&mut self, max_count: usize) -> Result<String, Error> {
-        let Cursor {
+    /// Fails if the token was no longer valid at `arrived_at`. Only the backend knows of revocations.
+    async fn check_grant(&mut self, arrived_at: Instant) -> Result<(), ApiError> {
+        self.socket.check_token()?;
+        if self.grant.issued_at_ms.is_some() && self.grant_checked_at < Some(arrived_at) {
+            let started_at = Instant::now();
+            let request = PipelineRequest {
+                baton: None,
+                requests: vec![StreamRequest::Close],
+            };
+            (self
+                .stream
+                .backend
+                .execute(&self.stream.tenant, request, self.grant))
+            .await?;
+            self.grant_checked_at = Some(started_at);
+        }
+        Ok(())
+    }
+
+    async fn fetch_cursor(
+        &mut self,
+        max_count: usize,
+        arrived_at: Instant,
+    ) -> Result<String, Error> {
+        let authorization = self.check_grant(arrived_at).await;
+        let Some(Cursor {
             lines: cursor,
             commit_state,
-        } = self
-            .cursor
-            .as_mut()
-            .ok_or_else(|| Error::new("CURSOR_NOT_OPEN", "the cursor failed to open"))?;
+            ..
+        }) = &mut self.cursor
+        else {
+            authorization?;
+            return Err(Error::new("CURSOR_NOT_OPEN", "the cursor failed to open"));
+        };
+        authorization.map_err(|error| LostResult::new(error.into()).into_error(*commit_state))?;
         let convert_io_error = |error| report_spool_error(error).into_error(*commit_state);
         let mut entries = String::new();
         for _ in 0..max_count {
@@ -237,10 +426,26 @@ impl StreamTask {
         ))
     }
 
-    fn record_failure(&mut self, error: Error) -> Error {
-        self.set_autocommit(true);
-        self.failure.insert(error).clone()
+    /// Makes later requests fail, because one that they may depend on has failed with `cause`.
+    fn abort_transaction(&mut self, cause: &Error) {
+        let message = format!(
+            "the statement was not run, because an earlier one of its stream failed; send ROLLBACK. The cause: {cause}"
+        );
+        self.record_failure(Error::new("TRANSACTION_ABORTED", message));
     }
+
+    fn record_failure(&mut self, error: Error) {
+        self.transaction = None;
+        let recovery = match self.may_be_in_transaction {
+            true => Recovery::Rollback,
+            false => Recovery::BeginOrRollback,
+        };
+        self.failure.get_or_insert(Failure { error, recovery });
+    }
+}
+
+fn encode_response(response: &StreamResponse) -> String {
+    serde_json::to_string(response).expect("a response is valid JSON")
 }
 
 /// Returns whether `result` is that of `get_autocommit` outside a transaction.

@@ -1,0 +1,124 @@
+//! A client's socket, with a timeout on writes and a limit on reads that a handler can set.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep};
+
+const UNLIMITED: usize = usize::MAX;
+
+/// The number of bytes after which reading from a `ClientSocket` fails.
+#[derive(Clone)]
+pub(crate) struct ReadLimit(Arc<AtomicUsize>);
+
+impl Default for ReadLimit {
+    fn default() -> Self {
+        Self(Arc::new(UNLIMITED.into()))
+    }
+}
+
+impl ReadLimit {
+    pub fn set(&self, byte_count: usize) {
+        self.0.store(byte_count, Relaxed);
+    }
+
+    pub fn remove(&self) {
+        self.set(UNLIMITED);
+    }
+}
+
+pub(crate) struct ClientSocket<S> {
+    stream: S,
+    read_limit: ReadLimit,
+    write_timeout: Duration,
+    /// Present while the client accepts no bytes.
+    write_timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl<S: Unpin> ClientSocket<S> {
+    pub fn new(stream: S, read_limit: ReadLimit, write_timeout: Duration) -> Self {
+        Self {
+            stream,
+            read_limit,
+            write_timeout,
+            write_timer: None,
+        }
+    }
+
+    fn poll_with_timeout<T>(
+        &mut self,
+        context: &mut Context,
+        write: impl FnOnce(Pin<&mut S>, &mut Context) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        if let Poll::Ready(result) = write(Pin::new(&mut self.stream), context) {
+            self.write_timer = None;
+            return Poll::Ready(result);
+        }
+        let timeout = self.write_timeout;
+        let timer = (self.write_timer).get_or_insert_with(|| Box::pin(sleep(timeout)));
+        ready!(timer.as_mut().poll(context));
+        let message = format!("the client has read nothing for {timeout:?}");
+        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, message)))
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let remaining_bytes = self.read_limit.0.load(Relaxed);
+        if remaining_bytes == 0 {
+            let message = "the client has sent too many bytes before its token was accepted";
+            return Poll::Ready(Err(io::Error::other(message)));
+        }
+        if remaining_bytes == UNLIMITED {
+            return Pin::new(&mut self.stream).poll_read(context, buffer);
+        }
+        let length = remaining_bytes.min(buffer.remaining());
+        let mut limited_buffer = ReadBuf::new(buffer.initialize_unfilled_to(length));
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut limited_buffer))?;
+        let read_bytes = limited_buffer.filled().len();
+        buffer.advance(read_bytes);
+        self.read_limit.set(remaining_bytes - read_bytes);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_with_timeout(context, |stream, context| stream.poll_write(context, bytes))
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_with_timeout(context, |stream, context| {
+            stream.poll_write_vectored(context, slices)
+        })
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.poll_with_timeout(context, S::poll_flush)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.poll_with_timeout(context, S::poll_shutdown)
+    }
+}
