@@ -1,9 +1,9 @@
 //! Holds a cursor's entries, in bounded memory, until they are read in chunks.
 
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write};
+use std::io::{self, BufRead, Read};
 
 use bytesize::ByteSize;
-use tempfile::SpooledTempFile;
+use pagefill_scratch::SpooledFile;
 
 use crate::statement::RowSink;
 use crate::temporary_file::TemporarySpace;
@@ -13,7 +13,7 @@ use crate::{Col, CommitState, CursorChunk, CursorEntry, Error, LostResult, Value
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub(crate) struct SpoolWriter {
-    file: BufWriter<SpooledTempFile>,
+    file: SpooledFile,
     line: Vec<u8>,
     written_bytes: u64,
     space: TemporarySpace,
@@ -26,9 +26,8 @@ pub(crate) struct SpoolWriter {
 
 impl SpoolWriter {
     pub fn new(max_size: ByteSize) -> Self {
-        let file = BufWriter::new(SpooledTempFile::new(CHUNK_BYTES));
         Self {
-            file,
+            file: SpooledFile::new(CHUNK_BYTES),
             line: Vec::new(),
             written_bytes: 0,
             space: TemporarySpace::default(),
@@ -54,7 +53,7 @@ impl SpoolWriter {
         self.line.push(b'\n');
         self.written_bytes += self.line.len() as u64;
         if self.failure.is_none() {
-            self.failure = self.file.write_all(&self.line).err().map(convert_error);
+            self.failure = self.file.append(&self.line).err().map(convert_error);
         }
     }
 
@@ -65,7 +64,7 @@ impl SpoolWriter {
             let message = format!("the result exceeds max-cursor-size {}", self.max_size);
             return Err(Error::new("RESPONSE_TOO_LARGE", message));
         }
-        if self.file.get_ref().is_rolled() {
+        if self.file.has_file() {
             let result = self.space.extend_to(length);
             result.map_err(|error| Error::new("SQLITE_FULL", error.to_string()))?;
         }
@@ -77,17 +76,12 @@ impl SpoolWriter {
     }
 
     pub fn into_reader(self, commit_state: CommitState) -> Result<SpoolReader, Error> {
-        let rewind_file = || {
-            let mut file = self.file.into_inner()?;
-            file.rewind().map(|()| file)
-        };
         let file = self
             .failure
-            .map_or_else(|| rewind_file().map_err(convert_error), Err);
+            .map_or_else(|| self.file.into_reader().map_err(convert_error), Err);
         Ok(SpoolReader {
-            file: BufReader::new(
-                file.map_err(|error| LostResult::new(error).into_error(commit_state))?,
-            ),
+            file: file.map_err(|error| LostResult::new(error).into_error(commit_state))?,
+            failure: None,
             unread_bytes: self.written_bytes,
             commit_state,
             _space: self.space,
@@ -111,7 +105,9 @@ impl RowSink for SpoolWriter {
 }
 
 pub(crate) struct SpoolReader {
-    file: BufReader<SpooledTempFile>,
+    file: Box<dyn BufRead + Send>,
+    /// The first failed read, after which no later chunk may be returned.
+    failure: Option<Error>,
     unread_bytes: u64,
     commit_state: CommitState,
     _space: TemporarySpace,
@@ -119,6 +115,7 @@ pub(crate) struct SpoolReader {
 
 impl SpoolReader {
     pub fn read_chunk(&mut self) -> Result<CursorChunk, Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
         let mut read_lines = || {
             let mut bytes = Vec::new();
             (&mut self.file)
@@ -128,7 +125,8 @@ impl SpoolReader {
             String::from_utf8(bytes).map_err(io::Error::other)
         };
         let lines = read_lines()
-            .map_err(|error| LostResult::new(convert_error(error)).into_error(self.commit_state))?;
+            .map_err(|error| LostResult::new(convert_error(error)).into_error(self.commit_state))
+            .inspect_err(|error| self.failure = Some(error.clone()))?;
         self.unread_bytes -= lines.len() as u64;
         Ok(CursorChunk {
             lines,

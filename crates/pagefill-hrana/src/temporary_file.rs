@@ -2,13 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytesize::ByteSize;
+use pagefill_scratch::VerifiedFile;
 use parking_lot::Mutex;
 
 /// One file gets this fraction of the limit, so that a runaway sort fails before other statements do.
@@ -44,7 +44,7 @@ pub fn set_temporary_file_tenant(tenant: Arc<str>) {
     TENANT.set(tenant);
 }
 
-/// Returns the cause of the last failed write of a temporary file on this thread.
+/// Returns the cause of the last failed read or write of a temporary file on this thread.
 pub(crate) fn take_temporary_file_error() -> Option<String> {
     LAST_ERROR.take()
 }
@@ -112,7 +112,7 @@ impl Drop for TemporarySpace {
 /// It is created by its first write, and counts at its greatest length until it is dropped.
 #[derive(Default)]
 pub struct TemporaryFile {
-    file: Option<File>,
+    file: Option<VerifiedFile>,
     length: u64,
     space: TemporarySpace,
 }
@@ -126,7 +126,9 @@ impl TemporaryFile {
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let length = self.length.saturating_sub(offset).min(buffer.len() as u64) as usize;
         if let Some(file) = &self.file {
-            file.read_exact_at(&mut buffer[..length], offset)?;
+            (file.read_exact_at(&mut buffer[..length], offset)).inspect_err(|error| {
+                LAST_ERROR.set(Some(format!("cannot read in TMPDIR: {error}")));
+            })?;
         }
         Ok(length)
     }
@@ -137,16 +139,16 @@ impl TemporaryFile {
     }
 
     pub fn set_length(&mut self, length: u64) -> io::Result<()> {
-        self.modify_file(length, |file| file.set_len(length))
+        self.modify_file(length, |file| file.set_length(length))
     }
 
     fn modify_file(
         &mut self,
         new_length: u64,
-        modify: impl FnOnce(&File) -> io::Result<()>,
+        modify: impl FnOnce(&VerifiedFile) -> io::Result<()>,
     ) -> io::Result<()> {
         let result = self.space.extend_to(new_length).and_then(|()| {
-            let file = self.file.take().map_or_else(tempfile::tempfile, Ok)?;
+            let file = (self.file.take()).map_or_else(VerifiedFile::create_unlinked, Ok)?;
             modify(self.file.insert(file))
         });
         match &result {

@@ -3,13 +3,14 @@
 //! A creation first reserves the name with a pending manifest. That keeps collection away from its
 //! uploads and pins, and lets a later creation of the same name supersede one that died.
 
-use std::{fs::File, io::Write, os::unix::fs::FileExt, path::Path};
+use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use pagefill_format::{
     Epoch, FormatError, LayerId, LayerKind, LogState, Manifest, Position, Slot, TenantLifecycle,
     TenantName, Txid,
     btree::{DATABASE_HEADER_BYTES, DatabaseHeader, create_empty_database},
 };
+use pagefill_scratch::VerifiedFile;
 use pagefill_store::{Priority, Store};
 
 use crate::{
@@ -17,7 +18,7 @@ use crate::{
     compaction::MIN_TAIL_LENGTH_HINT,
     deletion::{withdraw_sweep_request, write_tombstone},
     finish_deletion,
-    image::Image,
+    image::{Image, create_unlinked_file},
     incremental_import::is_reserved_by_import,
 };
 
@@ -146,7 +147,8 @@ pub(crate) async fn activate_tenant(
 
 async fn import_file(
     bucket: &TenantBucket,
-    file: File,
+    file: Arc<impl FileExt + Send + Sync + 'static>,
+    file_length: u64,
     path: &Path,
     progress: Progress<'_>,
 ) -> Result<BackupReport, StorageError> {
@@ -163,7 +165,6 @@ async fn import_file(
         page_count,
         ..
     } = DatabaseHeader::parse(&header[..header_length]).map_err(reject)?;
-    let file_length = file.metadata().map_err(StorageError::for_path(path))?.len();
     let page_count = page_count.unwrap_or(file_length.div_ceil(page_size.get() as u64) as u32);
     if file_length < page_size.to_byte_count(page_count) {
         let expected = page_size.to_byte_count(page_count) as usize;
@@ -203,28 +204,33 @@ pub async fn import_database(
     progress: Progress<'_>,
 ) -> Result<BackupReport, StorageError> {
     let file = File::open(path).map_err(StorageError::for_path(path))?;
-    if file
-        .metadata()
-        .is_ok_and(|metadata| metadata.is_file() && metadata.len() == 0)
-    {
+    let metadata = file.metadata().map_err(StorageError::for_path(path))?;
+    if metadata.is_file() && metadata.len() == 0 {
         return create_empty_tenant(store, tenant).await;
     }
-    import_file(&TenantBucket::new(store, tenant), file, path, progress).await
+    let bucket = TenantBucket::new(store, tenant);
+    import_file(&bucket, file.into(), metadata.len(), path, progress).await
+}
+
+/// Like `import_database`, for a database in `TMPDIR`.
+pub async fn import_temporary_database(
+    store: &Store,
+    tenant: &TenantName,
+    file: Arc<VerifiedFile>,
+    progress: Progress<'_>,
+) -> Result<BackupReport, StorageError> {
+    let directory = std::env::temp_dir();
+    if file.get_length() == 0 {
+        (file.append(&create_empty_database())).map_err(StorageError::for_path(&directory))?;
+    }
+    let (bucket, length) = (TenantBucket::new(store, tenant), file.get_length());
+    import_file(&bucket, file, length, &directory, progress).await
 }
 
 pub async fn create_empty_tenant(
     store: &Store,
     tenant: &TenantName,
 ) -> Result<BackupReport, StorageError> {
-    let directory = std::env::temp_dir();
-    let mut file = tempfile::tempfile_in(&directory).map_err(StorageError::for_path(&directory))?;
-    file.write_all(&create_empty_database())
-        .map_err(StorageError::for_path(&directory))?;
-    import_file(
-        &TenantBucket::new(store, tenant),
-        file,
-        &directory,
-        &|_, _| {},
-    )
-    .await
+    let file = VerifiedFile::new(create_unlinked_file(&std::env::temp_dir()).await?);
+    import_temporary_database(store, tenant, file.into(), &|_, _| {}).await
 }

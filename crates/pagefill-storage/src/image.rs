@@ -20,6 +20,7 @@ use pagefill_format::{
     Divisions, FormatError, LayerEncoder, LayerId, LayerImage, PageNumber, PageSize, PageSource,
     Txid,
 };
+use pagefill_scratch::VerifiedFile;
 use pagefill_store::Priority;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -44,7 +45,7 @@ const SPARSE_RATIO: u64 = 16;
 
 /// Writes `pages`, which ascend, with one system call for each run of consecutive pages.
 pub fn write_pages(
-    file: &File,
+    file: &impl FileExt,
     page_size: PageSize,
     pages: &[(PageNumber, Bytes)],
 ) -> io::Result<()> {
@@ -234,8 +235,10 @@ pub(crate) fn check_coverage(
 }
 
 /// A local file that holds a known set of pages at their database offsets.
-pub(crate) struct Image {
-    file: Arc<File>,
+///
+/// An image that this process writes is a `VerifiedFile`. Another `F` is a user's file, which is only read.
+pub(crate) struct Image<F = VerifiedFile> {
+    file: Arc<F>,
     path: PathBuf,
     page_size: PageSize,
     pub page_count: u32,
@@ -248,11 +251,11 @@ pub(crate) struct Image {
     pub older_divisions: Vec<Arc<Divisions>>,
 }
 
-impl Image {
+impl<F> Image<F> {
     /// `path` names the file in errors.
-    pub fn new(file: File, path: &Path, page_size: PageSize) -> Self {
+    pub fn new(file: Arc<F>, path: &Path, page_size: PageSize) -> Self {
         Self {
-            file: file.into(),
+            file,
             path: path.into(),
             page_size,
             page_count: 0,
@@ -262,7 +265,9 @@ impl Image {
             older_divisions: Vec::new(),
         }
     }
+}
 
+impl Image {
     /// Creates an image for up to `byte_count` bytes of pages: in memory if they are few, or else in `directory`.
     pub async fn create_scratch(
         directory: &Path,
@@ -275,7 +280,11 @@ impl Image {
                 .into(),
             _ => create_unlinked_file(directory).await?,
         };
-        Ok(Self::new(file, directory, page_size))
+        Ok(Self::new(
+            VerifiedFile::new(file).into(),
+            directory,
+            page_size,
+        ))
     }
 
     /// Reserves disk space for `page_count` pages, which makes scattered writes cheaper and a full
@@ -284,7 +293,8 @@ impl Image {
         &self,
         page_count: u32,
     ) -> impl Future<Output = Result<(), StorageError>> + use<> {
-        let (file, length) = (self.file.clone(), self.page_size.to_byte_count(page_count));
+        let file = self.file.get_unverified_file().clone();
+        let length = self.page_size.to_byte_count(page_count);
         let path = self.path.clone();
         run_blocking(
             move || match fallocate(&file, FallocateFlags::empty(), 0, length) {
@@ -308,7 +318,7 @@ impl Image {
                 let (file, source, id) = (self.file.clone(), local_pages.clone(), layer.get_id());
                 let copy_batch = move || {
                     let pages = source.read_layer_pages(id, &batch);
-                    write_pages(&file, page_size, &pages)?;
+                    write_pages(&*file, page_size, &pages)?;
                     Ok(RoaringBitmap::from_iter(
                         pages.iter().map(|(number, _)| number),
                     ))
@@ -343,14 +353,11 @@ impl Image {
         self.page_count = stack.get_page_count();
         self.pages &= stack.list_pages();
         let (file, path, page_size) = (self.file.clone(), self.path.clone(), self.page_size);
-        // Threads that wait for the file's lock in the kernel spin, which doubles the CPU time.
-        let write_lock = Mutex::new(());
         let write = move |pages: Vec<_>| {
-            let _write = write_lock.lock();
-            write_pages(&file, page_size, &pages).map_err(StorageError::for_path(&path))
+            write_pages(&*file, page_size, &pages).map_err(StorageError::for_path(&path))
         };
-        let writeback =
-            (self.starts_writeback).then(|| Writeback::new(self.file.clone(), page_size));
+        let writeback = (self.starts_writeback)
+            .then(|| Writeback::new(self.file.get_unverified_file().clone(), page_size));
         self.pages |=
             stream_pages(stack, pages, priority, write, writeback.as_ref(), progress).await?;
         // Last, since it would wait for a concurrent `allocate` and delay the first reads.
@@ -358,12 +365,14 @@ impl Image {
             self.file.clone(),
             self.page_size.to_byte_count(self.page_count),
         );
-        run_blocking(move || file.set_len(length))
+        run_blocking(move || file.set_length(length))
             .await
             .map_err(StorageError::for_path(&self.path))?;
         Ok(())
     }
+}
 
+impl<F: FileExt + Send + Sync + 'static> Image<F> {
     /// Fails unless the image holds every page of the database.
     pub fn check_completeness(&self) -> Result<(), FormatError> {
         let mut expected = RoaringBitmap::new();
@@ -399,7 +408,7 @@ impl Image {
     }
 }
 
-impl PageSource for Image {
+impl<F: FileExt + Send + Sync> PageSource for Image<F> {
     fn read_page(&self, page_number: PageNumber) -> Result<Vec<u8>, String> {
         if !self.pages.contains(page_number) {
             return self
@@ -414,5 +423,34 @@ impl PageSource for Image {
             .read_exact_at(&mut page, offset)
             .map_err(|error| format!("{}: {error}", self.path.display()))?;
         Ok(page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefill_format::{Epoch, LayerKind};
+    use pagefill_store::Store;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn scratch_image_with_a_lost_write_is_not_uploaded() {
+        let bucket = TenantBucket::new(&Store::new_in_memory(), &"app".parse().unwrap());
+        let (directory, page_size) = (std::env::temp_dir(), PageSize::DEFAULT);
+        let mut image = (Image::create_scratch(&directory, page_size, u64::MAX).await).unwrap();
+        let pages = [1, 2].map(|page_number| (page_number, Bytes::from(vec![7; 4096])));
+        write_pages(&*image.file, page_size, &pages).unwrap();
+        (image.page_count, image.pages) = (2, [1, 2].into());
+        let file = image.file.get_unverified_file();
+        file.write_all_at(&[0; 4096], 4096).unwrap();
+        let id = LayerId::generate(LayerKind::Merge, Epoch::ZERO, Txid::FIRST);
+        let upload = image.upload(&bucket, id, Txid::FIRST, Priority::Bulk, &|_, _| {});
+        assert!(
+            upload
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("lost or damaged")
+        );
     }
 }

@@ -18,6 +18,7 @@ use pagefill_format::{
     LayerId, LayerKind, LogState, Manifest, PageSize, TenantLifecycle, TenantName,
     envelope::Envelope,
 };
+use pagefill_scratch::VerifiedFile;
 use pagefill_store::{Priority, Store};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -70,9 +71,9 @@ pub struct ChangedFile<'a> {
 }
 
 impl ChangedFile<'_> {
-    fn open_image(&self, pages: RoaringBitmap) -> Result<Image, StorageError> {
+    fn open_image(&self, pages: RoaringBitmap) -> Result<Image<File>, StorageError> {
         let file = File::open(self.path).map_err(StorageError::for_path(self.path))?;
-        let mut image = Image::new(file, self.path, self.page_size);
+        let mut image = Image::new(file.into(), self.path, self.page_size);
         (image.page_count, image.pages) = (self.page_count, pages);
         Ok(image)
     }
@@ -128,8 +129,9 @@ impl IncrementalImport {
         let Some(newest_layer) = self.stack.layers.last() else {
             return Ok(None);
         };
-        let file = File::create(path).map_err(StorageError::for_path(path))?;
-        let mut image = Image::new(file, path, self.stack.page_size);
+        let file = (File::options().read(true).write(true).open(path))
+            .map_err(StorageError::for_path(path))?;
+        let mut image = Image::new(VerifiedFile::new(file).into(), path, self.stack.page_size);
         image.apply(&self.stack, Priority::Bulk, progress).await?;
         image.check_completeness()?;
         let key = self.bucket.format_key(CHECKPOINT_NAME);

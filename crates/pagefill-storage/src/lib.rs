@@ -39,7 +39,7 @@ pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants, re
 pub use collection::{Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use copy::{BucketCopy, CopyError, CopyReport, end_copy};
-pub use creation::{create_empty_tenant, import_database};
+pub use creation::{create_empty_tenant, import_database, import_temporary_database};
 pub use deletion::{finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;
 pub use fork::fork_tenant;

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use pagefill_format::{PageSize, TenantName, Txid};
+use pagefill_scratch::VerifiedFile;
 use pagefill_store::{Priority, Store};
 
 use crate::{
@@ -72,11 +73,8 @@ pub async fn restore_database(
             .suffix(".incomplete")
             .tempfile_in(directory)
             .map_err(&to_error)?;
-        let mut image = Image::new(
-            output.as_file().try_clone().map_err(&to_error)?,
-            path,
-            plan.base.page_size,
-        );
+        let file = VerifiedFile::new(output.as_file().try_clone().map_err(&to_error)?);
+        let mut image = Image::new(file.into(), path, plan.base.page_size);
         image.starts_writeback = true;
         // Only stored pages count, so that a damaged manifest cannot fill the disk.
         let stored_count: u64 = plan.base.layers.iter().map(|layer| layer.pages.len()).sum();

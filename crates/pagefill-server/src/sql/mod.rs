@@ -1,5 +1,6 @@
 //! The Hrana endpoints, over HTTP and WebSocket.
 
+mod cursor_file;
 mod http;
 mod http_v1;
 mod json;

@@ -7,15 +7,12 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
-use pagefill_hrana::{
-    CommitState, CursorChunk, Error, LostResult, PipelineRequest, StreamRequest, TemporarySpace,
-};
+use pagefill_hrana::{CommitState, CursorChunk, Error, LostResult, PipelineRequest, StreamRequest};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tokio::fs::File;
-use tokio::io::{AsyncBufRead, AsyncSeekExt, AsyncWriteExt, BufReader};
-use tokio_util::io::InspectReader;
+use tokio::io::AsyncBufRead;
 
+use super::cursor_file::CursorFile;
 use crate::{ApiError, Backend, ErrorKind, RequestError};
 
 /// A cursor's entries, one JSON object on each line.
@@ -118,19 +115,12 @@ impl BackendStream {
         if chunk.is_last {
             return Ok(Box::new(io::Cursor::new(chunk.lines)));
         }
-        let mut file = File::from_std(tempfile::tempfile().map_err(report_spool_error)?);
-        let (mut space, mut length) = (TemporarySpace::new(self.tenant.as_str().into()), 0);
+        let file = CursorFile::create(&self.tenant).await;
+        let mut file = file.map_err(report_spool_error)?;
         loop {
-            length += chunk.lines.len() as u64;
-            space.extend_to(length).map_err(report_spool_error)?;
-            let lines = chunk.lines.as_bytes();
-            file.write_all(lines).await.map_err(report_spool_error)?;
+            file.append(chunk.lines).await.map_err(report_spool_error)?;
             if chunk.is_last {
-                file.flush().await.map_err(report_spool_error)?;
-                file.rewind().await.map_err(report_spool_error)?;
-                // The closure holds the space for as long as the reader holds the file.
-                let file = InspectReader::new(file, move |_| _ = &space);
-                return Ok(Box::new(BufReader::with_capacity(256 << 10, file)));
+                return Ok(Box::new(file.into_reader()));
             }
             let next_chunk = self.fetch_chunk(StreamRequest::ReadSpool, grant).await;
             chunk = next_chunk.map_err(|error| LostResult::new(error.into()))?;

@@ -1,7 +1,11 @@
+use std::os::unix::fs::FileExt;
+
 use bytes::Bytes;
 use pagefill_format::{SEGMENT_BYTES, Txid};
+use pagefill_scratch::VerifiedFile;
 use pagefill_storage::{
-    RestoreTarget, StorageError, create_empty_tenant, import_database, restore_database,
+    RestoreTarget, StorageError, create_empty_tenant, import_database, import_temporary_database,
+    restore_database,
 };
 use pagefill_store::Store;
 
@@ -13,6 +17,24 @@ async fn import_bytes(store: &Store, bytes: &[u8]) -> Result<(), StorageError> {
     import_database(store, &parse_name("app"), file.path(), &|_, _| {})
         .await
         .map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn temporary_file_with_a_zeroed_page_is_not_uploaded() {
+    let (store, file) = (
+        Store::new_in_memory(),
+        VerifiedFile::create_unlinked().unwrap(),
+    );
+    file.append(&Pages::generate(4096, 3000).0.concat())
+        .unwrap();
+    (file
+        .get_unverified_file()
+        .write_all_at(&[0; 4096], 5 * 4096))
+    .unwrap();
+    let tenant = parse_name("app");
+    let result = import_temporary_database(&store, &tenant, file.into(), &|_, _| {}).await;
+    assert!(result.unwrap_err().to_string().contains("lost or damaged"));
+    assert!(open_log(&store, "app").await.is_err());
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,6 +13,7 @@ mod operate;
 mod replica_writer;
 mod retention;
 mod security;
+mod temporary_files;
 mod undo;
 mod usage;
 mod writers;

@@ -1,0 +1,11 @@
+//! Temporary files whose contents are verified against checksums in memory.
+//!
+//! `write` can succeed although the kernel's later writeback fails. A read then returns zeros or
+//! older bytes, without an error. Every temporary file that is read back is therefore a
+//! [`VerifiedFile`], unless its format has checksums of its own.
+
+mod spooled_file;
+mod verified_file;
+
+pub use spooled_file::SpooledFile;
+pub use verified_file::{FileReader, VerifiedFile};
