@@ -22,8 +22,6 @@ use crate::{
 const PAGES_PER_FLUSH: usize = 1024;
 /// One small read restores a database of this size, so a restart keeps none of its pages.
 const MAX_TRANSIENT_BYTES: u64 = 64 << 10;
-/// Writes touch checksums at random, so those of a larger database are unmapped between syncs too.
-const MAX_MAPPED_PAGE_COUNT: u32 = 1 << 19;
 
 impl Volume {
     /// Converts the result of a file operation. An error stays in the status until pages are written again.
@@ -45,21 +43,19 @@ impl Volume {
     ) -> Result<(), VolumeError> {
         let result = self.file.resize(page_count);
         let result = result.and_then(|()| self.file.write_pages(pages));
-        if page_count > MAX_MAPPED_PAGE_COUNT {
-            self.unmap_due.notify_one();
-        }
         self.record_disk_result(result)?;
         self.disk_error.lock().take_if(|_| !pages.is_empty());
         Ok(())
     }
 
-    /// Sets the incomplete marker before a file with holes can be changed. The caller holds the file lock.
+    /// Fails once the volume is closed, and marks a file with holes as incomplete. The caller holds the file lock.
     fn prepare_file(&self) -> Result<(), VolumeError> {
         if self.closing.is_cancelled() {
             return Err(VolumeError::Closed);
         }
-        if self.count_missing_pages() > 0 && self.file.is_named_complete() {
-            self.record_disk_result(self.file.rename(false))?;
+        if self.count_missing_pages() > 0 {
+            self.is_filled.store(false, Relaxed);
+            self.record_disk_result(self.file.set_incomplete_marker())?;
         }
         Ok(())
     }
@@ -211,12 +207,27 @@ impl Volume {
         Ok(evicted.len())
     }
 
+    /// Fails if one of `pages` is present and does not have the contents of its last write.
+    fn verify_pages(&self, pages: &RoaringBitmap) -> io::Result<()> {
+        let mut page = vec![0; self.page_size.get()];
+        let is_lost = |page_number: &PageNumber| {
+            let _file = self.file_lock.lock();
+            let is_present = self.state.read().present.contains(*page_number);
+            is_present && !self.file.read_page(*page_number, &mut page)
+        };
+        pages.iter().find(is_lost).map_or(Ok(()), |page_number| {
+            let message = format!("the disk has lost the write of page {page_number}");
+            Err(io::Error::new(io::ErrorKind::InvalidData, message))
+        })
+    }
+
     /// Makes the present pages durable, and clears the incomplete marker once they are all present.
     pub(crate) fn sync(&self) -> Result<(), VolumeError> {
         let _syncing = self.sync_lock.lock();
         let file = self.lock_file()?;
         let page_count = self.get_base_stack().get_page_count();
         self.record_disk_result(self.file.resize(page_count))?;
+        let sync = self.record_disk_result(self.file.begin_sync())?;
         let mut state = self.state.write();
         let is_whole = state.count_missing_pages() == 0;
         if is_whole {
@@ -227,7 +238,11 @@ impl Volume {
         drop((state, file));
 
         let is_transient = self.page_size.to_byte_count(page_count) <= MAX_TRANSIENT_BYTES;
-        if let Err(error) = self.file.sync_pages(!is_transient) {
+        let result = sync.sync_pages().and_then(|()| match sync.may_miss_errors {
+            true => self.verify_pages(&unsynced),
+            false => Ok(()),
+        });
+        if let Err(error) = result {
             // Whatever the error, the kernel may have dropped the writes, and reports that only once.
             let _file = self.file_lock.lock();
             let mut state = self.state.write();
@@ -240,11 +255,12 @@ impl Volume {
         }
         if !is_transient {
             let tenant = self.get_tenant().clone();
-            self.record_disk_result(self.file.write_presence(tenant, mark, pages))?;
+            self.record_disk_result(self.file.write_presence(&sync, tenant, mark, pages))?;
         }
         let _file = self.lock_file()?;
         if is_whole && self.count_missing_pages() == 0 && !self.needs_scrub.load(Relaxed) {
-            self.record_disk_result(self.file.rename(true))?;
+            self.record_disk_result(self.file.clear_incomplete_marker())?;
+            self.is_filled.store(true, Relaxed);
             *self.disk_error.lock() = None;
         }
         Ok(())

@@ -12,8 +12,6 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 /// A checkpoint that takes this long is skipped if the volume is over its memory budget.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Counts from a write, so that a server's mapped checksums follow its write rate and not its tenants' sizes.
-const UNMAP_DELAY: Duration = Duration::from_millis(200);
 
 impl Volume {
     /// Runs `write` on one of the server's disk threads. A failure is in the volume's status.
@@ -76,23 +74,12 @@ impl Volume {
         }
     }
 
-    async fn run_unmaps(self: &Arc<Self>) {
-        loop {
-            self.unmap_due.notified().await;
-            sleep(UNMAP_DELAY).await;
-            let volume = self.clone();
-            // A failure costs only memory, and the next sync repeats the call and reports it.
-            _ = run_blocking(move || volume.file.unmap_checksums()).await;
-        }
-    }
-
     pub(crate) async fn run_disk_task(self: Arc<Self>) {
         tokio::join!(
             biased;
             self.run_checkpoints(),
             self.run_flushes(),
             self.run_syncs(),
-            self.run_unmaps(),
         );
     }
 }

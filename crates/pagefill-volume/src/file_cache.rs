@@ -14,6 +14,7 @@ use crate::local_file::Handles;
 
 #[derive(Default)]
 pub(crate) struct HandleSlot {
+    /// Never held during I/O, so that a stalled write blocks no reader.
     pub handles: RwLock<Option<Arc<Handles>>>,
     is_referenced: AtomicBool,
 }

@@ -283,6 +283,7 @@ impl Volume {
             let (_install, volume) = (self.limits.installs.acquire().await, self.clone());
             run_blocking(move || volume.scrub_pages(batch.into_iter())).await?;
         }
+        self.is_filled.store(self.file.is_named_complete(), Relaxed);
         self.needs_scrub.store(false, Relaxed);
         Ok(())
     }

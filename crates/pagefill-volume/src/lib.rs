@@ -6,6 +6,7 @@
 
 mod arrival;
 mod checkpoint;
+mod checksums;
 mod descent;
 mod disk_task;
 mod error;

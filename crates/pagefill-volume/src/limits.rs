@@ -25,7 +25,7 @@ const MAX_RESERVED_DISK_BYTES: u64 = 1 << 30;
 pub struct ResourceBudget {
     /// Memory for commits and fetched pages that are not in a file.
     pub page_memory_bytes: u64,
-    /// How many volumes keep their files open, with two descriptors and one mapping each.
+    /// How many volumes keep their files open, with two descriptors each.
     pub open_volume_count: usize,
 }
 

@@ -2,8 +2,8 @@
 //!
 //! | File | Contents |
 //! |---|---|
-//! | `pages.incomplete` or `database.sqlite` | The pages. The name is the incomplete marker. |
-//! | `checksums` | Four bytes for each page, which every read verifies. |
+//! | `pages.incomplete` or `database.sqlite` | The pages. The file has the second name only while it is whole and synced. |
+//! | `checksums` | Four bytes for each page as of the last sync, which every read verifies. |
 //! | `presence` | Which pages were present, and at which txid, before the last sync. |
 
 use std::{
@@ -14,112 +14,96 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
 use bytes::Bytes;
-use memmap2::{MmapRaw, UncheckedAdvice};
-use pagefill_format::{
-    HistoryMark, PageNumber, PageSize, TenantName, compute_checksum, envelope::Envelope,
-};
+use pagefill_format::{HistoryMark, PageNumber, PageSize, TenantName, envelope::Envelope};
 use pagefill_storage::Writeback;
 use roaring::RoaringBitmap;
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
 use serde::{Deserialize, Serialize};
 
-use crate::file_cache::{FileCache, HandleSlot};
+use crate::{
+    checksums::{Checksums, compute_nonzero_checksum},
+    file_cache::{FileCache, HandleSlot},
+};
 
 const INCOMPLETE_NAME: &str = "pages.incomplete";
-const COMPLETE_NAME: &str = "database.sqlite";
+pub(crate) const COMPLETE_NAME: &str = "database.sqlite";
 const CHECKSUMS_NAME: &str = "checksums";
 const PRESENCE_NAME: &str = "presence";
-const CHECKSUM_ALLOCATION_BYTES: u64 = 4 << 10;
-/// How many syncs the checksums may be ahead of the presence file.
-const MAX_SYNC_COUNT_LEAD: u32 = 1 << 10;
 
-/// Invariant: each page of `pages` that no commit after `mark` changes has the right contents on
-/// disk, or fails its checksum.
+/// Invariant: each page of `pages` has its contents as of `mark` on disk, or fails its checksum.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Presence {
     pub tenant: TenantName,
     pub mark: HistoryMark,
     pub pages: RoaringBitmap,
-    /// Entry 0 of the checksums is at least this, unless they are from before the sync.
-    pub sync_count: u32,
+    /// The digest of each block of checksums.
+    pub digests: Vec<u32>,
 }
 
 impl Envelope for Presence {
     const NAME: &'static str = "presence file";
     const MAGIC: [u8; 4] = *b"PFPR";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 impl Presence {
-    /// Returns `None` if it is absent, damaged or newer than the other files. No page is then present.
+    /// Returns `None` if it is absent or damaged. No page is then present.
     pub fn read(directory: &Path) -> Option<Self> {
-        let presence = Self::decode(&fs::read(directory.join(PRESENCE_NAME)).ok()?).ok()?;
-        let mut sync_count = [0; 4];
-        File::open(directory.join(CHECKSUMS_NAME))
-            .ok()?
-            .read_exact_at(&mut sync_count, 0)
-            .ok()?;
-        (u32::from_ne_bytes(sync_count).wrapping_sub(presence.sync_count) <= MAX_SYNC_COUNT_LEAD)
-            .then_some(presence)
+        Self::decode(&fs::read(directory.join(PRESENCE_NAME)).ok()?).ok()
     }
 }
 
 pub(crate) struct Handles {
     pages: Arc<File>,
-    checksum_file: File,
-    checksums: MmapRaw,
+    checksums: File,
 }
 
-impl Handles {
-    /// Entry 0 holds the sync count, and entry N the checksum of page N.
-    fn get_checksum_entry(&self, page_number: PageNumber) -> Option<&AtomicU32> {
-        // SAFETY: the mapping is page-aligned, is `len()` bytes long, and lives as long as `self`.
-        // This process accesses it through atomics only, and the server's lock on its data
-        // directory keeps other servers from resizing the file.
-        let entries = unsafe {
-            std::slice::from_raw_parts(
-                self.checksums.as_ptr().cast::<AtomicU32>(),
-                self.checksums.len() / 4,
-            )
-        };
-        entries.get(page_number as usize)
-    }
+/// A sync that has begun.
+pub(crate) struct PendingSync {
+    handles: Arc<Handles>,
+    /// Whether the kernel may have forgotten a failed writeback, because the file was closed since.
+    pub may_miss_errors: bool,
+}
 
-    fn store_checksum(&self, page_number: PageNumber, checksum: u32) {
-        if let Some(entry) = self.get_checksum_entry(page_number) {
-            entry.store(checksum, Relaxed);
-        }
+impl PendingSync {
+    /// Makes every page write before `begin_sync` durable.
+    pub fn sync_pages(&self) -> io::Result<()> {
+        self.handles.pages.sync_data()
     }
 }
 
 /// A new volume's files are created by its first write, so that no first query waits for the disk.
+///
+/// The volume's file lock must be held for every method that changes the pages or their name.
 pub(crate) struct LocalFile {
     pub directory: PathBuf,
     page_size: PageSize,
     cache: Arc<FileCache>,
-    /// Its write lock also excludes a rename while the files are being opened.
     slot: Arc<HandleSlot>,
+    checksums: Checksums,
     /// Whether the files in the directory are this volume's.
     has_files: AtomicBool,
-    /// The length that this run last gave the file.
-    page_count: AtomicU32,
+    /// The length of the file of the pages.
+    length: AtomicU64,
     is_named_complete: AtomicBool,
-    /// Starts at a random value, so that one run's presence file never matches another's checksums.
-    sync_count: AtomicU32,
-    /// Derived from the tenant's name, so that another tenant's pages fail their checksums.
-    checksum_seed: u32,
+    /// Whether the disk may still have the complete name, whatever the name is now.
+    may_be_named_complete: AtomicBool,
+    /// Whether the pages have changed since the last `begin_sync`.
+    is_changed: AtomicBool,
+    /// Whether the files were opened again since the last `begin_sync`.
+    is_reopened: AtomicBool,
 }
 
-fn open_file(path: PathBuf) -> io::Result<File> {
+fn open_file(path: PathBuf, creates_file: bool) -> io::Result<File> {
     File::options()
         .read(true)
         .write(true)
-        .create(true)
+        .create(creates_file)
         .truncate(false)
         .open(path)
         // Only the file's owner may set the flag, and it saves a little time on each read.
@@ -138,92 +122,92 @@ fn prefetch_cache_line<T>(value: &T) {
     let _ = value;
 }
 
-/// Allocates the blocks first, so that no store to the mapping can fault for lack of space.
-fn map_checksums(file: &File, page_count: u32) -> io::Result<MmapRaw> {
-    let length = (4 * (u64::from(page_count) + 1)).next_multiple_of(CHECKSUM_ALLOCATION_BYTES);
-    fallocate(file, FallocateFlags::empty(), 0, length)?;
-    let checksums = MmapRaw::map_raw(file)?;
-    checksums.advise(memmap2::Advice::Random)?;
-    Ok(checksums)
-}
-
 impl LocalFile {
-    pub fn new(
-        directory: PathBuf,
-        tenant: &TenantName,
-        page_size: PageSize,
-        cache: Arc<FileCache>,
-    ) -> Self {
+    pub fn new(directory: PathBuf, page_size: PageSize, cache: Arc<FileCache>) -> Self {
         Self {
             directory,
             page_size,
             cache,
             slot: Arc::default(),
+            checksums: Checksums::default(),
             has_files: false.into(),
-            page_count: 0.into(),
+            length: 0.into(),
             is_named_complete: false.into(),
-            sync_count: fastrand::u32(..).into(),
-            checksum_seed: compute_checksum(&[tenant.as_str().as_bytes()]),
+            may_be_named_complete: false.into(),
+            is_changed: false.into(),
+            is_reopened: false.into(),
         }
     }
 
-    /// Opens the files, with checksums for at least `page_count` pages, unless they are open already.
-    fn open_handles(&self, page_count: u32) -> io::Result<Arc<Handles>> {
-        let mut slot = self.slot.handles.write();
+    /// Opens the files, unless they are open already. `creates_files` requires the file lock.
+    fn open_handles(&self, creates_files: bool) -> io::Result<Arc<Handles>> {
         self.slot.record_use();
-        if let Some(handles) = &*slot
-            && handles.get_checksum_entry(page_count).is_some()
-        {
+        if let Some(handles) = &*self.slot.handles.read() {
             return Ok(handles.clone());
         }
         if !self.has_files.load(Relaxed) {
             return Err(io::ErrorKind::NotFound.into());
         }
-        let (pages, checksum_file) = match &*slot {
-            // A new descriptor might not report an earlier write's failure.
-            Some(handles) => (handles.pages.clone(), handles.checksum_file.try_clone()?),
-            None => {
-                fs::create_dir_all(&self.directory)?;
-                let checksum_file = open_file(self.directory.join(CHECKSUMS_NAME))?;
-                (open_file(self.get_path())?.into(), checksum_file)
-            }
+        let pages = if creates_files {
+            fs::create_dir_all(&self.directory)?;
+            open_file(self.get_path(), true)?
+        } else {
+            // A concurrent rename can hide the file from both of its names once.
+            let open = |name| open_file(self.directory.join(name), false);
+            (open(COMPLETE_NAME).or_else(|_| open(INCOMPLETE_NAME)))
+                .or_else(|_| open(COMPLETE_NAME))?
         };
-        let page_count = page_count.max(self.page_count.load(Relaxed));
         let handles = Arc::new(Handles {
-            pages,
-            checksums: map_checksums(&checksum_file, page_count)?,
-            checksum_file,
+            pages: pages.into(),
+            checksums: open_file(self.directory.join(CHECKSUMS_NAME), creates_files)?,
         });
-        if slot.replace(handles.clone()).is_none() {
-            self.cache.insert(&self.slot);
+        let mut slot = self.slot.handles.write();
+        if let Some(handles) = &*slot {
+            return Ok(handles.clone());
         }
+        if !self.has_files.load(Relaxed) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        self.is_reopened
+            .fetch_or(self.is_changed.load(Relaxed), Relaxed);
+        *slot = Some(handles.clone());
+        drop(slot);
+        self.cache.insert(&self.slot);
         Ok(handles)
     }
 
-    /// Takes over the files of an earlier run, and creates those that are missing.
-    pub fn adopt_files(&self, page_count: u32) -> io::Result<()> {
-        (self.is_named_complete).store(self.directory.join(COMPLETE_NAME).exists(), Relaxed);
-        self.has_files.store(true, Relaxed);
-        self.open_handles(page_count).map(drop)
+    /// Takes over the files of an earlier run, whose presence file has `digests`. It writes nothing.
+    pub fn adopt_files(mut self, digests: Vec<u32>) -> io::Result<Self> {
+        self.is_named_complete = self.directory.join(COMPLETE_NAME).exists().into();
+        (self.has_files, self.may_be_named_complete) = (true.into(), true.into());
+        self.checksums = Checksums::new(digests);
+        self.length = self.open_handles(false)?.pages.metadata()?.len().into();
+        Ok(self)
     }
 
     /// Closes the files for good, as another volume may take over the directory.
     pub fn forbid_reopening(&self) {
         let mut slot = self.slot.handles.write();
         self.has_files.store(false, Relaxed);
-        *slot = None;
+        let handles = slot.take();
+        drop((slot, handles));
     }
 
     /// Opens the files for a write. The first one replaces whatever the directory holds.
-    fn get_or_create_handles(&self, page_count: u32) -> io::Result<Arc<Handles>> {
+    fn get_or_create_handles(&self) -> io::Result<Arc<Handles>> {
         if !self.has_files.load(Relaxed) {
             self.delete()?;
             self.has_files.store(true, Relaxed);
         }
-        let is_mapped = |handles: &Arc<Handles>| handles.get_checksum_entry(page_count).is_some();
-        let handles = self.slot.handles.read().clone().filter(is_mapped);
-        self.slot.record_use();
-        handles.map_or_else(|| self.open_handles(page_count), Ok)
+        self.open_handles(true)
+    }
+
+    /// Returns the file of the pages, once a crash during a change would leave it named incomplete.
+    fn begin_change(&self) -> io::Result<Arc<File>> {
+        let handles = self.get_or_create_handles()?;
+        self.set_incomplete_marker()?;
+        self.is_changed.store(true, Relaxed);
+        Ok(handles.pages.clone())
     }
 
     pub fn delete(&self) -> io::Result<()> {
@@ -261,67 +245,58 @@ impl LocalFile {
             .sum()
     }
 
-    fn compute_page_checksum(&self, page_number: PageNumber, page: &[u8]) -> u32 {
-        compute_checksum(&[page]) ^ page_number ^ self.checksum_seed
-    }
-
     /// Returns false if the page is unreadable or fails its checksum.
     pub fn read_page(&self, page_number: PageNumber, page: &mut [u8]) -> bool {
-        let offset = self.page_size.to_byte_offset(page_number);
-        let mut read = |handles: &Handles| {
-            let entry = handles.get_checksum_entry(page_number)?;
-            // SQLite recycles its least recently used buffer, which has left the CPU's cache too.
-            prefetch_cache_line(entry);
-            page.iter()
-                .step_by(64)
-                .take(64)
-                .for_each(prefetch_cache_line);
-            // libc's `pread` is a cancellation point, which costs two more atomic operations.
-            let is_read = rustix::io::pread(&handles.pages, &mut *page, offset) == Ok(page.len())
-                || handles.pages.read_exact_at(page, offset).is_ok();
-            Some(is_read && entry.load(Relaxed) == self.compute_page_checksum(page_number, page))
+        let Ok(handles) = self.open_handles(false) else {
+            return false;
         };
-        self.slot.record_use();
-        let is_valid = self.slot.handles.read().as_deref().and_then(&mut read);
-        is_valid.or_else(|| read(&*self.open_handles(page_number).ok()?)) == Some(true)
+        // SQLite recycles its least recently used buffer, which has left the CPU's cache.
+        page.iter()
+            .step_by(64)
+            .take(64)
+            .for_each(prefetch_cache_line);
+        let expected = self
+            .checksums
+            .find_checksum(&handles.checksums, page_number);
+        let offset = self.page_size.to_byte_offset(page_number);
+        // libc's `pread` is a cancellation point, which costs two more atomic operations.
+        let is_read = rustix::io::pread(&handles.pages, &mut *page, offset) == Ok(page.len())
+            || handles.pages.read_exact_at(page, offset).is_ok();
+        is_read && expected == Some(compute_nonzero_checksum(page))
+    }
+
+    /// Returns the pages to give up once `read_page` has failed for `page_number`.
+    pub fn find_damaged_pages(&self, page_number: PageNumber) -> RangeInclusive<PageNumber> {
+        (self.open_handles(false).ok())
+            .and_then(|handles| {
+                self.checksums
+                    .find_damaged_block(&handles.checksums, page_number)
+            })
+            .unwrap_or(page_number..=page_number)
     }
 
     /// `pages` ascend, and lie within the size last given to `resize`.
     pub fn write_pages(&self, pages: &[(PageNumber, Bytes)]) -> io::Result<()> {
-        let handles = self.get_or_create_handles(self.page_count.load(Relaxed))?;
-        pagefill_storage::write_pages(&handles.pages, self.page_size, pages)?;
+        if !pages.is_empty() {
+            pagefill_storage::write_pages(&*self.begin_change()?, self.page_size, pages)?;
+        }
         for (page_number, page) in pages {
-            handles.store_checksum(*page_number, self.compute_page_checksum(*page_number, page));
+            (self.checksums).set_checksum(*page_number, compute_nonzero_checksum(page));
         }
         Ok(())
     }
 
-    /// Drops the checksums from this process's resident memory, which would otherwise grow with the database.
-    pub fn unmap_checksums(&self) -> io::Result<()> {
-        let Some(handles) = self.slot.handles.read().clone() else {
-            return Ok(());
-        };
-        // SAFETY: the mapping is shared and backed by a file, so dropping its pages changes no contents.
-        unsafe {
-            handles
-                .checksums
-                .unchecked_advise(UncheckedAdvice::DontNeed)
-        }
-    }
-
     pub fn resize(&self, page_count: u32) -> io::Result<()> {
-        let handles = self.get_or_create_handles(page_count)?;
-        if self.page_count.load(Relaxed) != page_count {
-            handles
-                .pages
-                .set_len(self.page_size.to_byte_count(page_count))?;
-            self.page_count.store(page_count, Relaxed);
+        let length = self.page_size.to_byte_count(page_count);
+        if self.length.load(Relaxed) != length {
+            self.begin_change()?.set_len(length)?;
+            self.length.store(length, Relaxed);
         }
         Ok(())
     }
 
     pub fn create_writeback(&self) -> io::Result<Writeback> {
-        let pages = self.get_or_create_handles(0)?.pages.clone();
+        let pages = self.get_or_create_handles()?.pages.clone();
         Ok(Writeback::new(pages, self.page_size))
     }
 
@@ -332,59 +307,60 @@ impl LocalFile {
                 .to_byte_count(pages.end() - pages.start() + 1),
         );
         Ok(fallocate(
-            &self.get_or_create_handles(0)?.pages,
+            self.begin_change()?,
             FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
             offset,
             length,
         )?)
     }
 
-    /// Sets or clears the incomplete marker. Only setting it must be durable.
-    pub fn rename(&self, is_complete: bool) -> io::Result<()> {
-        if self.is_named_complete() != is_complete {
-            let slot = self.slot.handles.write();
-            fs::rename(
-                self.get_path(),
-                self.directory.join(if is_complete {
-                    COMPLETE_NAME
-                } else {
-                    INCOMPLETE_NAME
-                }),
-            )?;
-            self.is_named_complete.store(is_complete, Relaxed);
-            drop(slot);
-            if !is_complete {
-                File::open(&self.directory)?.sync_all()?;
-            }
+    /// Durably gives the file the incomplete name.
+    pub fn set_incomplete_marker(&self) -> io::Result<()> {
+        if self.is_named_complete() {
+            fs::rename(self.get_path(), self.directory.join(INCOMPLETE_NAME))?;
+            self.is_named_complete.store(false, Relaxed);
+        }
+        if self.may_be_named_complete.load(Relaxed) {
+            File::open(&self.directory)?.sync_all()?;
+            self.may_be_named_complete.store(false, Relaxed);
         }
         Ok(())
     }
 
-    /// Makes every earlier page write durable. `write_presence` also needs their checksums to be.
-    pub fn sync_pages(&self, includes_checksums: bool) -> io::Result<()> {
-        let handles = self.get_or_create_handles(0)?;
-        handles.pages.sync_data()?;
-        if includes_checksums {
-            let sync_count = self.sync_count.fetch_add(1, Relaxed).wrapping_add(1);
-            handles.store_checksum(0, sync_count);
-            handles.checksum_file.sync_data()?;
+    /// Gives the file, which was whole at its last sync, the complete name unless it has changed since.
+    pub fn clear_incomplete_marker(&self) -> io::Result<()> {
+        if !self.is_named_complete() && !self.is_changed.load(Relaxed) {
+            self.may_be_named_complete.store(true, Relaxed);
+            fs::rename(self.get_path(), self.directory.join(COMPLETE_NAME))?;
+            self.is_named_complete.store(true, Relaxed);
         }
         Ok(())
     }
 
-    /// Records `pages`, which were written before the last `sync_pages`, as present at `mark`.
+    /// Fixes the state that a sync records. The caller holds the sync lock until that ends.
+    pub fn begin_sync(&self) -> io::Result<PendingSync> {
+        let handles = self.get_or_create_handles()?;
+        self.checksums.begin_sync();
+        self.is_changed.store(false, Relaxed);
+        Ok(PendingSync {
+            handles,
+            may_miss_errors: self.is_reopened.swap(false, Relaxed),
+        })
+    }
+
+    /// Records `pages` as present at `mark`, which was the file's state when `sync` began.
     pub fn write_presence(
         &self,
+        sync: &PendingSync,
         tenant: TenantName,
         mark: HistoryMark,
         pages: RoaringBitmap,
     ) -> io::Result<()> {
-        self.unmap_checksums()?;
         let presence = Presence {
             tenant,
             mark,
             pages,
-            sync_count: self.sync_count.load(Relaxed),
+            digests: self.checksums.store_blocks(&sync.handles.checksums)?,
         };
         let temporary_path = self.directory.join(PRESENCE_NAME).with_extension("new");
         let mut temporary = File::create(&temporary_path)?;

@@ -103,10 +103,17 @@ impl Volume {
 
     /// Stages each absent page of `batch` that is provably the base version here.
     pub(crate) fn stage_page_batch(&self, batch: PageBatch) {
-        if !self.log.lock_head().state.descends_from(batch.mark) {
+        let head = self.log.lock_head();
+        let (is_ancestor, restored_txid) = (
+            head.state.descends_from(batch.mark),
+            head.state.restored_txid,
+        );
+        drop(head);
+        let mut state = self.state.write();
+        // Txids do not order the versions of a page across a restore in place.
+        if !is_ancestor || state.base.restored_txid != restored_txid {
             return;
         }
-        let mut state = self.state.write();
         let base = state.base.clone();
         for PeerPage {
             page_number,

@@ -163,7 +163,8 @@ impl Snapshot {
             let tenant = self.volume.get_tenant();
             tracing::warn!(%tenant, page_number, "a local page is damaged and will be fetched again");
             metrics::counter!("pagefill_damaged_local_pages_total").increment(1);
-            self.volume.state.write().present.remove(page_number);
+            let damaged_pages = self.volume.file.find_damaged_pages(page_number);
+            (self.volume.state.write().present).remove_range(damaged_pages);
             self.volume.pages_lost.notify_one();
         }
     }

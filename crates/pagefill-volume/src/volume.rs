@@ -8,9 +8,10 @@ use std::{
 
 use bytes::Bytes;
 use pagefill_format::{LayerId, PageNumber, PageSize, PageSource, Txid};
-use pagefill_storage::{LocalPages, Log, StorageError, run_blocking};
+use pagefill_storage::{LocalPages, Log, run_blocking};
 use pagefill_store::Priority;
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use roaring::RoaringBitmap;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -20,7 +21,7 @@ use crate::{
     descent::RecentParts,
     fetch::PendingReads,
     hot_set::HotSet,
-    local_file::{LocalFile, Presence},
+    local_file::{COMPLETE_NAME, LocalFile, Presence},
     state::{DurableState, State, drop_changed_pages},
 };
 
@@ -45,11 +46,12 @@ pub struct Volume {
     pub(crate) checkpoint_due: Notify,
     pub(crate) flush_due: Notify,
     pub(crate) sync_due: Notify,
-    pub(crate) unmap_due: Notify,
     /// Notified when pages stop being present.
     pub(crate) pages_lost: Notify,
     /// Set while pages from an earlier run have not all been checked against their checksums.
     pub(crate) needs_scrub: AtomicBool,
+    /// Whether a sync has found every page present, and none has been missing at a write since.
+    pub(crate) is_filled: AtomicBool,
     pub(crate) disk_error: Mutex<Option<String>>,
     pub(crate) closing: CancellationToken,
 }
@@ -58,6 +60,7 @@ pub struct Volume {
 pub struct VolumeStatus {
     pub is_complete: bool,
     pub missing_page_count: u64,
+    /// For a complete volume, the name that the file has whenever its writes are synced.
     pub path: PathBuf,
     pub disk_error: Option<String>,
     /// The percentage present of each of 128 equal page ranges.
@@ -80,32 +83,28 @@ impl Volume {
             move || Presence::read(&directory)
         });
         let tenant = log.bucket.tenant.clone();
-        let mut presence = presence.await.filter(|presence| presence.tenant == tenant);
+        let presence = presence.await.filter(|presence| presence.tenant == tenant);
         if presence.is_some() {
             let window = log.lock_head().manifest.tail_length_hint;
             log.catch_up(window.into(), Priority::Urgent).await?;
-            presence =
-                presence.filter(|presence| log.lock_head().state.descends_from(presence.mark));
         }
-        let base = DurableState::from(&*log.lock_head());
-        let (page_size, page_count, keeps_pages) = (
-            base.stack.page_size,
-            base.stack.get_page_count(),
-            presence.is_some(),
-        );
-        let present = presence.map_or_else(Default::default, |mut presence| {
-            drop_changed_pages(&mut presence.pages, &base.stack, presence.mark.txid);
-            presence.pages
-        });
-        let mut file = LocalFile::new(directory, &tenant, page_size, limits.files.clone());
-        if keeps_pages {
-            let open = move || {
-                file.adopt_files(page_count)
-                    .map_err(StorageError::for_path(&file.directory))
-                    .map(|()| file)
-            };
-            file = run_blocking(open).await?;
+        let (base, presence) = {
+            let head = log.lock_head();
+            let presence = presence.filter(|presence| head.state.descends_from(presence.mark));
+            (DurableState::from(&*head), presence)
+        };
+        let page_size = base.stack.page_size;
+        let create_file = || LocalFile::new(directory.clone(), page_size, limits.files.clone());
+        let (mut file, mut present) = (create_file(), RoaringBitmap::new());
+        if let Some(presence) = presence {
+            let adopted_file = create_file();
+            match run_blocking(move || adopted_file.adopt_files(presence.digests)).await {
+                Ok(adopted_file) => (file, present) = (adopted_file, presence.pages),
+                Err(error) => tracing::warn!(%tenant, %error, "discarding the local files"),
+            }
+            drop_changed_pages(&mut present, &base.stack, presence.mark.txid);
         }
+        let keeps_pages = !present.is_empty();
         let volume = Arc::new(Self {
             page_size,
             log,
@@ -122,9 +121,9 @@ impl Volume {
             checkpoint_due: Notify::new(),
             flush_due: Notify::new(),
             sync_due: Notify::new(),
-            unmap_due: Notify::new(),
             pages_lost: Notify::new(),
             needs_scrub: keeps_pages.into(),
+            is_filled: false.into(),
             disk_error: Mutex::default(),
             closing: CancellationToken::new(),
         });
@@ -207,7 +206,7 @@ impl Volume {
 
     pub fn is_complete(&self) -> bool {
         self.count_missing_pages() == 0
-            && self.file.is_named_complete()
+            && self.is_filled.load(Relaxed)
             && !self.needs_scrub.load(Relaxed)
     }
 
@@ -235,7 +234,10 @@ impl Volume {
         VolumeStatus {
             is_complete,
             missing_page_count: state.count_missing_pages(),
-            path: self.file.get_path(),
+            path: match is_complete {
+                true => self.file.directory.join(COMPLETE_NAME),
+                false => self.file.get_path(),
+            },
             disk_error: self.disk_error.lock().clone(),
             presence_map: (0..PRESENCE_MAP_LENGTH).map(get_percentage).collect(),
         }

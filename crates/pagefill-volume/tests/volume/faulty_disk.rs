@@ -2,9 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    ffi::{c_int, c_void},
+    ffi::{CStr, c_char, c_int, c_void},
     path::{Path, PathBuf},
     sync::{Condvar, Mutex},
+    time::Duration,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -15,10 +16,14 @@ pub enum DiskFault {
     Sync(c_int),
     /// Writes wait until the fault ends.
     Stall,
+    /// Renames wait until the fault ends.
+    StallRename,
 }
 
 static FAULTS: Mutex<BTreeMap<PathBuf, DiskFault>> = Mutex::new(BTreeMap::new());
 static FAULT_ENDED: Condvar = Condvar::new();
+/// The paths of all calls that have stalled.
+static STALLED_PATHS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 /// Ends its fault when it is dropped.
 pub struct FaultGuard(PathBuf);
@@ -28,6 +33,14 @@ pub fn inject_fault(directory: &Path, fault: DiskFault) -> FaultGuard {
     FaultGuard(directory.into())
 }
 
+impl FaultGuard {
+    pub async fn wait_for_stalled_call(&self) {
+        while !(STALLED_PATHS.lock().unwrap().iter()).any(|path| path.starts_with(&self.0)) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+}
+
 impl Drop for FaultGuard {
     fn drop(&mut self) {
         FAULTS.lock().unwrap().remove(&self.0);
@@ -35,13 +48,21 @@ impl Drop for FaultGuard {
     }
 }
 
-/// Waits out a stall, and returns any other fault of the file.
-fn find_fault(descriptor: c_int) -> Option<DiskFault> {
-    let path = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?;
+/// Waits while `path` has the fault `stall`, and returns any other fault of it.
+fn wait_for_path(path: &Path, stall: DiskFault) -> Option<DiskFault> {
     let find =
         |faults: &BTreeMap<_, _>| path.ancestors().find_map(|path| faults.get(path)).copied();
-    let is_stalled = |faults: &mut BTreeMap<_, _>| find(faults) == Some(DiskFault::Stall);
-    find(&(FAULT_ENDED.wait_while(FAULTS.lock().unwrap(), is_stalled)).unwrap())
+    let mut faults = FAULTS.lock().unwrap();
+    while find(&faults) == Some(stall) {
+        STALLED_PATHS.lock().unwrap().push(path.into());
+        faults = FAULT_ENDED.wait(faults).unwrap();
+    }
+    find(&faults)
+}
+
+fn find_fault(descriptor: c_int) -> Option<DiskFault> {
+    let path = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?;
+    wait_for_path(&path, DiskFault::Stall)
 }
 
 fn report_error(error_number: c_int) -> c_int {
@@ -72,5 +93,15 @@ unsafe extern "C" fn pwrite64(
         _ => unsafe {
             libc::syscall(libc::SYS_pwrite64, descriptor, buffer, length, offset) as isize
         },
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn rename(old_path: *const c_char, new_path: *const c_char) -> c_int {
+    // SAFETY: the caller passes two C strings, as the C function requires.
+    unsafe {
+        let path = CStr::from_ptr(old_path).to_string_lossy();
+        wait_for_path(Path::new(&*path), DiskFault::StallRename);
+        libc::renameat(libc::AT_FDCWD, old_path, libc::AT_FDCWD, new_path)
     }
 }

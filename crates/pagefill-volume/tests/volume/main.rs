@@ -4,6 +4,7 @@ mod announcement;
 mod disk;
 mod faulty_disk;
 mod fill;
+mod lost_writes;
 mod merge;
 mod model;
 #[allow(dead_code)]

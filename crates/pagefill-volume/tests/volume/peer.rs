@@ -2,13 +2,16 @@
 
 use std::{
     ops::Range,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, ready};
 use pagefill_format::{LayerId, PageNumber};
-use pagefill_storage::{BlockSource, CompactionGoal, Layer};
+use pagefill_storage::{BlockSource, CompactionGoal, Layer, RestoreTarget};
 use pagefill_volume::{PageBatch, Volume, WorkingSetPeer};
 
 use crate::{server::*, support::*};
@@ -105,6 +108,46 @@ async fn peer_at_an_earlier_transaction_supplies_no_page_that_has_changed_since(
     load.await.unwrap();
     assert!(peer.page_bytes.load(Relaxed) > 0);
     standby.check_reads(&owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn volume_that_has_not_applied_a_restore_in_place_takes_no_page_from_after_it() {
+    let (store, pages) = (create_slow_store(LATENCY), Pages::generate(512, 20_000));
+    let mut owner = Owner::import(&store, "app", pages, DAY).await;
+    let (restored_txid, page_count) = (owner.get_txid(), owner.get_pages().count_pages());
+    let write = (owner.get_pages()).generate_write(page_count as usize / 2, page_count);
+    owner.commit(&write, 1).await;
+    owner.compact(CompactionGoal::Tail).await;
+    // This volume is not its log's observer, so it stays at the state before the restore.
+    let mut standby = Server::start_follower(&owner, &Disk::new()).await;
+    standby.volume.close(false).await;
+    let open = Volume::open(
+        standby.directory.clone(),
+        standby.log.clone(),
+        Arc::default(),
+    );
+    standby.volume = open.await.unwrap();
+    let expected = owner.get_pages().clone();
+
+    let seal = owner
+        .stage_restore(RestoreTarget::Txid(restored_txid))
+        .await
+        .unwrap();
+    assert!(owner.log.seal(owner.position.epoch, seal, 1).await.unwrap());
+    standby.log.catch_up(4, PRIORITY).await.unwrap();
+    let source = start_loaded_follower(&owner).await;
+    let peer = LocalPeer::new(&source, |_| ());
+    standby
+        .volume
+        .maintain_working_set_from(Some(&peer))
+        .await
+        .unwrap();
+    assert!(peer.page_bytes.load(Relaxed) > 0);
+    let snapshot = standby.volume.begin_snapshot();
+    for (page_number, page) in (1..).zip(&expected.0) {
+        let actual = standby.read_page(&snapshot, page_number).await.unwrap();
+        assert!(actual == page, "page {page_number} differs");
+    }
 }
 
 #[tokio::test(start_paused = true)]

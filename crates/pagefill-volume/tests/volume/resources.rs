@@ -125,7 +125,7 @@ async fn memory_pressure_expires_only_the_readers_that_cause_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn volumes_share_a_bounded_set_of_descriptors_and_mappings() {
+async fn volumes_share_a_bounded_set_of_descriptors_and_map_no_file() {
     let mut owner = create_owner(100).await;
     let limits = create_limits(ResourceBudget {
         open_volume_count: 3,
@@ -156,7 +156,8 @@ async fn volumes_share_a_bounded_set_of_descriptors_and_mappings() {
     let paths = descriptors.flat_map(|entry| std::fs::read_link(entry.path()));
     assert_eq!(count_uses(&format!("{:?}", Vec::from_iter(paths))), 2 * 3);
     let mappings = std::fs::read_to_string("/proc/self/maps").unwrap();
-    assert_eq!(count_uses(&mappings), 3);
+    // An access to a mapping raises SIGBUS if the disk is full or fails.
+    assert_eq!(count_uses(&mappings), 0);
 }
 
 #[tokio::test(start_paused = true)]
