@@ -142,8 +142,8 @@ impl Owner {
         self.commits.lock().is_stalled(durable_txid)
     }
 
-    /// Refuses a write that could only add to a backlog.
-    pub async fn check_write_backlog(&self, replica: &Replica) -> Result<(), RequestError> {
+    /// Waits until a commit can become durable, unless `check_write_backlog` fails after a short wait.
+    pub async fn wait_until_writable(&self, replica: &Replica) -> Result<(), RequestError> {
         if self.is_stalled() {
             let mut stored = self.stored.subscribe();
             let recovery = async { while self.is_stalled() && stored.changed().await.is_ok() {} };
@@ -152,6 +152,12 @@ impl Owner {
                 .run_until_cancelled(timeout(STALL_RECOVERY_TIMEOUT, recovery)))
             .await;
         }
+        self.check_write_backlog(replica)?;
+        self.wait_until_settled().await
+    }
+
+    /// Refuses a write that could only add to a backlog.
+    pub fn check_write_backlog(&self, replica: &Replica) -> Result<(), RequestError> {
         let cause = if self.is_stalled() {
             (replica.last_store_error.lock().clone())
                 .unwrap_or_else(|| "the object store has not taken the last commits".to_owned())

@@ -201,12 +201,12 @@ impl Node {
         self.check_grant(replica, pipeline.grant)?;
         let job = create_owner_job(replica, owner, pipeline, request_id).await?;
         if job.needs_write_lock() {
-            match owner.check_write_backlog(replica).await {
+            // `WriteChecks` decides. This lets a predicted write wait without the lock.
+            let wait = owner.wait_until_writable(replica);
+            match (self.overlap_prefetch(replica, Some(&job.workload), wait)).await {
                 Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
                 result => result?,
             }
-            let settlement = owner.wait_until_settled();
-            (self.overlap_prefetch(replica, Some(&job.workload), settlement)).await?;
         }
         let (is_read_only, started_at) = (job.workload.intent == Intent::ReadOnly, Instant::now());
         let confirm = || replica.driver.confirm_read(replica);

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     ErrorKind, Node, RequestError, metering::read_thread_cpu_time, owner::Owner, replica::Replica,
-    streams::Baton,
+    streams::Baton, write_admission::WriteChecks,
 };
 
 pub(crate) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
@@ -81,10 +81,14 @@ impl Job {
     fn run(mut self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
         let database = &self.replica.database;
         let initial_cpu_time = read_thread_cpu_time();
-        let write_access = self.owner.as_ref().map(|(owner, _)| {
-            let size_quota_bytes = self.replica.log.lock_head().manifest.size_quota_bytes;
-            owner.write_access.with_size_quota(size_quota_bytes)
-        });
+        let (write_access, write_checks) = (self.owner.as_ref())
+            .map(|(owner, _)| {
+                let size_quota_bytes = self.replica.log.lock_head().manifest.size_quota_bytes;
+                let checks = Arc::new(WriteChecks::new(self.replica.clone(), owner.clone()));
+                let access = owner.write_access.with_size_quota(size_quota_bytes);
+                (access.with_admission(checks.clone()), checks)
+            })
+            .unzip();
         let may_yield = write_guard.is_some()
             && self.connection.is_none()
             && matches!(self.workload.requests.last(), Some(StreamRequest::Close));
@@ -118,6 +122,13 @@ impl Job {
             }
         };
         let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
+        // After a commit, only the refused statements fail: the request's error would deny that commit.
+        let refusal = write_checks.and_then(|checks| checks.get_refusal());
+        if let Some(error) = refusal.filter(|_| !has_committed) {
+            database.release_connection(connection);
+            *write_guard = execution.write_guard;
+            return Err(error);
+        }
         let stream_id = session.has_stream_state().then(|| {
             self.owner
                 .as_ref()

@@ -56,6 +56,7 @@ mod version;
 mod wal;
 mod wire;
 mod working_set;
+mod write_admission;
 
 pub use error::{ErrorKind, RequestError};
 pub use failure_detector::Liveness;

@@ -34,12 +34,26 @@ pub struct DatabaseOptions {
 
 pub type WriteGuard = OwnedMutexGuard<()>;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteStage {
+    /// A transaction has taken the write lock, and has changed nothing yet.
+    Begin,
+    /// A transaction is about to hand its pages to the volume.
+    Commit,
+}
+
+/// Decides whether a write transaction may go on. It runs on the request's thread.
+pub trait WriteAdmission: Send + Sync {
+    fn admit_write(&self, stage: WriteStage) -> Result<(), FileError>;
+}
+
 /// The right to commit. It ends when the volume's generation changes, as it does when an owner is deposed.
 #[derive(Clone)]
 pub struct WriteAccess {
     pub(crate) generation: u64,
     lock: Arc<tokio::sync::Mutex<()>>,
     pub(crate) size_quota_bytes: Option<u64>,
+    admission: Option<Arc<dyn WriteAdmission>>,
 }
 
 impl WriteAccess {
@@ -48,6 +62,7 @@ impl WriteAccess {
             generation: volume.get_generation(),
             lock: Arc::default(),
             size_quota_bytes: None,
+            admission: None,
         }
     }
 
@@ -57,6 +72,18 @@ impl WriteAccess {
             size_quota_bytes,
             ..self.clone()
         }
+    }
+
+    /// Returns the same right, except that each transaction must pass `admission`.
+    pub fn with_admission(self, admission: Arc<dyn WriteAdmission>) -> Self {
+        Self {
+            admission: Some(admission),
+            ..self
+        }
+    }
+
+    pub(crate) fn admit_write(&self, stage: WriteStage) -> Result<(), FileError> {
+        (self.admission.as_ref()).map_or(Ok(()), |admission| admission.admit_write(stage))
     }
 
     /// Waits, in arrival order, until no other transaction writes.
@@ -235,6 +262,8 @@ impl Database {
         let depends_on_allocation = connection.session.depends_on_allocation();
         let mut file = connection.file.lock();
         let lock_state = std::mem::replace(&mut file.lock_state, LockState::Kept);
+        // Its admission may refer to the owner, which keeps the connections of open streams.
+        file.write_access = None;
         Execution {
             results,
             changes: file.take_changes(),

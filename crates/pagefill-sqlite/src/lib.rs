@@ -24,7 +24,10 @@ mod transaction;
 mod tree_tracker;
 mod vfs;
 
-pub use database::{Connection, Database, DatabaseOptions, Execution, WriteAccess, WriteGuard};
+pub use database::{
+    Connection, Database, DatabaseOptions, Execution, WriteAccess, WriteAdmission, WriteGuard,
+    WriteStage,
+};
 pub use heap::{install_allocator, set_heap_limit};
 pub use miss::MissStatistics;
 pub use run_ahead::Workload;

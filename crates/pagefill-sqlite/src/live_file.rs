@@ -15,7 +15,7 @@ use pagefill_volume::{Change, Volume, VolumeError};
 use tokio::time::Instant;
 
 use crate::{
-    FileError, WriteAccess, WriteGuard,
+    FileError, WriteAccess, WriteGuard, WriteStage,
     dependency::Dependency,
     miss::MissResolver,
     quota::compute_size_limit,
@@ -124,8 +124,8 @@ impl LiveFile {
         Some(create_failure(error.to_string()))
     }
 
-    /// Takes the write lock, unless the request holds it.
-    fn acquire_write_lock(&mut self) -> Result<(), FileError> {
+    /// Takes the write lock, unless the request holds it, and passes the admission of `stage`.
+    fn acquire_write_lock(&mut self, stage: WriteStage) -> Result<(), FileError> {
         let access = (self.write_access.as_ref())
             .filter(|access| access.generation == self.generation)
             .ok_or(FileError::NotOwner)?;
@@ -144,7 +144,7 @@ impl LiveFile {
         }
         match self.lock_state {
             LockState::Overtaken => Err(FileError::Unsupported("a commit after another writer's")),
-            _ => Ok(()),
+            _ => access.admit_write(stage),
         }
     }
 
@@ -190,7 +190,7 @@ impl DatabaseFile for LiveFile {
 
     fn begin_write(&mut self) -> Result<(), FileError> {
         if !self.is_writing {
-            self.acquire_write_lock()?;
+            self.acquire_write_lock(WriteStage::Begin)?;
         }
         if !self.is_writing
             && !require_transaction(&mut self.transaction)?
@@ -288,7 +288,7 @@ impl DatabaseFile for LiveFile {
         if transaction.written_pages.is_empty() {
             return Ok(());
         }
-        self.acquire_write_lock()?;
+        self.acquire_write_lock(WriteStage::Commit)?;
         let transaction = require_transaction(&mut self.transaction)?;
         let change = transaction.snapshot.commit(
             std::mem::take(&mut transaction.written_pages),

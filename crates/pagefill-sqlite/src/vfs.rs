@@ -31,6 +31,8 @@ pub enum FileError {
     LockTimeout(Duration),
     #[error("this server does not own the tenant")]
     NotOwner,
+    #[error("{0}")]
+    Refused(String),
     #[error(
         "the transaction, or the request with all its transactions, changes more than max-transaction-size, {0} bytes"
     )]
