@@ -29,6 +29,8 @@ pub(crate) struct Client {
     pub hedging: Mutex<HedgePolicy>,
     pub outage: Mutex<Option<Outage>>,
     outage_retries: Mutex<TokenBucket>,
+    /// The seconds for each byte that the latest large `Bulk` upload took.
+    pub upload_seconds_per_byte: Mutex<Option<f64>>,
     /// Shared with isolated clients.
     pub reachability: Arc<Mutex<Reachability>>,
     /// Whether a call outlasts its timeout while the store is slow.
@@ -51,6 +53,7 @@ impl Client {
                 OUTAGE_RETRY_BUDGET.0,
                 OUTAGE_RETRY_BUDGET.1,
             )),
+            upload_seconds_per_byte: Mutex::new(None),
             reachability: Arc::new(Mutex::new(Reachability::new())),
             waits_for_slow_store: false.into(),
             is_isolated: false,

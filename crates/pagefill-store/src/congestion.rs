@@ -39,6 +39,39 @@ const MAXIMUM_SHARED_INFLATION: f64 = 0.07;
 const THROTTLE_REACTION_INTERVAL: Duration = Duration::from_millis(200);
 const MAXIMUM_REQUEST_COST: f64 = 16e6;
 const REQUEST_COST_HALF_LIFE_S: f64 = 20.0;
+/// A store may throttle this share of reads at any request rate, so a lower rate need not help.
+const TOLERATED_THROTTLE_SHARE: f64 = 0.05;
+/// Below that share, a cluster of any size keeps up to this many background reads in flight.
+const CLUSTER_MINIMUM_READ_COUNT: f64 = 100.0;
+const THROTTLE_SHARE_HALF_LIFE_S: f64 = 3.0;
+/// One throttled read among a few does not show a high share.
+const PRIOR_READ_COUNT: f64 = 20.0;
+
+/// The share of recent reads that the store has throttled.
+struct ThrottleShare {
+    read_count: f64,
+    throttled_count: f64,
+    updated_at: Instant,
+}
+
+impl ThrottleShare {
+    fn compute_decay(&self) -> f64 {
+        (-self.updated_at.elapsed().as_secs_f64() / THROTTLE_SHARE_HALF_LIFE_S).exp2()
+    }
+
+    fn record_read(&mut self, is_throttled: bool) {
+        let decay = self.compute_decay();
+        self.read_count = self.read_count * decay + 1.0;
+        self.throttled_count = self.throttled_count * decay + f64::from(is_throttled);
+        self.updated_at = Instant::now();
+    }
+
+    fn is_tolerated(&self) -> bool {
+        let decay = self.compute_decay();
+        self.throttled_count * decay
+            <= TOLERATED_THROTTLE_SHARE * (self.read_count * decay + PRIOR_READ_COUNT)
+    }
+}
 
 /// What a background read occupies.
 pub(crate) struct Charge {
@@ -59,6 +92,7 @@ pub(crate) struct CongestionControl {
     /// The least that a background read was charged at `throttled_at`, in bytes.
     request_cost: f64,
     throttled_at: Instant,
+    throttle_share: ThrottleShare,
 }
 
 impl CongestionControl {
@@ -73,6 +107,11 @@ impl CongestionControl {
             mean_inflation: 0.0,
             request_cost: 0.0,
             throttled_at: Instant::now(),
+            throttle_share: ThrottleShare {
+                read_count: 0.0,
+                throttled_count: 0.0,
+                updated_at: Instant::now(),
+            },
         }
     }
 
@@ -162,6 +201,7 @@ impl CongestionControl {
 
     /// Reports the first-byte latency of any read.
     pub fn record_latency(&mut self, latency: Duration, sampling: Sampling) {
+        self.throttle_share.record_read(false);
         if self.baseline.record_latency(latency, sampling) {
             self.restart_background();
         }
@@ -207,14 +247,22 @@ impl CongestionControl {
         Some(inflation - shared_inflation.clamp(0.0, MAXIMUM_SHARED_INFLATION))
     }
 
+    /// While few reads are throttled, the cost leaves the server one read in flight, or its part of
+    /// `CLUSTER_MINIMUM_READ_COUNT` if that is less.
     fn get_request_cost(&self) -> f64 {
         let half_life_count = self.throttled_at.elapsed().as_secs_f64() / REQUEST_COST_HALF_LIFE_S;
-        self.request_cost / half_life_count.exp2()
+        let cost = self.request_cost / half_life_count.exp2();
+        let read_count = (CLUSTER_MINIMUM_READ_COUNT / self.server_count as f64).min(1.0);
+        match self.throttle_share.is_tolerated() {
+            true => cost.min(self.background.get_bytes() / read_count),
+            false => cost,
+        }
     }
 
     /// Halves the rate of background requests. A store limits requests and not bytes, so this
     /// doubles the size of parts, and charges smaller reads as much.
     pub fn record_throttle(&mut self) {
+        self.throttle_share.record_read(true);
         if self.throttled_at.elapsed() >= THROTTLE_REACTION_INTERVAL {
             let cost = self
                 .get_request_cost()

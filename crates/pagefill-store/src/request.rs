@@ -25,7 +25,7 @@ use crate::{
     client::Client,
     error::Failure,
     hedging::OVERLOAD_LATENCY,
-    scheduler::{Lane, Permit, Waiter},
+    scheduler::{Lane, Permit, SMALL_REQUEST_BYTES, Waiter},
 };
 
 const FOREGROUND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,6 +40,8 @@ const TYPICAL_BYTES_PER_S: f64 = 10e6;
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval between late hedges doubles up to this.
 const MAXIMUM_HEDGE_INTERVAL: Duration = Duration::from_secs(1);
+/// After this many failed attempts, a slow link no longer extends a `Bulk` call's timeout.
+const MAXIMUM_SLOW_FAILURE_COUNT: u32 = 3;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 /// Bounds the delay after an outage. A call keeps its permit between retries, so the lanes'
 /// connection limits bound the rate of retries.
@@ -68,6 +70,10 @@ impl Operation {
         };
         format!("{name}: {cause}")
     }
+}
+
+fn compute_transfer_allowance(byte_count: u64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / MINIMUM_BYTES_PER_S)
 }
 
 /// One call of the API, or one part of a divided read.
@@ -262,6 +268,8 @@ impl Request {
         let mut hedge_interval = late_threshold;
         let mut next_attempt_at = Instant::now() + hedge_interval;
         let (mut backoff, mut last_cause, mut refused_at) = (INITIAL_BACKOFF, None, None);
+        let (mut started_at, mut failure_count) = (Instant::now(), 0);
+        let mut peak_lane_bytes = permit.load.bytes;
         loop {
             let reply = tokio::select! {
                 biased;
@@ -269,6 +277,27 @@ impl Request {
                 () = sleep_until(next_attempt_at.min(deadline)) => None,
             };
             let now = Instant::now();
+            // `Bulk` calls share their link with many others, and no client waits for them.
+            if reply.is_none()
+                && self.priority == Priority::Bulk
+                && !attempts.is_empty()
+                && failure_count < MAXIMUM_SLOW_FAILURE_COUNT
+            {
+                if self.is_bulk_upload() {
+                    let lane_bytes = self.client.scheduler.count_bytes_in_flight(self.lane);
+                    peak_lane_bytes = peak_lane_bytes.max(lane_bytes);
+                    let allowance = compute_transfer_allowance(peak_lane_bytes);
+                    deadline = deadline.max(started_at + self.get_timeout() + allowance);
+                    if now < started_at + self.get_upload_late_threshold(allowance) {
+                        next_attempt_at = now + STALL_TIMEOUT;
+                    }
+                } else {
+                    deadline = deadline.max(*self.progressed_at.lock() + self.get_timeout());
+                }
+                if now < next_attempt_at.min(deadline) {
+                    continue;
+                }
+            }
             match reply {
                 Some((result @ (Ok(_) | Err(Failure::NotFound)), is_late_hedge, sent_at)) => {
                     self.record_success(&permit, now - sent_at);
@@ -296,6 +325,7 @@ impl Request {
                         refused_at = Some(now);
                     }
                     self.record_failure(&failure, &permit);
+                    failure_count += 1;
                     last_cause = Some(failure.to_string());
                     if attempts.is_empty() {
                         next_attempt_at = now + backoff.mul_f64(0.5 + fastrand::f64());
@@ -324,7 +354,7 @@ impl Request {
                 None if attempts.is_empty() => {
                     self.increment_counter("pagefill_store_retries_total", 1);
                     attempts.push(start_attempt(false));
-                    hedge_interval = late_threshold;
+                    (hedge_interval, started_at) = (late_threshold, now);
                     next_attempt_at = now + hedge_interval;
                 }
                 None => {
@@ -375,12 +405,30 @@ impl Request {
     }
 
     fn get_transfer_allowance(&self) -> Duration {
-        Duration::from_secs_f64(self.size as f64 / MINIMUM_BYTES_PER_S)
+        compute_transfer_allowance(self.size)
+    }
+
+    fn is_bulk_upload(&self) -> bool {
+        self.priority == Priority::Bulk
+            && self.operation == Operation::Put
+            && self.size > SMALL_REQUEST_BYTES
+    }
+
+    /// An upload reports no progress, so it is late only if it takes much longer than the latest
+    /// one did, or half of `lane_allowance`, which is for the bytes of all that share its link.
+    fn get_upload_late_threshold(&self, lane_allowance: Duration) -> Duration {
+        let seconds_per_byte = *self.client.upload_seconds_per_byte.lock();
+        let expected_s = seconds_per_byte.map_or(f64::INFINITY, |rate| rate * self.size as f64);
+        Duration::from_secs_f64((2.0 * expected_s).min(lane_allowance.as_secs_f64() / 2.0))
     }
 
     fn record_success(&self, permit: &Permit, attempt_duration: Duration) {
         *self.client.outage.lock() = None;
         self.is_finished.store(true, Relaxed);
+        if self.is_bulk_upload() {
+            let seconds_per_byte = attempt_duration.as_secs_f64() / self.size as f64;
+            *self.client.upload_seconds_per_byte.lock() = Some(seconds_per_byte);
+        }
         (self.client.reachability.lock()).record_success(self.operation);
         let transfer_time = Duration::from_secs_f64(self.size as f64 / TYPICAL_BYTES_PER_S);
         permit.record_reply(attempt_duration.saturating_sub(transfer_time));

@@ -90,6 +90,8 @@ struct State {
     yield_until: Instant,
     yield_seconds: TokenBucket,
     failover_until: Instant,
+    /// The `Maintenance` reads that were admitted since the last `Fill` read.
+    maintenance_streak: u64,
 }
 
 impl State {
@@ -125,7 +127,12 @@ impl State {
             Lane::Prefetch => (prefetch as f64) < self.congestion.get_prefetch_limit(),
             Lane::Upload => upload < UPLOAD_BYTES,
             Lane::Maintenance | Lane::Fill => {
-                let preferred = match maintenance <= MAINTENANCE_WEIGHT * fill {
+                // If requests go one at a time, the bytes in flight do not show the lanes' shares.
+                let prefers_maintenance = match maintenance + fill {
+                    0 => self.maintenance_streak < MAINTENANCE_WEIGHT,
+                    _ => maintenance <= MAINTENANCE_WEIGHT * fill,
+                };
+                let preferred = match prefers_maintenance {
                     true => Lane::Maintenance,
                     false => Lane::Fill,
                 };
@@ -177,6 +184,7 @@ impl Scheduler {
             yield_until: now,
             yield_seconds: TokenBucket::new(YIELD_BUDGET.0, YIELD_BUDGET.1),
             failover_until: now,
+            maintenance_streak: 0,
         })))
     }
 
@@ -205,6 +213,10 @@ impl Scheduler {
 
     pub fn is_flow_slow(&self, lane: Lane, flow_id: u64) -> bool {
         self.0.lock().get_queue(lane).is_flow_slow(flow_id)
+    }
+
+    pub fn count_bytes_in_flight(&self, lane: Lane) -> u64 {
+        self.0.lock().get_queue(lane).bytes_in_flight
     }
 
     pub fn set_server_count(&self, server_count: usize) {
@@ -317,6 +329,10 @@ impl Waiter {
             flow.is_paused = charge.tenant_pause.is_some();
             (size, charge)
         });
+        state.maintenance_streak = match lane {
+            Lane::Fill => 0,
+            _ => state.maintenance_streak + 1,
+        };
         state.next_background_at = now + charge.server_pause.unwrap_or_default();
         if let Some(pause) = charge.tenant_pause {
             let scheduler = self.scheduler.clone();

@@ -290,3 +290,39 @@ async fn fill_under_a_bucket_rate_limit_uses_the_link_and_spares_misses() {
     assert!(rates.iter().sum::<f64>() >= 50.0, "{rates:?} MB/s");
     assert!(p99 <= 160, "p99 is {p99} ms");
 }
+
+/// Returns the rate of `reader` in MB/s, while `store` also sends about 20 small reads a second.
+async fn measure_rate_beside_misses(reader: &Reader, store: &Store) -> f64 {
+    let send_misses = async {
+        loop {
+            _ = store.get_range("c/c", 0..4096, Commit).await;
+        }
+    };
+    let measure = async {
+        sleep(Duration::from_secs(30)).await;
+        reader.measure_mb_per_s(120).await
+    };
+    tokio::select! { biased; rate = measure => rate, rate = send_misses => rate }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fill_continues_while_a_few_reads_are_throttled_at_any_rate() {
+    for (server_count, min_rate) in [(3, 8.0), (600, 1.5)] {
+        let (network, stores) = create_servers(1, Tuning::default());
+        stores[0].set_server_count(server_count);
+        network.lock().throttle_probability = 0.02;
+        let reader = Reader::start(&stores[0], "a/a", Fill, 8);
+        let rate = measure_rate_beside_misses(&reader, &stores[0]).await;
+        assert!(rate >= min_rate, "{rate} MB/s among {server_count} servers");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn maintenance_does_not_starve_the_fill_under_heavy_throttling() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    network.lock().throttle_probability = 0.3;
+    let _maintenance = Reader::start(&stores[0], "b/b", Maintenance, 8);
+    let reader = Reader::start(&stores[0], "a/a", Fill, 8);
+    let rate = measure_rate_beside_misses(&reader, &stores[0]).await;
+    assert!(rate > 0.0, "{rate} MB/s");
+}

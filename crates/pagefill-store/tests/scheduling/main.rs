@@ -6,6 +6,7 @@ mod fill;
 mod network;
 mod overload;
 mod requests;
+mod slow_link;
 
 use std::{
     sync::{

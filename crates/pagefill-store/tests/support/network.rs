@@ -1,6 +1,6 @@
-//! A read-only object store in virtual time: first-byte latency, FIFO links and a rate limit.
+//! An object store in virtual time: first-byte latency, FIFO links and a rate limit.
 //!
-//! Every key exists and holds [`CONTENTS`]. Headers and bodies pass one of the shared links,
+//! Every key exists and holds [`CONTENTS`], whatever is written. Headers and bodies pass one of the shared links,
 //! which the key's first segment selects, and then the client's.
 
 use std::{
@@ -61,6 +61,8 @@ pub struct Network {
     pub links: Vec<Link>,
     /// One limit for all keys, with a burst of 100 ms.
     pub request_limit: Link,
+    /// The share of requests that are throttled below `request_limit` too.
+    pub throttle_probability: f64,
     pub is_long_tailed: bool,
     /// Refuses every request.
     pub is_down: bool,
@@ -75,6 +77,7 @@ impl Network {
         Arc::new(Mutex::new(Self {
             links: vec![Link::new(mb_per_s * 1e6)],
             request_limit: Link::new(reads_per_s),
+            throttle_probability: 0.0,
             is_long_tailed: false,
             is_down: false,
             extra_latency: Duration::ZERO,
@@ -87,7 +90,8 @@ impl Network {
     /// Returns the request's first-byte latency and whether it is throttled.
     fn admit_request(&mut self) -> (Duration, bool) {
         let now = Instant::now();
-        let is_throttled = self.request_limit.busy_until > now + Duration::from_millis(100);
+        let is_throttled = self.request_limit.busy_until > now + Duration::from_millis(100)
+            || (self.throttle_probability > 0.0 && fastrand::f64() < self.throttle_probability);
         self.request_count += 1;
         self.throttled_count += u64::from(is_throttled);
         if !is_throttled {
@@ -119,6 +123,17 @@ impl SimulatedBackend {
             network: network.clone(),
             link: Arc::new(Mutex::new(Link::new(mb_per_s * 1e6))),
         })
+    }
+
+    fn check_connection(&self) -> Result<()> {
+        let source = "connection refused".into();
+        match self.network.lock().is_down {
+            true => Err(Error::Generic {
+                store: "S3",
+                source,
+            }),
+            false => Ok(()),
+        }
     }
 
     /// Queues `size` bytes on their shared link now, and on the client's once they have passed that.
@@ -168,13 +183,7 @@ impl std::fmt::Display for SimulatedBackend {
 impl ObjectStore for SimulatedBackend {
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         let (latency, is_throttled) = self.network.lock().admit_request();
-        if self.network.lock().is_down {
-            let source = "connection refused".into();
-            return Err(Error::Generic {
-                store: "S3",
-                source,
-            });
-        }
+        self.check_connection()?;
         sleep(latency).await;
         let segment = location.as_ref().split('/').next().unwrap_or_default();
         let prefix = usize::from_str_radix(segment, 16).unwrap_or(0);
@@ -211,8 +220,19 @@ impl ObjectStore for SimulatedBackend {
         })
     }
 
-    async fn put_opts(&self, _: &Path, _: PutPayload, _: PutOptions) -> Result<PutResult> {
-        unimplemented!("only reads are simulated")
+    async fn put_opts(&self, _: &Path, payload: PutPayload, _: PutOptions) -> Result<PutResult> {
+        let (latency, _) = self.network.lock().admit_request();
+        self.check_connection()?;
+        sleep(latency).await;
+        // With one chunk in flight each, concurrent uploads get equal shares of the link.
+        for _ in 0..payload.content_length().div_ceil(CHUNK_BYTES) {
+            _ = self.transmit(0, CHUNK_BYTES as u64).await;
+        }
+        Ok(PutResult {
+            e_tag: Some("0".to_owned()),
+            version: None,
+            extensions: Default::default(),
+        })
     }
 
     async fn put_multipart_opts(
@@ -220,25 +240,25 @@ impl ObjectStore for SimulatedBackend {
         _: &Path,
         _: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        unimplemented!("only reads are simulated")
+        unimplemented!("only GET and PUT are simulated")
     }
 
     fn delete_stream(
         &self,
         _: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        unimplemented!("only reads are simulated")
+        unimplemented!("only GET and PUT are simulated")
     }
 
     fn list(&self, _: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        unimplemented!("only reads are simulated")
+        unimplemented!("only GET and PUT are simulated")
     }
 
     async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
-        unimplemented!("only reads are simulated")
+        unimplemented!("only GET and PUT are simulated")
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
-        unimplemented!("only reads are simulated")
+        unimplemented!("only GET and PUT are simulated")
     }
 }
