@@ -31,4 +31,4 @@ pub use database::{
 pub use heap::{install_allocator, set_heap_limit};
 pub use miss::MissStatistics;
 pub use run_ahead::Workload;
-pub use vfs::FileError;
+pub use vfs::{FileError, TemporaryDatabase};

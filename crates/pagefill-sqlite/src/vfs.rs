@@ -2,6 +2,8 @@
 //!
 //! It forwards the main database file and each temporary file to a `DatabaseFile`.
 
+mod temporary_database;
+
 use std::{
     cell::Cell,
     ffi::{CStr, c_char, c_int, c_void},
@@ -15,6 +17,8 @@ use pagefill_hrana::TemporaryFile;
 use pagefill_volume::VolumeError;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags, ffi};
+
+pub use temporary_database::TemporaryDatabase;
 
 const VFS_NAME: &CStr = c"pagefill";
 const MAX_BUSY_RETRY_COUNT: i32 = 1;

@@ -5,8 +5,6 @@
 //! checks it in every change, which fences a process that another has superseded.
 
 use std::{
-    fs::File,
-    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -61,9 +59,9 @@ pub(crate) fn is_reserved_by_import(manifest: &Manifest, now_ms: u64) -> bool {
     has_checkpoint(manifest) && age < IMPORT_RESERVATION_TIMEOUT
 }
 
-/// A local database file, and the pages in which it differs from the uploaded layers.
+/// A database file in `TMPDIR`, and the pages in which it differs from the uploaded layers.
 pub struct ChangedFile<'a> {
-    pub path: &'a Path,
+    pub file: &'a Arc<VerifiedFile>,
     pub page_size: PageSize,
     pub page_count: u32,
     /// Includes every page that a growth of the file has added.
@@ -71,11 +69,10 @@ pub struct ChangedFile<'a> {
 }
 
 impl ChangedFile<'_> {
-    fn open_image(&self, pages: RoaringBitmap) -> Result<Image<File>, StorageError> {
-        let file = File::open(self.path).map_err(StorageError::for_path(self.path))?;
-        let mut image = Image::new(file.into(), self.path, self.page_size);
+    fn open_image(&self, pages: RoaringBitmap) -> Image {
+        let mut image = Image::new(self.file.clone(), &std::env::temp_dir(), self.page_size);
         (image.page_count, image.pages) = (self.page_count, pages);
-        Ok(image)
+        image
     }
 }
 
@@ -119,19 +116,17 @@ impl IncrementalImport {
         })
     }
 
-    /// Writes what has been uploaded to the empty file at `path`, and returns its page size and the
+    /// Writes what has been uploaded to the empty `file` in `TMPDIR`, and returns its page size and the
     /// `source_position` of the last checkpoint, if that is known. Returns `None` if nothing has been.
     pub async fn download(
         &self,
-        path: &Path,
+        file: Arc<VerifiedFile>,
         progress: Progress<'_>,
     ) -> Result<Option<(PageSize, Option<Vec<u8>>)>, StorageError> {
         let Some(newest_layer) = self.stack.layers.last() else {
             return Ok(None);
         };
-        let file = (File::options().read(true).write(true).open(path))
-            .map_err(StorageError::for_path(path))?;
-        let mut image = Image::new(VerifiedFile::new(file).into(), path, self.stack.page_size);
+        let mut image = Image::new(file, &std::env::temp_dir(), self.stack.page_size);
         image.apply(&self.stack, Priority::Bulk, progress).await?;
         image.check_completeness()?;
         let key = self.bucket.format_key(CHECKPOINT_NAME);
@@ -179,8 +174,8 @@ impl IncrementalImport {
         let all_pages = RoaringBitmap::from_iter(1..=file.page_count);
         // A layer cannot be empty, which it would be after a truncation alone.
         pages.insert(1);
-        let mut image = file.open_image(pages & &all_pages)?;
-        image.layout_hint = Some(Arc::new(file.open_image(all_pages)?));
+        let mut image = file.open_image(pages & &all_pages);
+        image.layout_hint = Some(Arc::new(file.open_image(all_pages)));
         image.older_divisions = stack.list_divisions();
         let (epoch, txid) = (self.reservation.first_epoch, stack.get_txid().next());
         let id = LayerId::generate(LayerKind::Merge, epoch, txid);

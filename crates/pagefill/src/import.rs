@@ -10,7 +10,7 @@ use clap::Args;
 use futures::{StreamExt, stream::FuturesUnordered};
 use indicatif::{ProgressBar, ProgressFinish};
 use pagefill_format::TenantName;
-use pagefill_storage::{BackupReport, Progress, StorageError, TenantBucket, import_database};
+use pagefill_storage::{BackupReport, Progress, StorageError, TenantBucket};
 use pagefill_store::{Priority, Store, Tuning};
 use serde_json::json;
 use tokio::sync::Semaphore;
@@ -95,16 +95,14 @@ impl<'a> Importer<'a> {
         {
             bail!(StorageError::TenantExists(tenant.clone()));
         }
-        let directory = tempfile::TempDir::with_prefix("pagefill-import-")?;
-        let (source_path, copy_path) = (path.clone(), directory.path().join("copy.db"));
-        let is_copy_forced = self.arguments.copy;
+        let (source_path, is_copy_forced) = (path.clone(), self.arguments.copy);
         let image = tokio::task::spawn_blocking(move || {
-            let image = StableImage::create(&source_path, &copy_path, is_copy_forced)?;
+            let mut image = StableImage::create(&source_path, is_copy_forced)?;
             image.check().map(|()| image)
         })
         .await?
         .with_context(|| format!("cannot import {}", path.display()))?;
-        Ok(import_database(self.store, tenant, &image.path, progress).await?)
+        image.upload(self.store, tenant, progress).await
     }
 
     /// Calls `report_following` with the replica's TXID once a cutover would be quick.

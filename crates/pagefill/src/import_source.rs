@@ -9,12 +9,19 @@
 //! No method writes to the database, its log or its journal.
 
 use std::fs::{self, File};
+use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
+use pagefill_format::TenantName;
+use pagefill_scratch::VerifiedFile;
+use pagefill_sqlite::TemporaryDatabase;
+use pagefill_storage::{BackupReport, Progress, import_database, import_temporary_database};
+use pagefill_store::Store;
 use rusqlite::backup::{Backup, StepResult};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
@@ -25,60 +32,53 @@ pub const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The bytes that SQLite's `unix` VFS read-locks for a SHARED lock.
 const SHARED_LOCK_OFFSET: libc::off_t = 0x4000_0002;
 const SHARED_LOCK_LENGTH: libc::off_t = 510;
-/// The suffixes of the files that hold the contents of a database.
-pub const FILE_SUFFIXES: [&str; 3] = ["", "-wal", "-journal"];
+const COPY_BUFFER_BYTES: usize = 256 << 10;
+pub const FILE_SUFFIXES: [&str; 3] = TemporaryDatabase::FILE_SUFFIXES;
 
 /// A plain SQLite file that stays unchanged while this value exists.
-pub struct StableImage {
-    pub path: PathBuf,
-    /// Declared before the connection, which can remove its empty log only once this is released.
-    _lock: Option<File>,
-    connection: Option<Connection>,
+pub enum StableImage {
+    Original {
+        path: PathBuf,
+        /// Declared before the connection, which can remove its empty log only once this is released.
+        _lock: File,
+        connection: Connection,
+    },
+    Copy(TemporaryDatabase),
 }
 
 impl StableImage {
     /// Returns an image of the committed state of `source_path`. If that takes a copy, or if
-    /// `is_copy_forced`, the copy is made at `copy_path`.
-    pub fn create(source_path: &Path, copy_path: &Path, is_copy_forced: bool) -> Result<Self> {
+    /// `is_copy_forced`, the copy is made in `TMPDIR`.
+    pub fn create(source_path: &Path, is_copy_forced: bool) -> Result<Self> {
         // SQLite looks for the log and journal beside the target of a symbolic link.
         let source_path = fs::canonicalize(source_path)?;
         ensure!(source_path.is_file(), "not a regular file");
         let source_file = File::open(&source_path)?;
         match begin_read_transaction(&source_path) {
             Ok(connection) if is_copy_forced || has_contents(&source_path, "-wal") => {
-                let mut copy = Connection::open(copy_path)?;
-                copy.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
-                let result = Backup::new(&connection, &mut copy)?.step(-1)?;
-                ensure!(result == StepResult::Done, "the copy ended with {result:?}");
-                // A backup gives its destination a schema version of its own.
-                let version: i64 =
-                    connection.pragma_query_value(None, "schema_version", |row| row.get(0))?;
-                copy.pragma_update(None, "schema_version", version)?;
+                copy_snapshot(&connection).map(Self::Copy)
             }
             Ok(connection) => {
                 acquire_shared_lock(&source_file).context("cannot lock the file")?;
-                return Ok(Self {
+                Ok(Self::Original {
                     path: source_path,
-                    _lock: Some(source_file),
-                    connection: Some(connection),
-                });
+                    _lock: source_file,
+                    connection,
+                })
             }
-            Err(error) if requires_write_access(&error) => recover_copy(&source_path, copy_path)?,
+            Err(error) if requires_write_access(&error) => {
+                recover_copy(&source_path).map(Self::Copy)
+            }
             Err(error) if error.sqlite_error_code() == Some(ErrorCode::NotADatabase) => bail!(
                 "the file is not a database; decrypt or decompress it, or load a SQL dump with \
                  `sqlite3 NEW.db < FILE`"
             ),
-            Err(error) => return Err(error.into()),
+            Err(error) => Err(error.into()),
         }
-        Ok(Self {
-            path: copy_path.to_owned(),
-            _lock: None,
-            connection: None,
-        })
     }
 
     /// Fails if the image is corrupt, needs an extension, or refuses writes.
-    pub fn check(&self) -> Result<()> {
+    pub fn check(&mut self) -> Result<()> {
         let check = |connection: &Connection| {
             ensure!(
                 !is_fenced(connection)?,
@@ -86,10 +86,25 @@ impl StableImage {
             );
             check_database(connection)
         };
-        match &self.connection {
-            Some(connection) => check(connection),
-            None => check(&Connection::open(&self.path)?),
+        match self {
+            Self::Original { connection, .. } => check(connection),
+            Self::Copy(copy) => copy.use_connection(|connection| check(&connection)),
         }
+    }
+
+    /// Creates `tenant` from the image.
+    pub async fn upload(
+        self,
+        store: &Store,
+        tenant: &TenantName,
+        progress: Progress<'_>,
+    ) -> Result<BackupReport> {
+        Ok(match &self {
+            Self::Original { path, .. } => import_database(store, tenant, path, progress).await?,
+            Self::Copy(copy) => {
+                import_temporary_database(store, tenant, copy.get_file(""), progress).await?
+            }
+        })
     }
 }
 
@@ -132,8 +147,27 @@ fn requires_write_access(error: &rusqlite::Error) -> bool {
     )
 }
 
+fn create_empty_copy() -> io::Result<TemporaryDatabase> {
+    TemporaryDatabase::new(Arc::new(VerifiedFile::create_unlinked()?))
+}
+
+/// Copies the state that the read transaction of `source` sees.
+fn copy_snapshot(source: &Connection) -> Result<TemporaryDatabase> {
+    let mut database = create_empty_copy()?;
+    database.use_connection(|mut copy| {
+        copy.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
+        let result = Backup::new(source, &mut copy)?.step(-1)?;
+        ensure!(result == StepResult::Done, "the copy ended with {result:?}");
+        // A backup gives its destination a schema version of its own.
+        let version: i64 = source.pragma_query_value(None, "schema_version", |row| row.get(0))?;
+        Ok(copy.pragma_update(None, "schema_version", version)?)
+    })?;
+    Ok(database)
+}
+
 /// Copies the database with its log or journal, and lets SQLite recover the copy.
-fn recover_copy(source_path: &Path, copy_path: &Path) -> Result<()> {
+fn recover_copy(source_path: &Path) -> Result<TemporaryDatabase> {
+    let mut copy = create_empty_copy()?;
     let get_versions =
         || FILE_SUFFIXES.map(|suffix| get_file_version(&append_suffix(source_path, suffix)));
     let versions = get_versions();
@@ -142,20 +176,16 @@ fn recover_copy(source_path: &Path, copy_path: &Path) -> Result<()> {
         .zip(versions)
         .filter(|(_, version)| version.is_some())
     {
-        // `fs::copy` would make the copy of a read-only file read-only.
-        let mut source = File::open(append_suffix(source_path, suffix))?;
-        std::io::copy(
-            &mut source,
-            &mut File::create(append_suffix(copy_path, suffix))?,
-        )?;
+        let source = File::open(append_suffix(source_path, suffix))?;
+        let mut source = BufReader::with_capacity(COPY_BUFFER_BYTES, source);
+        io::copy(&mut source, &mut &*copy.get_file(suffix))?;
     }
     ensure!(
         versions == get_versions(),
         "the database changed while it was being copied; try again"
     );
-    let copy = Connection::open(copy_path)?;
-    copy.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
-    Ok(())
+    copy.use_connection(|copy| anyhow::Ok(copy.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?))?;
+    Ok(copy)
 }
 
 fn get_file_version(path: &Path) -> Option<(u64, SystemTime)> {

@@ -11,6 +11,7 @@ use pagefill_storage::{
     run_blocking,
 };
 use pagefill_store::{Store, StoreError};
+use rusqlite::Connection;
 use tokio::sync::Mutex;
 
 use super::chain::{ChainError, Cursor, plan_chain};
@@ -210,20 +211,19 @@ impl Follower {
         if self.checked_cursor != self.cursor {
             let is_new_snapshot =
                 (self.checked_cursor).is_none_or(|checked| checked.snapshot != cursor.snapshot);
-            let check = move |mirror: &mut Mirror| {
-                let connection = mirror.open_connection()?;
+            let check_mirror = move |mirror: &Mirror, connection: &Connection| {
                 // Checking the pages reads all of them, which a cutover cannot wait for.
                 if is_new_snapshot {
-                    check_schema(&connection)?;
-                    check_pages(&connection).context(
+                    check_schema(connection)?;
+                    check_pages(connection).context(
                         "the replica is damaged; if its database is intact, Litestream has lost \
                          commits, and `pagefill import TENANT FILE --cutover` needs no replica",
                     )?;
                 }
-                let Some(expected) = read_checksum(&connection)? else {
+                let Some(expected) = read_checksum(connection)? else {
                     return Ok(false);
                 };
-                let actual = compute_checksum(&connection, &mirror.checksums)?;
+                let actual = compute_checksum(connection, &mirror.checksums)?;
                 ensure!(
                     actual == expected,
                     "the replica differs from its database (checksum {actual}, expected {expected}), \
@@ -231,6 +231,9 @@ impl Follower {
                      `pagefill import TENANT FILE --cutover`, which uploads only the differences"
                 );
                 Ok(true)
+            };
+            let check = move |mirror: &mut Mirror| {
+                mirror.query_database(|connection| check_mirror(mirror, connection))
             };
             (self.is_fenced, self.checked_cursor) = (self.use_mirror(check).await?, self.cursor);
         }
@@ -292,7 +295,7 @@ impl Follower {
                 return mirror.remove_fence();
             }
             ensure!(
-                !is_fenced(&mirror.open_connection()?)?,
+                !mirror.query_database(is_fenced)?,
                 "the replica ends in the middle of a cutover; run `pagefill cutover` again"
             );
             Ok(())

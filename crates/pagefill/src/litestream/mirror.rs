@@ -1,12 +1,14 @@
 //! A temporary copy of the source database, and the pages of it that await upload.
 
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufReader, Read};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use pagefill_format::{PageNumber, PageSize};
+use pagefill_scratch::VerifiedFile;
+use pagefill_sqlite::TemporaryDatabase;
 use pagefill_storage::{ChangedFile, IncrementalImport, Progress, run_blocking};
 use roaring::RoaringBitmap;
 use rusqlite::Connection;
@@ -14,14 +16,12 @@ use tempfile::TempDir;
 
 use super::checksums::{PageChecksums, PageSink};
 use super::fence;
-use super::live_database::{read_file_pages, read_wal_frames};
 use super::ltx::{Decoder, Header};
 use super::replica::FileEntry;
 use crate::import_check::check_schema;
 
 pub struct Mirror {
-    path: PathBuf,
-    file: File,
+    file: Arc<VerifiedFile>,
     page_size: PageSize,
     page_count: u32,
     pub changed_pages: RoaringBitmap,
@@ -32,10 +32,10 @@ pub struct Mirror {
 impl PageSink for Mirror {
     fn resize(&mut self, page_size: PageSize, page_count: u32) -> Result<()> {
         if page_size != self.page_size {
-            self.file.set_len(0)?;
+            self.file.set_length(0)?;
             (self.page_size, self.page_count) = (page_size, 0);
         }
-        self.file.set_len(page_size.to_byte_count(page_count))?;
+        self.file.set_length(page_size.to_byte_count(page_count))?;
         self.set_page_count(page_count);
         self.checksums.resize(page_size, page_count)
     }
@@ -64,17 +64,21 @@ impl Mirror {
         progress: Progress<'_>,
     ) -> Result<(Self, Option<Vec<u8>>)> {
         let directory = TempDir::with_prefix("pagefill-import-")?;
-        let path = directory.path().join("mirror.db");
-        let file = File::create_new(&path)?;
+        let file = File::create_new(directory.path().join("mirror.db"))?;
+        let file = Arc::new(VerifiedFile::new(file));
         let (page_size, position) =
-            (import.download(&path, progress).await?).unwrap_or((PageSize::DEFAULT, None));
+            (import.download(file.clone(), progress).await?).unwrap_or((PageSize::DEFAULT, None));
         run_blocking(move || {
-            let mut checksums = PageChecksums::default();
-            read_file_pages(&file, page_size, &mut checksums)?;
+            let page_count = (file.get_length() / page_size.get() as u64) as u32;
+            let (mut checksums, mut page) = (PageChecksums::default(), vec![0; page_size.get()]);
+            checksums.resize(page_size, page_count)?;
+            for page_number in 1..=page_count {
+                file.read_exact_at(&mut page, page_size.to_byte_offset(page_number))?;
+                checksums.write_page(page_number, &page)?;
+            }
             let mirror = Self {
-                page_count: (file.metadata()?.len() / page_size.get() as u64) as u32,
+                page_count,
                 changed_pages: RoaringBitmap::new(),
-                path,
                 file,
                 page_size,
                 checksums,
@@ -87,7 +91,7 @@ impl Mirror {
 
     pub fn get_changes(&self) -> ChangedFile<'_> {
         ChangedFile {
-            path: &self.path,
+            file: &self.file,
             page_size: self.page_size,
             page_count: self.page_count,
             changed_pages: &self.changed_pages,
@@ -102,7 +106,7 @@ impl Mirror {
     }
 
     /// Applies the LTX file `source`, which was listed as `entry`. After an error the mirror is unusable.
-    pub fn apply_file(&mut self, entry: &FileEntry, source: File) -> Result<Header> {
+    pub fn apply_file(&mut self, entry: &FileEntry, source: impl Read) -> Result<Header> {
         let mut decoder = Decoder::new(BufReader::new(source))?;
         let header = decoder.header;
         ensure!(
@@ -126,22 +130,23 @@ impl Mirror {
         Ok(header)
     }
 
-    /// Opens the mirror. Reads leave it unchanged.
-    pub fn open_connection(&self) -> Result<Connection> {
-        Ok(Connection::open(&self.path)?)
+    /// Runs `operation`, which must only read, on a connection to the mirror.
+    pub fn query_database<T>(&self, operation: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        TemporaryDatabase::new(self.file.clone())?
+            .use_connection(|connection| operation(&connection))
     }
 
     /// Drops the write fence, and checks the final schema. No page can be applied afterwards.
     pub fn remove_fence(&mut self) -> Result<()> {
-        let mut connection = self.open_connection()?;
-        connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 0")?;
-        fence::remove_fence(&mut connection)?;
-        read_wal_frames(&self.path, self.page_size, |page_number, _| {
-            self.changed_pages.insert(page_number);
-            Ok(())
+        let mut database = TemporaryDatabase::new(self.file.clone())?;
+        let page_count = database.use_connection(|mut connection| {
+            fence::remove_fence(&mut connection)?;
+            connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+            check_schema(&connection)?;
+            anyhow::Ok(connection.query_row("PRAGMA page_count", [], |row| row.get(0))?)
         })?;
-        self.set_page_count(connection.query_row("PRAGMA page_count", [], |row| row.get(0))?);
-        connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
-        check_schema(&connection)
+        self.changed_pages |= database.list_written_pages();
+        self.set_page_count(page_count);
+        Ok(())
     }
 }

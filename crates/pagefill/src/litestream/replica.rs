@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use pagefill_scratch::VerifiedFile;
 use pagefill_storage::run_blocking;
 use pagefill_store::{Priority, Store, StoreError};
-use tokio::io::AsyncWriteExt;
 
 use super::ltx::{HEADER_BYTES, Header};
 
@@ -135,13 +135,13 @@ impl Replica {
     }
 
     /// Returns a local file with at least the first `length` bytes of `entry`.
-    pub async fn open_file(&self, entry: &FileEntry, length: u64) -> Result<File> {
+    pub async fn open_file(&self, entry: &FileEntry, length: u64) -> Result<Box<dyn Read + Send>> {
         let report_deleted = || anyhow::Error::from(FileDeleted(entry.name.clone()));
         let (store, key) = match self {
             Self::Directory(root) => {
                 let file = ignore_not_found(File::open(root.join(&entry.name)));
                 let file = file.with_context(|| format!("cannot open {}", entry.name))?;
-                return file.ok_or_else(report_deleted);
+                return Ok(Box::new(file.ok_or_else(report_deleted)?));
             }
             Self::Bucket { store, prefix } => (store, format!("{prefix}{}", entry.name)),
         };
@@ -149,17 +149,15 @@ impl Replica {
             |start| store.get_range(&key, start..length.min(start + RANGE_BYTES), Priority::Bulk);
         let starts = stream::iter((0..length).step_by(RANGE_BYTES as usize));
         let mut ranges = starts.map(read_range).buffered(RANGE_CONCURRENCY);
-        let mut file = tokio::fs::File::from_std(tempfile::tempfile()?);
+        let mut file = VerifiedFile::create_unlinked()?;
         while let Some(range) = ranges.next().await {
-            match range {
+            let bytes = match range {
                 Err(StoreError::NotFound { .. }) => return Err(report_deleted()),
-                range => file.write_all(&range?).await?,
-            }
+                range => range?,
+            };
+            file = run_blocking(move || file.append(&bytes).map(|()| file)).await?;
         }
-        file.flush().await?;
-        let mut file = file.into_std().await;
-        file.rewind()?;
-        Ok(file)
+        Ok(Box::new(file.into_reader()))
     }
 
     pub async fn read_header(&self, entry: &FileEntry) -> Result<Header> {

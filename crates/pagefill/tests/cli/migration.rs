@@ -13,6 +13,7 @@ use crate::fixture::{
     summarize_items,
 };
 use crate::replica_writer::ReplicaWriter;
+use crate::temporary_files::zero_open_files;
 
 const INCREMENT: &str = "UPDATE items SET value = value + 1";
 const IMPORT: [&str; 2] = ["acme", "replica"];
@@ -221,6 +222,22 @@ async fn running_follower_does_not_continue_with_the_txids_of_another_lineage() 
     assert!(follower.wait_for_exit().await);
     let restored_path = restore_tenant(&fixture, "acme").await;
     assert_eq!(summarize_items(&restored_path), (300, 7, 7));
+}
+
+#[tokio::test]
+async fn follower_whose_mirror_is_zeroed_creates_no_tenant() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    let process_id = follower.child.id().unwrap();
+    let is_import_directory = |entry: &fs::DirEntry| entry.path().join("mirror.db").exists();
+    let mut entries = fs::read_dir(&fixture.directory).unwrap().flatten();
+    let directory = entries.find(is_import_directory).unwrap().path();
+    assert_eq!(zero_open_files(process_id, &directory, 8192), 1);
+    writer.commit(INCREMENT);
+    follower.wait_for_output("lost or damaged").await;
+    assert!(!follower.wait_for_exit().await);
+    expect_no_tenant(&fixture).await;
 }
 
 #[tokio::test]
