@@ -15,6 +15,7 @@ use crate::{
     ErrorKind, Node, NodeState, NodeStatus, Operation, RequestError, TenantState, TenantStatus,
     message::{Attempt, Reply, Request, Route, TenantRequest},
     owner::{DURABILITY_TIMEOUT, Owner, SteppedDown},
+    peers::FAILURE_TIMEOUT,
     placement::GroupPeers,
     replica::Replica,
     replication::StandbyState,
@@ -46,23 +47,6 @@ impl Node {
             }
             result => result.map(drop),
         }
-    }
-
-    /// Opens a replicated tenant even if that loses the commits which are not in the bucket.
-    pub async fn accept_data_loss(&self, tenant: &TenantName) -> Result<(), RequestError> {
-        let route = self.get_route(tenant);
-        match self
-            .call_candidates(tenant, route.as_ref(), 0, TenantRequest::AcceptDataLoss)
-            .await?
-        {
-            Some(Reply::Route(route)) => self.learn_route(tenant, route),
-            _ => {
-                return Err(
-                    ErrorKind::Unavailable.with_message(format!("no server took tenant {tenant}"))
-                );
-            }
-        }
-        Ok(())
     }
 
     pub async fn run_operation(
@@ -200,9 +184,11 @@ impl Node {
         let members = self.get_members();
         let unknown =
             || ErrorKind::InvalidRequest.with_message(format!("no server has node id {node_id:?}"));
-        let member = members
-            .iter()
-            .find(|member| member.id == node_id)
+        // The record of a dead process may be listed beside the running one's.
+        let processes = members.iter().filter(|member| member.id == node_id);
+        let probe = async |member| (member, self.peers.probe(member, FAILURE_TIMEOUT).await);
+        let (member, _) = (join_all(processes.map(probe)).await.into_iter())
+            .max_by_key(|(_, load)| load.is_some())
             .ok_or_else(unknown)?;
         if !self.wait_for_other_server(member).await {
             return Err(ErrorKind::InvalidRequest.with_message(format!(

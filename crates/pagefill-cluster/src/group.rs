@@ -11,9 +11,9 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::{Commit, Epoch, NodeIdentity, Seal, TenantName, Txid};
+use pagefill_format::{Commit, Epoch, NodeIdentity, Seal, Slot, TenantName, Txid};
 use pagefill_protocol::{Entry, Event, Machine, MemberId, SealMode, Status};
-use pagefill_storage::{LogHead, StorageError};
+use pagefill_storage::{Log, LogHead, StorageError};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -148,6 +148,16 @@ impl GroupDriver {
 
     pub fn get_status(&self) -> Status {
         self.state.lock().machine.get_status()
+    }
+
+    /// Tells `log` how far other servers have seen it reach, so that it notices a lost record.
+    pub fn record_peer_progress(&self, log: &Log) {
+        let status = self.get_status();
+        log.record_stored_entries(status.epoch, status.stored_count);
+        let route = (self.node.upgrade()).and_then(|node| node.get_route(&self.tenant));
+        if let Some(route) = route.filter(|route| route.position.slot != Slot::MAX) {
+            log.record_proof(route.position);
+        }
     }
 
     /// Returns for how long a seal has been undecided, unless it is waiting for a member's entries.

@@ -63,14 +63,24 @@ impl Node {
         &self,
         servers: &[&NodeIdentity],
     ) -> Result<BTreeSet<String>, StoreError> {
+        self.probe_notices(servers, NOTICE_PROBE_TIMEOUT).await
+    }
+
+    /// Returns the node ids of those of `servers` that delete a notice within `probe_timeout`.
+    pub(crate) async fn probe_notices(
+        &self,
+        servers: &[&NodeIdentity],
+        probe_timeout: Duration,
+    ) -> Result<BTreeSet<String>, StoreError> {
+        let nonce = fastrand::u64(..);
         let format_key = |server: &&NodeIdentity| {
             let prefix = Notice::format_prefix(server.incarnation);
-            format!("{prefix}probe-{}", self.identity.incarnation)
+            format!("{prefix}probe-{nonce}")
         };
         let keys: Vec<_> = servers.iter().map(format_key).collect();
         let is_deleted = async |key: &String| {
             (self.store.put(key, Default::default(), Priority::Commit)).await?;
-            sleep(NOTICE_PROBE_TIMEOUT).await;
+            sleep(probe_timeout).await;
             Ok::<_, StoreError>(self.store.get(key, Priority::Commit).await?.is_none())
         };
         let results = try_join_all(keys.iter().map(is_deleted)).await?;

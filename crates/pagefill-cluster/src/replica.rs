@@ -156,6 +156,7 @@ impl Replica {
                 let mut probes = self.probes.lock();
                 (probes.last, probes.last_start) = (probes.next.take(), Some(Instant::now()));
             }
+            self.driver.record_peer_progress(&self.log);
             let start = self.log.get_position();
             self.log
                 .catch_up(self.probe_window.load(Relaxed), Priority::Urgent)

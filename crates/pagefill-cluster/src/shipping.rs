@@ -21,6 +21,8 @@ use crate::{group::LogEntry, replica::Replica};
 const MIN_EARLIER_COUNT_FOR_HEDGING: u64 = 2;
 /// Entries that are shipped together stay separate restore points unless they are this close in time.
 const RESTORE_POINT_INTERVAL_MS: u64 = 250;
+/// A takeover that has just read the log does not read it again before its seal.
+const MAX_LOG_END_AGE: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The newest version of each page that consecutive transactions wrote.
@@ -168,18 +170,31 @@ impl Replica {
         self.put_record(position, record, priority).await;
     }
 
+    /// Returns once the head is at the end of the log, and not at the slot of a lost record. A seal
+    /// there would discard every later record.
+    async fn verify_log_end(self: &Arc<Self>) {
+        if !self.log.has_found_end_within(MAX_LOG_END_AGE) {
+            self.retry_forever(|| self.probe_log()).await;
+        }
+    }
+
     pub async fn put_seal(
         self: Arc<Self>,
         position: Position,
         mut seal: Seal,
         entries: Vec<LogEntry>,
     ) {
+        // A server that executes writes has every announced entry.
+        if self.get_owner().is_none() {
+            self.verify_log_end().await;
+        }
         seal.commits = self.merge_intervals(position.epoch, &entries).await;
         self.put_record(position, LogRecord::Seal(seal), Priority::Urgent)
             .await;
     }
 
     pub async fn claim_slots(self: Arc<Self>, epoch: Epoch, seal: Seal) {
+        self.verify_log_end().await;
         let window = self.probe_window.load(Relaxed);
         if window > 1 {
             // A commit in a slot of the window costs the seal a second round trip, unless a probe reads it meanwhile.

@@ -1,11 +1,13 @@
 //! Decides when this server takes a tenant over, and ends an owner's tenure by handover or by a final seal.
 
+mod data_loss;
+
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
 use pagefill_protocol::{Event, SealMode};
-use pagefill_storage::StorageError;
+use pagefill_storage::{Log, StorageError, TenantBucket};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -176,24 +178,6 @@ impl Node {
         }
     }
 
-    /// Takes over a replicated tenant, without its unshipped commits if no member supplies them.
-    pub(crate) async fn acquire_with_loss(
-        self: &Arc<Self>,
-        replica: &Arc<Replica>,
-    ) -> Result<Route, RequestError> {
-        let cause = TakeoverCause::Demand { has_request: false };
-        match self.acquire_ownership(replica, cause).await {
-            Err(error) if replica.driver.get_status().is_tail_missing => {
-                let (tenant, txid) = (&replica.tenant, replica.get_route().txid);
-                tracing::warn!(%tenant, %txid, %error, "an operator has accepted the loss of any later commits");
-                metrics::counter!("pagefill_accepted_data_losses_total").increment(1);
-                replica.driver.handle_event(Event::AcceptLoss);
-                self.acquire_ownership(replica, cause).await
-            }
-            result => result,
-        }
-    }
-
     pub(crate) fn record_takeover(&self, tenant: &TenantName, takeover: Takeover) {
         let Takeover {
             previous_owner,
@@ -222,11 +206,18 @@ impl Node {
     /// Has some server take over if the owner has failed, and forgets the entries of `epoch` once it has ended.
     pub(crate) async fn request_successor(self: &Arc<Self>, tenant: &TenantName, epoch: Epoch) {
         let current_epoch = match self.request_owner(tenant, None, false).await {
-            Ok(()) => self
+            Ok(()) => Ok(self
                 .get_route(tenant)
-                .map_or(epoch, |route| route.position.epoch),
-            // A deletion is a seal too.
-            Err(error) if error.kind == ErrorKind::TenantNotFound => epoch.next(),
+                .map_or(epoch, |route| route.position.epoch)),
+            // A deletion is a seal too, but a missing manifest proves none.
+            Err(error) if error.kind == ErrorKind::TenantNotFound => {
+                let bucket = TenantBucket::new(&self.store, tenant);
+                Log::read_current_epoch(bucket).await.map_err(Into::into)
+            }
+            Err(error) => Err(error),
+        };
+        let current_epoch = match current_epoch {
+            Ok(current_epoch) => current_epoch,
             Err(error) => {
                 return tracing::warn!(%tenant, %epoch, %error, "commits are waiting for an owner");
             }
@@ -254,24 +245,6 @@ impl Node {
                 })
                 .await;
         }
-    }
-}
-
-impl Replica {
-    fn report_missing_tail(&self) -> RequestError {
-        let (tenant, route) = (&self.tenant, self.get_route());
-        let members = route
-            .ownership
-            .iter()
-            .flat_map(|ownership| ownership.iter_members());
-        let node_ids: Vec<_> = members.map(|member| member.id.as_str()).collect();
-        ErrorKind::Unavailable.with_message(format!(
-            "tenant {tenant} is replicated, and its commits after txid {} may exist only on the disks of \
-             servers {}, none of which answers with an intact write-ahead log; start one of them with \
-             its disk, or give those commits up with `pagefill accept-data-loss {tenant}`",
-            route.txid,
-            node_ids.join(", ")
-        ))
     }
 }
 

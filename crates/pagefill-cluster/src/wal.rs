@@ -14,10 +14,9 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::{Epoch, TenantName, Txid, envelope::Envelope};
+use pagefill_format::{Epoch, TenantName, Txid};
 use pagefill_protocol::{Event, Tail};
-use pagefill_storage::{StorageError, read_object, run_blocking};
-use pagefill_store::{Priority, StoreError};
+use pagefill_storage::{StorageError, run_blocking};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -26,7 +25,7 @@ use tokio::{
 
 use self::{
     file::{LogFiles, Run},
-    mark::{LogPosition, Mark},
+    mark::{LogPosition, Mark, MarkWriter},
 };
 use crate::{
     Node,
@@ -35,7 +34,6 @@ use crate::{
 
 /// The least time between two marks, and so about the least age at which an old disk is detected.
 const MARK_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_INCARNATION_COUNT: usize = 256;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -87,7 +85,7 @@ impl WriteAheadLog {
         mark: Option<&Mark>,
         incarnation: u64,
     ) -> (LogFiles, Vec<LogPosition>) {
-        let (mut files, batches) = LogFiles::open(directory, log_id, byte_count);
+        let (mut files, batches) = LogFiles::open(directory, log_id, byte_count, incarnation);
         let mut recovered = State::default();
         for batch in batches.into_iter().flatten() {
             recovered
@@ -113,11 +111,6 @@ impl WriteAheadLog {
             files.sequence = files.sequence.max(mark.position.sequence);
         }
         recovered.incarnations.push(incarnation);
-        let excess_count = recovered
-            .incarnations
-            .len()
-            .saturating_sub(MAX_INCARNATION_COUNT);
-        recovered.incarnations.drain(..excess_count);
         *self.state.lock() = recovered;
         (files, missing_logs)
     }
@@ -188,25 +181,11 @@ impl WriteAheadLog {
 }
 
 impl Node {
-    fn format_mark_key(&self) -> String {
-        format!("wal/{}", self.identity.id)
-    }
-
-    async fn write_mark(&self, mark: &Mark) -> Result<(), StoreError> {
-        (self
-            .store
-            .put(&self.format_mark_key(), mark.encode(), Priority::Commit))
-        .await
-    }
-
     /// Reads what earlier processes logged, and starts this one's part of the log.
     ///
     /// The mark names the log's files, so a server that is started on the wrong bucket leaves them alone.
     pub(crate) async fn open_write_ahead_log(self: &Arc<Self>) -> Result<(), StorageError> {
-        let old_mark: Option<Mark> =
-            read_object(&self.store, &self.format_mark_key(), Priority::Commit)
-                .await?
-                .map(|(mark, _)| mark);
+        let (mut mark_writer, old_mark) = MarkWriter::open(&self.store, &self.identity.id).await?;
         let (node, log_id) = (
             self.clone(),
             old_mark
@@ -244,11 +223,11 @@ impl Node {
             tracing::error!(%error, "cannot write the write-ahead log; commits go to the bucket instead");
         }
         if result.is_ok() || is_new_log {
-            self.write_mark(&mark).await?;
+            mark_writer.write_mark(&mark).await?;
         }
         let (marks, unwritten_marks) = watch::channel(mark);
         self.spawn(self.clone().run_log_writer(files, marks));
-        self.spawn(self.clone().run_marks(unwritten_marks));
+        self.spawn(Self::run_marks(mark_writer, unwritten_marks));
         let tenants = (self.wal.state.lock().runs.values())
             .map(|run| (run.tenant.clone(), run.epoch))
             .collect();
@@ -290,10 +269,10 @@ impl Node {
         }
     }
 
-    async fn run_marks(self: Arc<Self>, mut marks: watch::Receiver<Mark>) {
+    async fn run_marks(mut writer: MarkWriter, mut marks: watch::Receiver<Mark>) {
         while marks.changed().await.is_ok() {
             let mark = marks.borrow_and_update().clone();
-            let (result, ()) = tokio::join!(biased; self.write_mark(&mark), sleep(MARK_INTERVAL));
+            let (result, ()) = tokio::join!(biased; writer.write_mark(&mark), sleep(MARK_INTERVAL));
             if let Err(error) = result {
                 tracing::warn!(%error, "cannot record the write-ahead log's position in the bucket");
                 marks.mark_changed();
@@ -306,7 +285,9 @@ impl Node {
 mod tests {
     use std::path::PathBuf;
 
-    use pagefill_format::{Commit, LayerId, LayerKind, PageSize, Receipt, encode_resident_layer};
+    use pagefill_format::{
+        Commit, LayerId, LayerKind, PageSize, Receipt, encode_resident_layer, envelope::Envelope,
+    };
     use pagefill_protocol::Entry;
 
     use super::*;
@@ -352,7 +333,7 @@ mod tests {
     fn write_fixture() {
         let directory = get_fixture_directory();
         assert!(!directory.exists(), "a fixture is never replaced");
-        let (mut files, _) = LogFiles::open(&directory, LOG_ID, 1 << 14);
+        let (mut files, _) = LogFiles::open(&directory, LOG_ID, 1 << 14, INCARNATION);
         files
             .write_batch(Some(vec![INCARNATION]), vec![create_run(5)])
             .unwrap();
@@ -401,6 +382,17 @@ mod tests {
             []
         );
         assert_eq!(wal.donate_entries(&tenant, EPOCH, INCARNATION - 1), None);
+    }
+
+    #[test]
+    fn log_donates_after_many_restarts() {
+        let directory = tempfile::tempdir().unwrap();
+        let wal = WriteAheadLog::default();
+        let (mut files, _) = LogFiles::open(directory.path(), LOG_ID, 0, 0);
+        (files.write_batch(Some((0..300).collect()), vec![create_run(5)])).unwrap();
+        wal.recover_entries(directory.path(), 0, LOG_ID, None, 300);
+        let tail = wal.donate_entries(&"app".parse().unwrap(), EPOCH, 0);
+        assert_eq!(tail.unwrap().get_end_index(), 6);
     }
 
     #[test]

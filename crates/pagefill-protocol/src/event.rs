@@ -152,8 +152,12 @@ pub enum Event<P> {
         nonce: u64,
         mode: SealMode,
     },
-    /// An operator lets the current candidate seal without the tail. No member may still be running.
-    AcceptLoss,
+    /// An operator lets the candidate to end `epoch` seal with the longest log that it gets, or with
+    /// none. It no longer waits for `stopped_members`, whose servers must not be running.
+    AcceptLoss {
+        epoch: Epoch,
+        stopped_members: Vec<MemberId>,
+    },
 }
 
 /// Actions take effect in order. Those on the bucket are retried until they succeed, apart from `Probe`.

@@ -113,10 +113,12 @@ pub struct Status {
     pub is_settled: bool,
     /// It is the owner, and a peer has promised a successor.
     pub is_refused: bool,
-    /// It is a candidate, and no member of the replicated epoch has supplied its entries.
+    /// It is a candidate, and too few members of the replicated epoch have supplied their entries.
     pub is_tail_missing: bool,
     /// How many entries it holds that are not known to be in the bucket.
     pub unstored_count: u64,
+    /// How many entries of `epoch` it or another member has seen in the bucket.
+    pub stored_count: u64,
 }
 
 /// `P` is the payload of an entry, which the machine only clones.
@@ -164,6 +166,7 @@ impl<P: Clone> Machine<P> {
                 if candidate.is_tail_missing(head, self.id)),
             unstored_count: self.member.entry_count - self.member.stored_count
                 + self.pending_entries.len() as u64,
+            stored_count: self.member.stored_count,
         }
     }
 
@@ -262,9 +265,14 @@ impl<P: Clone> Machine<P> {
                 Role::Follower => {}
             },
             Event::Seal { epoch, nonce, mode } => self.begin_seal(epoch, nonce, mode, step),
-            Event::AcceptLoss => {
-                if let Role::Candidate(candidate) = &mut self.role {
-                    candidate.accepts_loss = true;
+            Event::AcceptLoss {
+                epoch,
+                stopped_members,
+            } => {
+                if let Role::Candidate(candidate) = &mut self.role
+                    && epoch == self.member.epoch
+                {
+                    candidate.accept_loss(stopped_members);
                 }
             }
         }

@@ -73,6 +73,9 @@ pub enum Reply<P> {
     /// Answers a `Fence` for a member that has restarted, from its intact write-ahead log.
     Donated(Tail<P>),
     Refused,
+    /// Answers a `Fence` for a member that has restarted without an intact log of the epoch.
+    /// Like `Donated`, it is never sent: the caller derives it from the later process's reply.
+    LogMissing,
 }
 
 impl<P> Request<P> {

@@ -2,10 +2,15 @@
 //!
 //! Invariants:
 //! - The seal of a replicated epoch holds every acknowledged entry that is not before it in the log.
+//! - One restarted member's log, which may be an old copy, decides the end of a replicated epoch
+//!   only after both other members have answered or an operator has given them up.
 //! - A seal holds an entry that no peer has only after the group is fenced.
 //! - A candidate's own entries reach the bucket only inside its seal, until that has won.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use pagefill_format::{Position, Slot};
 
@@ -99,9 +104,13 @@ pub(crate) struct Candidate {
     pub deadline: Duration,
     /// How many entries the other running peers had when they promised.
     peer_entry_count: Option<u64>,
-    /// Whether the member's log holds that of the owner or of a restarted member.
-    has_donor: bool,
-    pub accepts_loss: bool,
+    /// Whether the member holds the entries of a member that is still running.
+    has_running_donor: bool,
+    /// The restarted members whose logs the member holds.
+    restarted_donors: BTreeSet<MemberId>,
+    /// The members that have restarted without their logs, or that an operator has given up.
+    members_without_log: BTreeSet<MemberId>,
+    accepts_loss: bool,
     probe_at: Duration,
 }
 
@@ -113,7 +122,9 @@ impl Candidate {
             is_active: false,
             deadline: step.now.time + PROMISE_TIMEOUT,
             peer_entry_count: None,
-            has_donor: head.group.is_some_and(|group| group.owner == step.id),
+            has_running_donor: head.group.is_some_and(|group| group.owner == step.id),
+            restarted_donors: BTreeSet::new(),
+            members_without_log: BTreeSet::new(),
             accepts_loss: false,
             probe_at: step.now.time,
         }
@@ -136,19 +147,42 @@ impl Candidate {
                 tail: Some(tail), ..
             } => (tail, true),
             Reply::Donated(tail) => (tail, false),
+            Reply::LogMissing => {
+                self.members_without_log.insert(sender);
+                return;
+            }
             _ => return,
         };
         if is_running && sender != group.owner {
             self.peer_entry_count = self.peer_entry_count.max(Some(tail.get_end_index()));
         }
-        self.has_donor = true;
+        match is_running {
+            true => self.has_running_donor = true,
+            false => _ = self.restarted_donors.insert(sender),
+        }
         member.merge_tail(tail, step);
     }
 
-    /// Returns whether the epoch is replicated, and no member has supplied its entries.
+    pub fn accept_loss(&mut self, stopped_members: Vec<MemberId>) {
+        self.members_without_log.extend(stopped_members);
+        self.accepts_loss = true;
+    }
+
+    /// Returns whether the epoch is replicated, and too few members have supplied their entries.
     pub fn is_tail_missing(&self, head: &Head, id: MemberId) -> bool {
-        let lacks_tail = |group: Group| group.is_replicated && group.find_other_peer(id).is_none();
-        head.group.is_some_and(lacks_tail) && !self.has_donor && !self.accepts_loss
+        let has_answered =
+            |id| self.restarted_donors.contains(&id) || self.members_without_log.contains(&id);
+        let has_enough_logs = |group: Group| match self.restarted_donors.len() {
+            0 if !self.accepts_loss => false,
+            0 | 1 => group.iter_members().all(has_answered),
+            _ => true,
+        };
+        head.group.is_some_and(|group| {
+            group.is_replicated
+                && group.find_other_peer(id).is_none()
+                && !self.has_running_donor
+                && !has_enough_logs(group)
+        })
     }
 
     /// Becomes active if it and the other peer have promised, and so hold every announced entry.
@@ -189,7 +223,7 @@ impl Candidate {
         step: &mut Step<P>,
     ) {
         // A restarted member's disk may be old. The wait for the fence lets the others answer too.
-        let knows_tail = is_peer || (is_fenced && (self.has_donor || self.accepts_loss));
+        let knows_tail = is_peer || (is_fenced && !self.is_tail_missing(head, step.id));
         let entry_count = knows_tail
             .then_some(member.entry_count)
             .or(self.peer_entry_count);

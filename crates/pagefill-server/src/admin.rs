@@ -12,7 +12,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use metrics_exporter_prometheus::PrometheusHandle;
 use pagefill_cluster::{Node, NodeStatus, Operation, TenantStatus};
-use pagefill_format::{Durability, TenantName};
+use pagefill_format::{Durability, Epoch, TenantName};
 use serde::{Deserialize, Serialize};
 
 use crate::admin_settings::build_settings_route;
@@ -172,11 +172,21 @@ async fn update_tenant(
     }
 }
 
+#[derive(Default, Deserialize)]
+struct AcceptedLoss {
+    epoch: Option<Epoch>,
+}
+
 async fn accept_data_loss(
     State(node): NodeState,
     TenantPath(tenant): TenantPath,
+    body: Bytes,
 ) -> JsonResult<TenantStatus> {
-    node.accept_data_loss(&tenant).await?;
+    let loss: AcceptedLoss = match body.is_empty() {
+        true => AcceptedLoss::default(),
+        false => serde_json::from_slice(&body).map_err(ApiError::invalid_request)?,
+    };
+    node.accept_data_loss(&tenant, loss.epoch).await?;
     Ok(Json(node.get_tenant_status(&tenant).await?))
 }
 

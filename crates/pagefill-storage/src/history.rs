@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use pagefill_format::{DeletedTenant, EpochEnd, LogRecord, Manifest, Position, Timeline};
+use pagefill_format::{DeletedTenant, EpochEnd, Manifest, Position, Timeline};
 use pagefill_store::Priority;
 
 use crate::{LayerStack, Log, RestoreTarget, StorageError, TenantBucket, reachability::END_OF_LOG};
@@ -19,35 +19,11 @@ pub(crate) struct History {
     pub may_have_unshipped_tail: bool,
 }
 
-/// Reads `log` to its end, and fails if a listing proves that records were lost before the end.
-///
-/// The log's own check covers one window of slots. This one covers a loss of any length, and a
-/// store that denies having a record which it lists.
+/// Reads `log` to its end, in windows that a listing sizes.
 pub(crate) async fn read_to_listed_end(log: &Log) -> Result<(), StorageError> {
-    let bucket = &log.bucket;
-    let listing = bucket.list_records(log.get_position()..END_OF_LOG, Priority::Commit);
-    let (listed, _): (Vec<_>, Vec<_>) = listing.try_concat().await?.into_iter().unzip();
-    log.catch_up(listed.len() as u64 + 2, Priority::Commit)
-        .await?;
-    let (end, txid) = match log.lock_head() {
-        head if head.state.is_deleted => return Ok(()),
-        head => (head.state.position, head.state.txid),
-    };
-    let mut is_record_lost =
-        (listed.iter()).any(|position| *position == end || position.epoch > end.epoch);
-    // An owner that fails with records in flight leaves a gap too, but does not count it as durable.
-    for position in listed.iter().rev().take_while(|position| **position > end) {
-        let record = Log::read_record(bucket, *position, Priority::Commit).await?;
-        if let Some(slot_count) = record.as_ref().and_then(LogRecord::get_durable_slot_count) {
-            is_record_lost |= slot_count > end.slot.get();
-            break;
-        }
-    }
-    let key = bucket.format_record_key(end);
-    match is_record_lost {
-        true => Err(StorageError::LogGap { key, txid }),
-        false => Ok(()),
-    }
+    let listing = (log.bucket).list_records(log.get_position()..END_OF_LOG, Priority::Commit);
+    let record_count = listing.try_concat().await?.len() as u64;
+    log.catch_up(record_count + 2, Priority::Commit).await
 }
 
 impl History {

@@ -5,10 +5,12 @@
 //! - A collected slot looks free. So a free slot or a seal counts only if a manifest read, sent
 //!   less than `COLLECTION_GRACE` earlier or at any time since, had its floor at or below that slot. A commit always
 //!   counts, because a slot only ever holds the commit that the owner of its epoch chose for it.
-//! - A slot that a later record proves to have held a commit never counts as the end of the log.
+//! - A slot that a later record or another server proves to have held a record never counts as the
+//!   end of the log.
 //! - No lock is held across a request, so probes, seals and appends may run concurrently.
 
 mod head;
+mod lost_records;
 mod notice;
 
 use std::{
@@ -25,6 +27,7 @@ use pagefill_store::{CreateOutcome, Priority, ReadOutcome, Version};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
+use self::lost_records::LogListing;
 pub use self::{
     head::{LogHead, ReceiptLookup},
     notice::{MEMBER_RECORD_PREFIX, Notice},
@@ -39,7 +42,7 @@ pub const COLLECTION_GRACE: Duration = Duration::from_secs(5);
 const MAX_WINDOW: u64 = 128;
 /// A seal reduces the window of `catch_up` to no less than this.
 const MIN_EPOCH_WINDOW: u64 = 4;
-/// The least window of `open_current`, and so about the longest run of lost records that it detects.
+/// The least window of `open_current`, within which it detects a seal in the slot of a lost record.
 const MIN_AUDIT_WINDOW: u64 = 64;
 
 /// A position, and its record unless the slot is free.
@@ -113,6 +116,16 @@ impl Log {
     pub(crate) async fn read_to_end(&self, priority: Priority) -> Result<(), StorageError> {
         let window = u64::from(self.lock_head().manifest.tail_length_hint);
         self.catch_up(window.max(MIN_AUDIT_WINDOW), priority).await
+    }
+
+    /// Returns the epoch that the log has reached, also if the tenant is deleted. A missing manifest is an error.
+    pub async fn read_current_epoch(bucket: TenantBucket) -> Result<Epoch, StorageError> {
+        let manifest = bucket.read_existing_manifest(Priority::Commit).await?;
+        if manifest.lifecycle != TenantLifecycle::Active {
+            return Ok(manifest.state.position.epoch);
+        }
+        let log = Self::open_current(bucket, Priority::Commit).await?;
+        Ok(log.get_position().epoch)
     }
 
     pub fn set_observer(&self, observer: Weak<dyn LogObserver>) {
@@ -311,11 +324,6 @@ impl Log {
             .map(|(record, _)| record))
     }
 
-    fn record_proof(&self, position: Position) {
-        let mut head = self.lock_head();
-        head.proven_position = head.proven_position.max(position);
-    }
-
     /// Applies the commits at the front of `slots`, and returns the first slot without one.
     ///
     /// Later slots are searched for proof that the log goes on: all of them if `is_exhaustive`,
@@ -351,7 +359,8 @@ impl Log {
     /// Reads the log, `window` slots at a time at first, until it finds a free slot. On return the
     /// head holds every commit that was durable when the call began.
     ///
-    /// The first call waits for whole windows and probes the next epoch, to detect a lost record.
+    /// It lists the log meanwhile, and fails if that slot has lost its record. The first call also
+    /// waits for whole windows, to detect a seal that has taken such a slot.
     pub async fn catch_up(&self, mut window: u64, priority: Priority) -> Result<(), StorageError> {
         let read_slot = |position, priority| async move {
             Ok((
@@ -359,15 +368,15 @@ impl Log {
                 Self::read_record(&self.bucket, position, priority).await?,
             ))
         };
+        let mut listing = LogListing::new(self, priority.in_round_of(window as usize));
+        // A free slot that should hold a record. It may have been filled since, so it is read again.
+        let mut suspect_position = None;
         loop {
-            let (start, proven_position, is_exhaustive) = match self.lock_head() {
+            let (start, is_exhaustive) = match self.lock_head() {
                 head if head.state.is_deleted => return Ok(()),
-                head => (
-                    head.state.position,
-                    head.proven_position,
-                    !head.is_end_checked,
-                ),
+                head => (head.state.position, head.end_found_at.is_none()),
             };
+            let earlier_proofs = self.lock_head().proofs;
             window = window.clamp(1 + u64::from(is_exhaustive), MAX_WINDOW);
             let reads: FuturesOrdered<_> = (0..window)
                 .map(|index| {
@@ -377,23 +386,13 @@ impl Log {
                     )
                 })
                 .collect();
-            let probe_next_epoch = async {
-                let position = start.get_next_epoch();
-                Ok(is_exhaustive
-                    && read_slot(position, priority.in_round_of(window as usize))
-                        .await?
-                        .1
-                        .is_some())
-            };
-            let (end, has_next_epoch, ()) = tokio::try_join!(
+            let (end, (), ()) = tokio::try_join!(
                 biased;
                 self.apply_window(reads, is_exhaustive),
-                probe_next_epoch,
+                listing.read_first_page(),
                 self.renew_manifest(priority),
             )?;
-            // The last slot of a window has none after it that could prove a gap.
-            let last_position = start.add_slots(window - 1);
-            match end.filter(|(position, _)| !is_exhaustive || *position < last_position) {
+            match end {
                 None => window *= 4,
                 Some((position, Some(seal))) => {
                     // `window` estimates the whole tail, so the next epoch gets only the remainder.
@@ -402,19 +401,19 @@ impl Log {
                     self.apply_seal(position, seal).await?;
                 }
                 Some((position, None)) => {
-                    if has_next_epoch {
-                        self.record_proof(start.get_next_epoch());
-                    }
+                    let is_listed = listing.find_proofs(position).await?;
                     if !self.verify_retention(position).await? {
                         continue;
                     }
                     let mut head = self.lock_head();
-                    if head.proven_position <= position {
-                        head.is_end_checked = true;
+                    if !is_listed && !head.proofs.is_past(position, &head.state) {
+                        head.end_found_at = Some(LeaseStart::now());
                         return Ok(());
                     }
-                    // Only a proof from before the request counts: the slot may have been filled since.
-                    if proven_position > position && head.state.position == position {
+                    // Only evidence from before the request counts.
+                    let is_lost = suspect_position.replace(position) == Some(position) && is_listed
+                        || earlier_proofs.is_past(position, &head.state);
+                    if is_lost && head.state.position == position {
                         return Err(self.report_gap(&head));
                     }
                 }
@@ -496,7 +495,7 @@ impl Log {
                 }
                 head.state.position
             };
-            if self.lock_head().proven_position > start {
+            if self.lock_head().proofs.position > start {
                 // A seal must not take the slot of a lost record.
                 self.catch_up(window, Priority::Urgent).await?;
                 continue;

@@ -50,7 +50,7 @@ impl DurabilityArgs {
 pub struct AcceptDataLossArgs {
     tenant: TenantName,
 
-    /// Confirm that its three servers are stopped, and that their disks are lost
+    /// Confirm that its silent servers are gone for good, with their disks
     #[arg(long)]
     yes: bool,
 
@@ -66,8 +66,13 @@ impl AcceptDataLossArgs {
             "unless one of its servers answers, this gives up the acknowledged commits of {tenant} \
              that are not in the bucket; pass --yes to confirm"
         );
-        let path = ["tenants", tenant.as_str(), "accept-data-loss"];
-        let status: TenantStatus = admin.send_json(Method::POST, &path, json!({})).await?;
+        // With the epoch, a request that the network delays cannot apply to a later outage.
+        let status: TenantStatus = admin.get_json(&["tenants", tenant.as_str()]).await?;
+        let (path, body) = (
+            ["tenants", tenant.as_str(), "accept-data-loss"],
+            json!({"epoch": status.epoch}),
+        );
+        let status: TenantStatus = admin.send_json(Method::POST, &path, body).await?;
         let message = format!("{tenant} is open at txid {}.", status.txid);
         print_result(admin.json, json!(status), message)
     }

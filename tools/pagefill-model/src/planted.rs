@@ -27,6 +27,8 @@ pub enum PlantedBug {
     RestartKeepsVote,
     /// Rule 4: an empty disk counts as an empty log
     EmptyDiskDonates,
+    /// Rule 7: a silent member counts as one that has restarted without its log
+    SilenceAnswers,
     /// Rule 5: a candidate's first commit is an object of the next epoch, beside its seal
     CommitBesideSeal,
     /// Rule 6: an entry in doubt is revealed
@@ -74,6 +76,13 @@ impl PlantedBug {
                     ..
                 },
             ) => *entry_count += 1,
+            (
+                Self::SilenceAnswers,
+                Event::Reply {
+                    reply: reply @ None,
+                    ..
+                },
+            ) => *reply = Some(Reply::LogMissing),
             (Self::IgnoredSyncError, Event::Persisted { is_durable, .. }) => *is_durable = true,
             _ => {}
         }

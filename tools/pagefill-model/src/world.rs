@@ -1,6 +1,10 @@
 //! The state of the whole model, and the effect of each step on it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use pagefill_format::{Epoch, Position, Txid};
 use pagefill_protocol::{BUCKET_LEASE, Entry, Event, Group, MemberId, Reply, Request};
@@ -23,13 +27,15 @@ pub struct World {
     /// The running process of each host. A host that is down is one whose process takes no step.
     pub(crate) servers: Vec<Arc<Server>>,
     pub(crate) recovered_logs: BTreeMap<MemberId, RecoveredLog>,
+    /// The processes whose logs have been replaced by old copies, which may since have been wiped.
+    members_with_old_log: BTreeSet<MemberId>,
     pub(crate) bucket: Bucket,
     /// Sorted by key, so that states which differ only in the order of creation are equal.
     pub(crate) tasks: Vec<Task>,
     /// The newest state that a client may have seen.
     pub(crate) revealed: Vec<WriteId>,
     pub(crate) counts: Counts,
-    /// An epoch whose tail may be lost: an operator accepted that, or an old disk donated it.
+    /// An epoch whose tail may be lost: an operator accepted that, or too many of its disks are old.
     pub(crate) forfeited_epoch: Option<Epoch>,
     /// It was lost, which ends the execution.
     pub(crate) has_forfeited_writes: bool,
@@ -47,6 +53,7 @@ impl World {
             time: Duration::ZERO,
             servers: (0..).zip(clock_rates).map(create_server).collect(),
             recovered_logs: BTreeMap::new(),
+            members_with_old_log: BTreeSet::new(),
             bucket: Bucket::default(),
             tasks: Vec::new(),
             revealed: Vec::new(),
@@ -128,24 +135,30 @@ impl World {
     }
 
     /// Answers a `Fence` of `epoch` for `member`, whose process has stopped.
-    fn donate_log(&mut self, member: MemberId, epoch: Epoch) -> Reply<Write> {
+    fn donate_log(&self, member: MemberId, epoch: Epoch) -> Reply<Write> {
         let tail = match self.recovered_logs.get(&member) {
-            Some(RecoveredLog::Intact(log)) => log.read_tail(epoch),
-            Some(RecoveredLog::Old(log)) => self.forfeit_tail(epoch, log.read_tail(epoch)),
+            Some(RecoveredLog::Intact(log) | RecoveredLog::Old(log)) => log.read_tail(epoch),
             None if self.planted_bug == Some(PlantedBug::EmptyDiskDonates) => {
                 crate::disk::WriteAheadLog::default().read_tail(epoch)
             }
             None => None,
         };
-        tail.map_or(Reply::Refused, Reply::Donated)
+        tail.map_or(Reply::LogMissing, Reply::Donated)
     }
 
-    /// Allows the loss of the tail of `epoch`, and returns `value`.
-    fn forfeit_tail<T>(&mut self, epoch: Epoch, value: T) -> T {
-        if epoch == self.bucket.get_log().head.position.epoch {
-            self.forfeited_epoch = Some(epoch);
+    /// Allows the loss of the current epoch's tail if two members have old logs, or if one has and
+    /// neither of the others has its log.
+    fn forfeit_tail_of_old_logs(&mut self) {
+        let head = &self.bucket.get_log().head;
+        let members = || head.group.iter().flat_map(Group::iter_members);
+        let old_count = (members().filter(|id| self.members_with_old_log.contains(id))).count();
+        let has_intact_log = |id| {
+            self.find_server(id).is_some()
+                || matches!(self.recovered_logs.get(&id), Some(RecoveredLog::Intact(_)))
+        };
+        if old_count >= 2 || (old_count == 1 && !members().any(has_intact_log)) {
+            self.forfeited_epoch = Some(head.position.epoch);
         }
-        value
     }
 
     fn read_log(&mut self, host_index: usize, record_count: usize) -> Result<(), Violation> {
@@ -283,6 +296,7 @@ impl World {
                 (self.recovered_logs).retain(|member, _| get_host_index(*member) != host_index)
             }
             Restart::OldDisk => {
+                self.members_with_old_log.insert(previous.id);
                 self.recovered_logs
                     .insert(previous.id, RecoveredLog::Old(previous.log_copy.clone()));
             }
@@ -387,7 +401,14 @@ impl World {
                     .insert(nonce, successor);
                 Event::Seal { epoch, nonce, mode }
             }
-            Operation::AcceptLoss => self.forfeit_tail(epoch, Event::AcceptLoss),
+            Operation::AcceptLoss => {
+                let group = self.bucket.get_log().head.group;
+                self.forfeited_epoch = Some(epoch);
+                Event::AcceptLoss {
+                    epoch,
+                    stopped_members: group.iter().flat_map(Group::iter_members).collect(),
+                }
+            }
             Operation::FailCall(receiver) => {
                 counts.disturbances = counts.disturbances.saturating_add(1);
                 let call = server
@@ -404,6 +425,7 @@ impl World {
             Operation::Restart(restart) => {
                 counts.restarts += 1;
                 self.restart_host(host_index, restart);
+                self.forfeit_tail_of_old_logs();
                 return Ok(());
             }
         };

@@ -83,7 +83,7 @@ impl Cluster {
         record_event("tail lost", format_args!("{}", tenant.name));
         for attempt_count in 1.. {
             let name = tenant.name.clone();
-            let result = server.run(|node| async move { node.accept_data_loss(&name).await });
+            let result = server.run(|node| async move { node.accept_data_loss(&name, None).await });
             match result.await.context("the server was killed")? {
                 Ok(()) if !tenant.is_tail_missing(&server).await => break,
                 result => ensure!(

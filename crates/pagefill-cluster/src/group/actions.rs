@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefill_format::{NodeIdentity, Ownership, Successor, TenantName};
+use futures::{StreamExt, stream::FuturesUnordered};
+use pagefill_format::{Epoch, NodeIdentity, Ownership, Successor, TenantName};
 use pagefill_protocol::{Action, Event, MemberId};
 use pagefill_storage::{Layer, LogHead};
 use pagefill_volume::DecodedChanges;
@@ -39,21 +40,39 @@ impl Node {
             }
         }
         self.peers.start_ping(&member, FAILURE_TIMEOUT / 4);
-        let is_restarted =
-            |other: &&NodeIdentity| is_fence && other.id == member.id && **other != member;
-        let restarted = self.get_members().iter().find(is_restarted)?.clone();
+        match is_fence {
+            true => self.request_donation(&tenant, epoch, &member).await,
+            false => None,
+        }
+    }
+
+    /// Asks the later processes of the server of `member` for the entries that it logged in `epoch`.
+    /// Returns `None` if none answers. The record of a dead process may be listed beside the running one's.
+    pub(crate) async fn request_donation(
+        &self,
+        tenant: &TenantName,
+        epoch: Epoch,
+        member: &NodeIdentity,
+    ) -> Option<GroupReply> {
         let request = TenantRequest::Donate {
             epoch,
             member: MemberId(member.incarnation),
-        };
-        match self
-            .peers
-            .call_live(&restarted, request.address(&tenant))
-            .await
-        {
-            Ok(Reply::Donation(tail)) => Some(GroupReply::Donated(tail)),
-            _ => None,
         }
+        .address(tenant);
+        let members = self.get_members();
+        let mut calls: FuturesUnordered<_> = (members.iter())
+            .filter(|other| other.id == member.id && *other != member)
+            .map(|other| self.peers.call_live(other, request.clone()))
+            .collect();
+        let mut answer = None;
+        while let Some(reply) = calls.next().await {
+            match reply {
+                Ok(Reply::Donation(tail)) => return Some(GroupReply::Donated(tail)),
+                Ok(Reply::Refused) => answer = Some(GroupReply::LogMissing),
+                _ => {}
+            }
+        }
+        answer
     }
 }
 

@@ -2,19 +2,23 @@
 //!
 //! A file starts with a snapshot of every entry that is still needed, so the other file is free
 //! from then on. One batch is written at a time, and starts on a block boundary. A crash can
-//! therefore tear only the last batch, and a gap in the numbers proves damage.
+//! therefore tear only the last batch, and a gap in the numbers proves damage. A third file names
+//! the last synced batch, which tells damage to that batch from a torn write.
+//!
+//! A process writes only to files that it has read or created.
 
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io,
-    os::unix::fs::FileExt,
+    io::{self, Read},
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
 use pagefill_format::{Epoch, TenantName, envelope::Envelope};
 use serde::{Deserialize, Serialize};
 
+use super::mark::LogPosition;
 use crate::group::LogEntry;
 
 const BLOCK_BYTES: usize = 4096;
@@ -45,6 +49,48 @@ impl Envelope for Batch {
     const VERSION: u8 = 1;
 }
 
+/// Written after the sync of the batch at its position, and not synced itself.
+#[derive(Serialize, Deserialize)]
+struct SyncRecord {
+    /// Fixed-size encodings, so that each record overwrites the whole of the previous one.
+    incarnation: [u8; 8],
+    sequence: [u8; 8],
+}
+
+impl Envelope for SyncRecord {
+    const NAME: &'static str = "write-ahead log sync record";
+    const MAGIC: [u8; 4] = *b"PFWS";
+    const VERSION: u8 = 1;
+}
+
+/// Returns `None` if the record is absent or torn, as it may be after a power loss.
+fn read_synced_position(path: &Path) -> Option<LogPosition> {
+    let record = SyncRecord::decode(&fs::read(path).ok()?).ok()?;
+    Some(LogPosition {
+        incarnation: u64::from_le_bytes(record.incarnation),
+        sequence: u64::from_le_bytes(record.sequence),
+    })
+}
+
+/// The device and inode number of a file.
+type FileId = (u64, u64);
+
+fn get_file_id(file: &File) -> io::Result<FileId> {
+    let metadata = file.metadata()?;
+    Ok((metadata.dev(), metadata.ino()))
+}
+
+/// Returns no id and no contents if the file does not exist.
+fn read_file(path: &Path) -> io::Result<(Option<FileId>, Vec<u8>)> {
+    let mut file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok((None, Vec::new())),
+        result => result?,
+    };
+    let mut contents = Vec::new();
+    file.read_to_end(&mut contents)?;
+    Ok((Some(get_file_id(&file)?), contents))
+}
+
 /// Returns the valid batches of `log_id` in `contents`, current and stale.
 fn parse_batches(contents: &[u8], log_id: u64) -> Vec<Batch> {
     let parse_batch = |bytes: &[u8]| {
@@ -63,7 +109,13 @@ fn parse_batches(contents: &[u8], log_id: u64) -> Vec<Batch> {
 
 pub(super) struct LogFiles {
     paths: [PathBuf; 2],
+    /// The files at `paths` that this process has read or created.
+    file_ids: [Option<FileId>; 2],
+    sync_record_path: PathBuf,
+    sync_record_file: Option<File>,
     pub log_id: u64,
+    /// The process that writes the batches.
+    incarnation: u64,
     file_bytes: u64,
     /// The number of the last batch that was written, or was attempted.
     pub sequence: u64,
@@ -76,13 +128,24 @@ pub(super) struct LogFiles {
 
 impl LogFiles {
     /// Also returns the batches from the last snapshot on, unless some are missing.
-    pub fn open(directory: &Path, log_id: u64, byte_count: u64) -> (Self, Option<Vec<Batch>>) {
-        let paths = [0, 1].map(|index| directory.join(format!("{log_id:016x}.{index}")));
-        let (mut batches, mut is_readable) = (BTreeMap::new(), true);
+    ///
+    /// After a read error it returns none, and `write_batch` fails for as long as either file exists.
+    pub fn open(
+        directory: &Path,
+        log_id: u64,
+        byte_count: u64,
+        incarnation: u64,
+    ) -> (Self, Option<Vec<Batch>>) {
+        let [first_path, second_path, sync_record_path] =
+            ["0", "1", "synced"].map(|suffix| directory.join(format!("{log_id:016x}.{suffix}")));
+        let paths = [first_path, second_path];
+        let (mut batches, mut file_ids, mut is_readable) = (BTreeMap::new(), [None; 2], true);
         for (index, path) in paths.iter().enumerate() {
-            let contents = fs::read(path).unwrap_or_else(|error| {
-                is_readable &= error.kind() == io::ErrorKind::NotFound;
-                Vec::new()
+            let contents;
+            (file_ids[index], contents) = read_file(path).unwrap_or_else(|error| {
+                tracing::error!(path = %path.display(), %error, "cannot read the write-ahead log; restart this server when the file is readable");
+                is_readable = false;
+                Default::default()
             });
             let parsed = parse_batches(&contents, log_id).into_iter();
             batches.extend(parsed.map(|batch| (batch.sequence, (index, batch))));
@@ -91,17 +154,26 @@ impl LogFiles {
             .last_key_value()
             .map_or(0, |(sequence, _)| *sequence);
         let snapshot = (batches.values().rev()).find(|(_, batch)| batch.incarnations.is_some());
+        let incarnations = snapshot.and_then(|(_, batch)| batch.incarnations.as_ref());
+        let synced_sequence = read_synced_position(&sync_record_path)
+            .filter(|synced| incarnations.is_some_and(|known| known.contains(&synced.incarnation)))
+            .map_or(0, |synced| synced.sequence);
         let (active_index, first_sequence) =
             snapshot.map_or((0, 0), |(index, batch)| (*index, batch.sequence));
         let batches = batches.split_off(&first_sequence);
         let is_intact = is_readable
             && first_sequence > 0
+            && synced_sequence <= sequence
             && first_sequence + batches.len() as u64 == sequence + 1;
         let files = Self {
             paths,
+            file_ids: if is_readable { file_ids } else { [None; 2] },
+            sync_record_path,
+            sync_record_file: None,
             log_id,
+            incarnation,
             file_bytes: byte_count / 2,
-            sequence,
+            sequence: sequence.max(synced_sequence),
             active_index,
             active: None,
             is_reserved: false,
@@ -115,28 +187,58 @@ impl LogFiles {
         (self.active.as_ref()).is_none_or(|(_, length, max_length)| length >= max_length)
     }
 
-    fn open_file(&self, index: usize) -> io::Result<File> {
+    /// Fails for a file that may hold entries which this process has not recovered.
+    fn open_known_file(&mut self, index: usize) -> io::Result<File> {
         let path = &self.paths[index];
-        let directory = path.parent().expect("the path has a directory");
-        fs::create_dir_all(directory)?;
-        let file = File::options()
-            .create(true)
-            .truncate(false)
-            .write(true)
-            .open(path)?;
+        let file = match File::create_new(path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                File::options().write(true).open(path)?
+            }
+            result => {
+                let file = result?;
+                self.file_ids[index] = Some(get_file_id(&file)?);
+                file
+            }
+        };
+        match self.file_ids[index] == Some(get_file_id(&file)?) {
+            true => Ok(file),
+            false => Err(io::Error::other(format!(
+                "{} was unreadable or not mounted at this server's start, and is left unchanged; \
+                 restart the server to read it",
+                path.display()
+            ))),
+        }
+    }
+
+    /// Opens both files, since a snapshot in one would supersede the batches in the other.
+    fn open_files(&mut self) -> io::Result<[File; 2]> {
+        let directory = self.paths[0].parent().expect("the path has a directory");
+        let directory = directory.to_owned();
+        fs::create_dir_all(&directory)?;
+        let files = [self.open_known_file(0)?, self.open_known_file(1)?];
         for directory in directory.ancestors().take(2) {
             File::open(directory)?.sync_all()?;
         }
-        Ok(file)
+        Ok(files)
+    }
+
+    fn write_sync_record(&mut self) -> io::Result<()> {
+        let file = match self.sync_record_file.take() {
+            Some(file) => file,
+            None => File::create(&self.sync_record_path)?,
+        };
+        let record = SyncRecord {
+            incarnation: self.incarnation.to_le_bytes(),
+            sequence: self.sequence.to_le_bytes(),
+        };
+        (self.sync_record_file.insert(file)).write_all_at(&record.encode(), 0)
     }
 
     /// Allocates both files, so that a disk which fills later still takes the log.
     fn reserve_space(&mut self) -> io::Result<()> {
-        for index in 0..self.paths.len() {
+        for (index, file) in self.open_files()?.into_iter().enumerate() {
             let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
-            if let Err(error) =
-                rustix::fs::fallocate(self.open_file(index)?, flags, 0, self.file_bytes)
-            {
+            if let Err(error) = rustix::fs::fallocate(file, flags, 0, self.file_bytes) {
                 tracing::warn!(path = %self.paths[index].display(), %error, "cannot reserve the write-ahead log's space");
             }
         }
@@ -177,16 +279,23 @@ impl LogFiles {
                     "batch {} must be a snapshot",
                     batch.sequence
                 );
-                let index = 1 - self.active_index;
-                (
-                    index,
-                    (self.open_file(index)?, 0, self.file_bytes.max(4 * length)),
-                )
+                let (index, max_length) = (1 - self.active_index, self.file_bytes.max(4 * length));
+                let [first_file, second_file] = self.open_files()?;
+                let file = if index == 0 { first_file } else { second_file };
+                // A backlog has grown the file, and its batches are all superseded.
+                if file.metadata()?.len() > 2 * max_length {
+                    file.set_len(max_length)?;
+                }
+                (index, (file, 0, max_length))
             }
         };
         file.write_all_at(&bytes, offset)?;
         file.sync_data()?;
         (self.active_index, self.active) = (index, Some((file, offset + length, max_length)));
+        // The batch is durable without it.
+        if let Err(error) = self.write_sync_record() {
+            tracing::debug!(path = %self.sync_record_path.display(), %error, "cannot write the sync record");
+        }
         Ok(())
     }
 }
@@ -196,19 +305,37 @@ mod tests {
     use super::*;
 
     const LOG_ID: u64 = 7;
+    const INCARNATION: u64 = 11;
 
-    /// Writes `batch_count` batches to files of four blocks, and returns the path of the last.
+    /// Each file takes four blocks.
+    fn open_log(directory: &Path) -> LogFiles {
+        LogFiles::open(directory, LOG_ID, 8 * BLOCK_BYTES as u64, INCARNATION).0
+    }
+
+    fn write_empty_batch(files: &mut LogFiles) -> io::Result<()> {
+        let incarnations = files.needs_snapshot().then(|| vec![INCARNATION]);
+        files.write_batch(incarnations, Vec::new())
+    }
+
+    /// Writes `batch_count` batches, and returns the path of the last.
     fn write_batches(directory: &Path, batch_count: u64) -> PathBuf {
-        let (mut files, _) = LogFiles::open(directory, LOG_ID, 8 * BLOCK_BYTES as u64);
-        for _ in 0..batch_count {
-            let incarnations = files.needs_snapshot().then(Vec::new);
-            files.write_batch(incarnations, Vec::new()).unwrap();
-        }
+        let mut files = open_log(directory);
+        (0..batch_count).for_each(|_| write_empty_batch(&mut files).unwrap());
+        files.paths[files.active_index].clone()
+    }
+
+    /// Like `write_batches`, but the process stops before the sync of the last batch returns.
+    fn write_batches_until_crash(directory: &Path, batch_count: u64) -> PathBuf {
+        let mut files = open_log(directory);
+        (1..batch_count).for_each(|_| write_empty_batch(&mut files).unwrap());
+        let sync_record = fs::read(&files.sync_record_path).unwrap();
+        write_empty_batch(&mut files).unwrap();
+        fs::write(&files.sync_record_path, sync_record).unwrap();
         files.paths[files.active_index].clone()
     }
 
     fn read_sequences(directory: &Path, log_id: u64) -> Option<Vec<u64>> {
-        let (_, batches) = LogFiles::open(directory, log_id, 0);
+        let (_, batches) = LogFiles::open(directory, log_id, 0, INCARNATION + 1);
         Some(batches?.iter().map(|batch| batch.sequence).collect())
     }
 
@@ -216,7 +343,7 @@ mod tests {
     fn damage_before_the_last_batch_is_detected() {
         for (block_index, expected) in [(0, None), (1, None), (2, Some(vec![9, 10]))] {
             let directory = tempfile::tempdir().unwrap();
-            let path = write_batches(directory.path(), 11);
+            let path = write_batches_until_crash(directory.path(), 11);
             assert_eq!(
                 read_sequences(directory.path(), LOG_ID),
                 Some(vec![9, 10, 11])
@@ -229,11 +356,27 @@ mod tests {
     }
 
     #[test]
+    fn damage_to_the_last_synced_batch_is_detected() {
+        let damages: [fn(&File) -> io::Result<()>; 2] = [
+            |file| file.write_all_at(&[0xff], (2 * BLOCK_BYTES + 14) as u64),
+            |file| file.set_len(2 * BLOCK_BYTES as u64),
+        ];
+        for damage_file in damages {
+            let directory = tempfile::tempdir().unwrap();
+            let path = write_batches(directory.path(), 11);
+            damage_file(&File::options().write(true).open(path).unwrap()).unwrap();
+            assert_eq!(read_sequences(directory.path(), LOG_ID), None);
+            write_batches(directory.path(), 1);
+            assert_eq!(read_sequences(directory.path(), LOG_ID), Some(vec![12]));
+        }
+    }
+
+    #[test]
     fn torn_snapshot_leaves_the_other_file() {
         let directory = tempfile::tempdir().unwrap();
         let file = File::options()
             .write(true)
-            .open(write_batches(directory.path(), 9));
+            .open(write_batches_until_crash(directory.path(), 9));
         file.unwrap().write_all_at(&[0xff], 14).unwrap();
         assert_eq!(
             read_sequences(directory.path(), LOG_ID),
@@ -246,5 +389,59 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         write_batches(directory.path(), 1);
         assert_eq!(read_sequences(directory.path(), LOG_ID + 1), None);
+    }
+
+    #[test]
+    fn log_with_a_read_error_is_not_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, moved_path) = (
+            write_batches(directory.path(), 3),
+            directory.path().join("moved"),
+        );
+        // Reading a directory fails with EISDIR.
+        fs::rename(&path, &moved_path).unwrap();
+        fs::create_dir(&path).unwrap();
+        let mut files = open_log(directory.path());
+        fs::remove_dir(&path).unwrap();
+        fs::rename(&moved_path, &path).unwrap();
+        let error = write_empty_batch(&mut files).unwrap_err();
+        assert!(error.to_string().contains("left unchanged"), "{error}");
+        assert_eq!(
+            read_sequences(directory.path(), LOG_ID),
+            Some(vec![1, 2, 3])
+        );
+    }
+
+    #[test]
+    fn log_that_is_mounted_after_the_start_is_not_overwritten() {
+        let root = tempfile::tempdir().unwrap();
+        let [directory, disk, hidden] =
+            ["wal", "disk", "hidden"].map(|name| root.path().join(name));
+        write_batches(&disk, 3);
+        let mut files = open_log(&directory);
+        write_empty_batch(&mut files).unwrap();
+        fs::rename(&directory, hidden).unwrap();
+        fs::rename(&disk, &directory).unwrap();
+        let success_count = (0..12)
+            .filter(|_| write_empty_batch(&mut files).is_ok())
+            .count();
+        assert_eq!(read_sequences(&directory, LOG_ID), Some(vec![1, 2, 3]));
+        assert_eq!(success_count, 3);
+    }
+
+    #[test]
+    fn file_that_a_backlog_has_grown_shrinks_when_it_is_reused() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut files = open_log(directory.path());
+        let large_snapshot = vec![u64::MAX; 4 * BLOCK_BYTES];
+        files.write_batch(Some(large_snapshot), Vec::new()).unwrap();
+        for _ in 0..2 {
+            files.write_batch(Some(Vec::new()), Vec::new()).unwrap();
+        }
+        let length = fs::metadata(&files.paths[files.active_index])
+            .unwrap()
+            .len();
+        assert_eq!(length, files.file_bytes);
+        assert_eq!(read_sequences(directory.path(), LOG_ID), Some(vec![3]));
     }
 }

@@ -1,10 +1,9 @@
 //! The object in the bucket that shows how far a server's write-ahead log has come.
 
 use pagefill_format::envelope::Envelope;
+use pagefill_storage::{StorageError, read_object};
+use pagefill_store::{Priority, Store, Version};
 use serde::{Deserialize, Serialize};
-
-/// Each start on an empty disk adds one, and the oldest is dropped.
-const MAX_MISSING_LOG_COUNT: usize = 64;
 
 /// A batch that the process `incarnation` has synced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +17,8 @@ pub(super) struct Mark {
     pub log_id: u64,
     pub position: LogPosition,
     /// The last positions of the logs that a later process did not find, oldest first. Such a log
-    /// may be on a disk that was not mounted then.
+    /// may be on a disk that was not mounted then. None is dropped, since any may hold the only copy
+    /// of a commit.
     pub missing_logs: Vec<LogPosition>,
 }
 
@@ -45,7 +45,51 @@ impl Mark {
             missing_logs.push(self.position);
         }
         missing_logs.retain(|position| !incarnations.contains(&position.incarnation));
-        missing_logs.split_off(missing_logs.len().saturating_sub(MAX_MISSING_LOG_COUNT))
+        missing_logs
+    }
+}
+
+/// Replaces a server's mark by compare-and-swap, so that no delayed write moves it backwards.
+pub(super) struct MarkWriter {
+    store: Store,
+    key: String,
+    version: Option<Version>,
+    has_written: bool,
+}
+
+impl MarkWriter {
+    /// Also returns the current mark of `node_id`.
+    pub async fn open(store: &Store, node_id: &str) -> Result<(Self, Option<Mark>), StorageError> {
+        let key = format!("wal/{node_id}");
+        let (mark, version) = read_object(store, &key, Priority::Commit).await?.unzip();
+        let writer = Self {
+            store: store.clone(),
+            key,
+            version,
+            has_written: false,
+        };
+        Ok((writer, mark))
+    }
+
+    /// Does nothing if a later process of this server has replaced the mark.
+    pub async fn write_mark(&mut self, mark: &Mark) -> Result<(), StorageError> {
+        let (store, key) = (&self.store, &self.key);
+        loop {
+            let replace =
+                store.replace(key, mark.encode(), self.version.as_ref(), Priority::Commit);
+            if let Some(version) = replace.await? {
+                (self.version, self.has_written) = (Some(version), true);
+                return Ok(());
+            }
+            let current = read_object::<Mark>(store, key, Priority::Commit).await?;
+            let is_foreign =
+                |(other, _): &(Mark, _)| other.position.incarnation != mark.position.incarnation;
+            // An earlier process's delayed write can win only against this one's first.
+            if self.has_written && current.as_ref().is_some_and(is_foreign) {
+                return Ok(());
+            }
+            self.version = current.map(|(_, version)| version);
+        }
     }
 }
 
@@ -76,5 +120,46 @@ mod tests {
             let expected = (Vec::new(), vec![missing, current]);
             assert_eq!(check_log(incarnations, sequence), expected);
         }
+    }
+
+    fn create_mark(incarnation: u64, sequence: u64) -> Mark {
+        Mark {
+            log_id: 7,
+            position: LogPosition {
+                incarnation,
+                sequence,
+            },
+            missing_logs: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn log_counts_after_many_starts_without_it() {
+        let mut mark = create_mark(1, 50);
+        for incarnation in 2..300 {
+            mark = Mark {
+                missing_logs: mark.check_log(&mut Vec::new(), 0),
+                ..create_mark(incarnation, 50 + incarnation)
+            };
+        }
+        let mut incarnations = vec![1];
+        mark.check_log(&mut incarnations, 50);
+        assert_eq!(incarnations, [1]);
+    }
+
+    #[tokio::test]
+    async fn earlier_process_does_not_replace_the_mark_of_a_later_one() {
+        let store = Store::new_in_memory();
+        let open_mark = async || MarkWriter::open(&store, "a").await.unwrap();
+        let (mut earlier, _) = open_mark().await;
+        earlier.write_mark(&create_mark(1, 1)).await.unwrap();
+        let (mut later, _) = open_mark().await;
+        earlier.write_mark(&create_mark(1, 2)).await.unwrap();
+        later.write_mark(&create_mark(2, 3)).await.unwrap();
+        earlier.write_mark(&create_mark(1, 4)).await.unwrap();
+        assert_eq!(
+            open_mark().await.1.unwrap().position,
+            create_mark(2, 3).position
+        );
     }
 }

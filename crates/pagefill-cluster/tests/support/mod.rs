@@ -88,6 +88,17 @@ impl Network {
         versions: VersionRange,
     ) -> Result<Arc<Node>, StartError> {
         let data_directory = tempfile::tempdir_in(directory).unwrap().keep();
+        self.start_process(&data_directory, id, id, versions).await
+    }
+
+    /// Starts a process of the server `id`, which the network knows by `address`.
+    pub async fn start_process(
+        self: &Arc<Self>,
+        data_directory: &Path,
+        id: &str,
+        address: &str,
+        versions: VersionRange,
+    ) -> Result<Arc<Node>, StartError> {
         let data_directory = data_directory.to_str().unwrap();
         let arguments = [
             "test",
@@ -104,15 +115,17 @@ impl Network {
         };
         let transport = Arc::new(NodeTransport {
             network: self.clone(),
-            id: id.to_owned(),
+            id: address.to_owned(),
         });
         let backend = Arc::new(ThrottledStore::new(self.bucket.clone(), Default::default()));
-        self.stores.lock().insert(id.to_owned(), backend.clone());
+        self.stores
+            .lock()
+            .insert(address.to_owned(), backend.clone());
         let store = Store::from_object_store(backend, Default::default());
-        let node = Node::new(store, options, id.to_owned(), transport)?;
+        let node = Node::new(store, options, address.to_owned(), transport)?;
         self.nodes
             .lock()
-            .insert(id.to_owned(), Arc::downgrade(&node));
+            .insert(address.to_owned(), Arc::downgrade(&node));
         node.join().await.map(|()| node)
     }
 }

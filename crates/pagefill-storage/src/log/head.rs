@@ -5,6 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use pagefill_format::{LogState, Manifest, Position, Receipt, RequestId, Txid};
 
+use super::lost_records::Proofs;
 use crate::{COLLECTION_GRACE, LayerStack, LeaseStart};
 
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
@@ -17,10 +18,9 @@ pub struct LogHead {
     pub manifest: Arc<Manifest>,
     /// When the latest request that returned the manifest was sent.
     pub(super) manifest_read_at: LeaseStart,
-    /// Records past the head have shown that the log reaches at least this position.
-    pub(super) proven_position: Position,
-    /// Whether the slots past the end of the log have been searched for such records.
-    pub(super) is_end_checked: bool,
+    pub(super) proofs: Proofs,
+    /// When `Log::catch_up` last found the end of the log.
+    pub(super) end_found_at: Option<LeaseStart>,
     responses: VecDeque<(RequestId, Bytes)>,
     response_bytes: usize,
 }
@@ -41,8 +41,8 @@ impl LogHead {
             stack: stack.into(),
             manifest: manifest.into(),
             manifest_read_at,
-            proven_position: Position::default(),
-            is_end_checked: false,
+            proofs: Proofs::default(),
+            end_found_at: None,
             responses: VecDeque::new(),
             response_bytes: 0,
         }
@@ -81,7 +81,7 @@ impl LogHead {
     }
 
     pub(super) fn is_commit_proven(&self, position: Position) -> bool {
-        self.proven_position.epoch == position.epoch && self.proven_position.slot > position.slot
+        self.proofs.position.epoch == position.epoch && self.proofs.position.slot > position.slot
     }
 
     pub(super) fn keep_responses(&mut self, receipts: Vec<Receipt>) {

@@ -197,6 +197,47 @@ async fn lost_record_is_an_error_and_never_an_older_state() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lost_records_beyond_any_window_fail_a_new_reader_and_a_follower() {
+    for lost_count in [1, 2, 200] {
+        let mut owner = Owner::create(DAY).await;
+        owner.commit_small_writes(14).await;
+        let (follower, first_lost) = (open_log(&owner.store, "app").await.unwrap(), owner.position);
+        owner.commit_small_writes(lost_count as usize + 1).await;
+        for index in 0..lost_count {
+            owner.delete_record(first_lost.add_slots(index)).await;
+        }
+        for (log, window) in [(follower, 1), (open_at_floor(&owner).await, 16)] {
+            let result = log.catch_up(window, PRIORITY).await;
+            assert!(
+                matches!(result, Err(StorageError::LogGap { txid, .. }) if txid == Txid::new(15)),
+                "{lost_count} lost records, window {window}: {result:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_last_record_fails_a_reader_that_knows_a_peers_progress() {
+    let mut owner = Owner::create(DAY).await;
+    owner.commit_small_writes(2).await;
+    let last_position = owner.position;
+    owner.commit_small_writes(1).await;
+    owner.delete_record(last_position).await;
+    let readers = [open_at_floor(&owner).await, open_at_floor(&owner).await];
+    readers[0].record_proof(owner.position);
+    readers[1].catch_up(1, PRIORITY).await.unwrap();
+    let entry_count = readers[1].lock_head().state.entry_count + 1;
+    readers[1].record_stored_entries(owner.position.epoch, entry_count);
+    for reader in readers {
+        let result = reader.catch_up(1, PRIORITY).await;
+        assert!(
+            matches!(result, Err(StorageError::LogGap { .. })),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_seal_is_an_error() {
     let mut first = Owner::create(DAY).await;
     first.commit_small_writes(3).await;

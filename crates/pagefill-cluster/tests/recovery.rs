@@ -1,0 +1,190 @@
+//! What counts as evidence when a tenant is recovered from write-ahead logs and the bucket. Time is virtual.
+
+#[allow(dead_code)]
+#[path = "support/crashes.rs"]
+mod crashes;
+#[allow(dead_code)]
+mod support;
+
+use std::time::Duration;
+
+use crashes::{Cluster, SETTLING_TIME, copy_files};
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use pagefill_cluster::RequestError;
+use pagefill_format::Durability;
+use tokio::time::sleep;
+
+impl Cluster {
+    async fn list_keys(&self, pattern: &str) -> Vec<Path> {
+        let objects = self.network.bucket.list(None);
+        let keys = objects.map_ok(|object| object.location);
+        let mut keys: Vec<_> = keys.try_collect().await.unwrap();
+        keys.retain(|key| key.as_ref().contains(pattern));
+        keys
+    }
+
+    /// Restarts a crashed server with its write-ahead log.
+    async fn restart_server(&mut self, index: usize) {
+        let wal_directory = self.get_wal_directory(index);
+        self.start_server(index, Some(&wal_directory)).await;
+    }
+
+    async fn accept_data_loss(&self, index: usize) -> Result<(), RequestError> {
+        (self.get_node(index).accept_data_loss(&self.tenant, None)).await
+    }
+
+    async fn assert_tail_is_missing(&self, index: usize) {
+        let error = self.count_rows(index).await.unwrap_err();
+        assert!(error.message.contains("accept-data-loss"), "{error}");
+    }
+}
+
+/// Returns a cluster whose group has crashed with 5 unshipped rows, that group, and a server outside it.
+async fn crash_group() -> (Cluster, [usize; 3], usize) {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let group = cluster.get_group(0).await;
+    cluster.insert_rows(group[0], 5).await;
+    cluster.crash_servers(&group);
+    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+    (cluster, group, outsider)
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_of_one_log_does_not_decide_while_a_member_is_silent() {
+    let mut cluster = Cluster::start(3, Durability::Replicated).await;
+    let group @ [owner, standby, witness] = cluster.get_group(0).await;
+    // The first commit is followed by a mark, and the next mark is 2 s later.
+    cluster.insert_rows(owner, 1).await;
+    sleep(Duration::from_millis(100)).await;
+    let old_copy = cluster.directory.path().join("old");
+    copy_files(&cluster.get_wal_directory(witness), &old_copy);
+    cluster.insert_rows(owner, 4).await;
+    cluster.crash_servers(&group);
+    cluster.start_server(witness, Some(&old_copy)).await;
+    cluster.start_server(standby, None).await;
+    cluster.assert_tail_is_missing(witness).await;
+    cluster.restart_server(owner).await;
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.count_rows(witness).await.unwrap(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_logs_decide_without_the_third_member() {
+    let (mut cluster, [_, standby, witness], outsider) = crash_group().await;
+    cluster.restart_server(standby).await;
+    cluster.restart_server(witness).await;
+    assert_eq!(cluster.count_rows(outsider).await.unwrap(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn accepted_loss_of_two_servers_keeps_the_commits_of_the_third() {
+    let (mut cluster, [.., witness], outsider) = crash_group().await;
+    cluster.restart_server(witness).await;
+    cluster.assert_tail_is_missing(outsider).await;
+    cluster.accept_data_loss(outsider).await.unwrap();
+    assert_eq!(cluster.count_rows(outsider).await.unwrap(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_of_a_dead_process_does_not_hide_the_log_of_the_running_one() {
+    let (mut cluster, [owner, standby, witness], outsider) = crash_group().await;
+    let (pattern, mut stale_keys) = (format!("/{witness},"), Vec::new());
+    // Until a stale record sorts first.
+    loop {
+        cluster.restart_server(witness).await;
+        let key = cluster.list_keys(&pattern).await.remove(0);
+        if stale_keys.iter().any(|stale_key| *stale_key < key) {
+            break;
+        }
+        stale_keys.push(key);
+        cluster.crash_servers(&[witness]);
+    }
+    for key in stale_keys {
+        cluster.network.bucket.put(&key, "".into()).await.unwrap();
+    }
+    cluster.crash_servers(&[outsider]);
+    for index in [owner, standby] {
+        cluster.start_server(index, None).await;
+    }
+    cluster.isolate_server(standby);
+    sleep(2 * SETTLING_TIME).await;
+    cluster
+        .network
+        .silent_ids
+        .lock()
+        .remove(&cluster.processes[standby].address);
+    sleep(2 * SETTLING_TIME).await;
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_is_not_accepted_while_a_silent_member_is_running() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let group = cluster.get_group(0).await;
+    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+    cluster.isolate_server(outsider);
+    cluster.insert_rows(group[0], 5).await;
+    for index in group {
+        cluster.set_store_delay(index, Duration::from_secs(1));
+    }
+    let error = cluster.accept_data_loss(outsider).await.unwrap_err();
+    assert!(error.message.contains("are running"), "{error}");
+    assert_eq!(cluster.count_rows(group[0]).await.unwrap(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_is_accepted_only_for_the_epoch_of_the_command() {
+    let (cluster, _, outsider) = crash_group().await;
+    let (node, epoch) = (
+        cluster.get_node(outsider),
+        cluster.get_status(outsider).await.epoch,
+    );
+    let result = node.accept_data_loss(&cluster.tenant, epoch.checked_sub(1));
+    assert!(result.await.is_err());
+    cluster.assert_tail_is_missing(outsider).await;
+    let result = node.accept_data_loss(&cluster.tenant, Some(epoch));
+    result.await.unwrap();
+    assert_eq!(cluster.count_rows(outsider).await.unwrap(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_manifest_does_not_release_unshipped_commits() {
+    let (mut cluster, group, outsider) = crash_group().await;
+    let (bucket, key) = (
+        cluster.network.bucket.clone(),
+        cluster.list_keys("/app/manifest").await.remove(0),
+    );
+    let manifest = bucket.get(&key).await.unwrap().bytes().await.unwrap();
+    bucket.delete(&key).await.unwrap();
+    cluster.crash_servers(&[outsider]);
+    for index in group {
+        cluster.restart_server(index).await;
+    }
+    sleep(3 * SETTLING_TIME).await;
+    bucket.put(&key, manifest.into()).await.unwrap();
+    let read = tokio::time::timeout(6 * SETTLING_TIME, cluster.count_rows(group[0]));
+    assert_eq!(read.await.unwrap().unwrap(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_does_not_seal_the_slot_of_a_lost_record() {
+    for durability in [Durability::Bucket, Durability::Replicated] {
+        let cluster = Cluster::start(3, durability).await;
+        let [owner, standby, witness] = cluster.get_group(0).await;
+        let old_keys = cluster.list_keys("/app/log/").await;
+        cluster.isolate_server(standby);
+        cluster.insert_rows(owner, 6).await;
+        cluster.crash_servers(&[owner, witness]);
+        let keys = cluster.list_keys("/app/log/").await;
+        let lost_key = keys.iter().find(|key| !old_keys.contains(key)).unwrap();
+        cluster.network.bucket.delete(lost_key).await.unwrap();
+        let result = cluster
+            .execute(standby, "INSERT INTO item VALUES (1)")
+            .await;
+        assert!(result.is_err(), "{durability}: {result:?}");
+        let error = cluster.count_rows(standby).await.unwrap_err();
+        assert!(error.message.contains(lost_key.as_ref()), "{error}");
+        assert_eq!(cluster.list_keys(lost_key.as_ref()).await, []);
+    }
+}

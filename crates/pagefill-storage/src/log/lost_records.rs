@@ -1,0 +1,122 @@
+//! The evidence that tells the slot of a lost record from the end of the log.
+//!
+//! A record after a free slot is no proof by itself, since an owner that fails with records in
+//! flight leaves a gap too. A record that counts the slot as durable is, and so is a later epoch.
+
+use std::time::Duration;
+
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use pagefill_format::{Epoch, LogRecord, LogState, Position, Slot};
+use pagefill_store::Priority;
+
+use crate::{Log, StorageError, reachability::END_OF_LOG};
+
+/// An owner has fewer records in flight, so one round of reads finds a proof if there is one.
+const READ_CONCURRENCY: usize = 16;
+
+/// How far the log is known to reach.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Proofs {
+    pub position: Position,
+    /// An epoch, and how many of its entries are in the bucket.
+    entry_count: (Epoch, u64),
+}
+
+impl Proofs {
+    /// Returns whether `position` has held a record. `state` is at or after it.
+    pub fn is_past(&self, position: Position, state: &LogState) -> bool {
+        let (epoch, entry_count) = self.entry_count;
+        self.position > position
+            || (state.position == position
+                && epoch == position.epoch
+                && entry_count > state.entry_count)
+    }
+}
+
+impl Log {
+    /// Records that the log has reached `position`, as a later record or another server's head shows.
+    pub fn record_proof(&self, position: Position) {
+        let proofs = &mut self.lock_head().proofs;
+        proofs.position = proofs.position.max(position);
+    }
+
+    /// Records that a member of `epoch` has seen `entry_count` of its entries in the bucket.
+    pub fn record_stored_entries(&self, epoch: Epoch, entry_count: u64) {
+        let proofs = &mut self.lock_head().proofs;
+        proofs.entry_count = proofs.entry_count.max((epoch, entry_count));
+    }
+
+    /// Returns whether `catch_up` has found the end of the log less than `age` ago.
+    pub fn has_found_end_within(&self, age: Duration) -> bool {
+        (self.lock_head().end_found_at).is_some_and(|time| time.get_age() < age)
+    }
+}
+
+type ListedPage = Result<Vec<(Position, u64)>, StorageError>;
+
+/// The records from the head on, listed once for a call of `Log::catch_up`. So its evidence does
+/// not grow while that call follows a busy owner.
+pub(super) struct LogListing<'a> {
+    log: &'a Log,
+    priority: Priority,
+    pages: stream::Fuse<BoxStream<'static, ListedPage>>,
+    /// `None` until the first page has been read.
+    positions: Option<Vec<Position>>,
+}
+
+impl<'a> LogListing<'a> {
+    pub fn new(log: &'a Log, priority: Priority) -> Self {
+        let pages = (log.bucket).list_records(log.get_position()..END_OF_LOG, priority);
+        Self {
+            log,
+            priority,
+            pages: pages.fuse(),
+            positions: None,
+        }
+    }
+
+    /// Returns false at the end of the listing.
+    async fn read_page(&mut self) -> Result<bool, StorageError> {
+        let page = self.pages.try_next().await?;
+        let positions = page.iter().flatten().map(|(position, _)| *position);
+        self.positions.get_or_insert_default().extend(positions);
+        Ok(page.is_some())
+    }
+
+    pub async fn read_first_page(&mut self) -> Result<(), StorageError> {
+        if self.positions.is_none() {
+            self.read_page().await?;
+        }
+        Ok(())
+    }
+
+    /// Records what the records after the free slot `end` prove. Returns whether `end` is listed itself.
+    pub async fn find_proofs(&mut self, end: Position) -> Result<bool, StorageError> {
+        while self.read_page().await? {}
+        let positions = self.positions.as_deref().unwrap_or_default();
+        let later = &positions[positions.partition_point(|position| *position < end)..];
+        if later.first() == Some(&end) {
+            return Ok(true);
+        }
+        if later.last().is_some_and(|last| last.epoch > end.epoch) {
+            self.log.record_proof(end.get_next_epoch());
+            return Ok(false);
+        }
+        let (bucket, priority) = (&self.log.bucket, self.priority.in_round_of(later.len()));
+        let newest_first = Vec::from_iter(later.iter().rev().copied());
+        let mut records = stream::iter(newest_first)
+            .map(|position| Log::read_record(bucket, position, priority))
+            .buffered(READ_CONCURRENCY);
+        while let Some(record) = records.try_next().await? {
+            let slot_count = record.as_ref().and_then(LogRecord::get_durable_slot_count);
+            if let Some(slot) = slot_count.map(Slot::new).filter(|slot| *slot > end.slot) {
+                self.log.record_proof(Position { slot, ..end });
+                break;
+            }
+        }
+        Ok(false)
+    }
+}
