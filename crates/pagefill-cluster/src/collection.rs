@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use pagefill_format::TenantName;
 use pagefill_storage::{
     StorageError, TenantBucket, collect_closed_tenant, list_deleted_tenants,
-    list_registered_tenants, sweep_deleted_tenant,
+    list_registered_tenants, repair_listings, sweep_deleted_tenant,
 };
 use tokio::time::{sleep, timeout};
 
@@ -104,6 +104,15 @@ impl Node {
     pub(crate) async fn run_sweeps(self: Arc<Self>) {
         loop {
             self.wait_for_collection(MAX_SWEEP_INTERVAL).await;
+            let members = self.get_members();
+            // A first key segment is a valid name, so servers share them as they share tenants.
+            let is_own = |segment: &str| {
+                (segment.parse())
+                    .is_ok_and(|name| rank_members(&members, &name)[0] == &self.identity)
+            };
+            if let Err(error) = repair_listings(&self.store, is_own).await {
+                tracing::warn!(%error, "cannot repair the listings of tenants");
+            }
             let tenants = self.select_own_tenants(list_deleted_tenants(&self.store).await);
             stream::iter(tenants)
                 .for_each_concurrent(SWEEP_CONCURRENCY, |tenant| {

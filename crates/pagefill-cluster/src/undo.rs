@@ -104,8 +104,9 @@ impl Node {
         Ok(report.txid)
     }
 
-    pub async fn purge_tenant(&self, tenant: &TenantName) -> Result<(), RequestError> {
+    pub async fn purge_tenant(self: &Arc<Self>, tenant: &TenantName) -> Result<(), RequestError> {
         let result = purge_deleted_tenants(&TenantBucket::new(&self.store, tenant)).await;
+        let result = result.map(|purge| drop(self.spawn(purge.delete_late_layers())));
         result.map_err(|error| match error {
             StorageError::DeletedTenantNotFound { .. } => error.into(),
             _ => ErrorKind::OutcomeUnknown.with_message(format!(

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Epoch, FormatError, LayerImage, Slot, Txid, envelope::Envelope, version1};
 
 const MAX_RECEIPT_COUNT: usize = 2048;
-const MAX_HISTORY_LENGTH: usize = 1024;
+pub const MAX_HISTORY_LENGTH: usize = 1024;
 
 /// The address of a log record.
 #[derive(

@@ -10,7 +10,7 @@ use pagefill_format::{
     BootPack, FormatError, LayerId, Manifest, Position, TenantLifecycle, TenantName,
     compute_checksum, envelope::Envelope,
 };
-use pagefill_store::{Priority, Store, Version};
+use pagefill_store::{ListEntry, Priority, Store, Version};
 
 use crate::{Layer, StorageError};
 
@@ -226,6 +226,17 @@ impl TenantBucket {
         range: Range<Position>,
         priority: Priority,
     ) -> BoxStream<'static, Result<Vec<(Position, u64)>, StorageError>> {
+        let to_size = |(position, entry): (Position, ListEntry)| (position, entry.size);
+        let pages = self.list_record_entries(range, priority);
+        (pages.map_ok(move |page| page.into_iter().map(to_size).collect())).boxed()
+    }
+
+    /// Like `list_records`, with all that the listing says about each.
+    pub(crate) fn list_record_entries(
+        &self,
+        range: Range<Position>,
+        priority: Priority,
+    ) -> BoxStream<'static, Result<Vec<(Position, ListEntry)>, StorageError>> {
         let (prefix, mut start_after) =
             (self.format_key("log/"), self.format_record_key(range.start));
         // Without its last digit, the key sorts before the first of `range` and at most 9 others.
@@ -241,8 +252,8 @@ impl TenantBucket {
                     return Ok(None);
                 };
                 let parse_key = |key: &str| Position::parse(key.strip_prefix(&prefix)?);
-                let mut records: Vec<_> = (page.iter())
-                    .filter_map(|entry| Some((parse_key(&entry.key)?, entry.size)))
+                let mut records: Vec<_> = (page.into_iter())
+                    .filter_map(|entry| Some((parse_key(&entry.key)?, entry)))
                     .collect();
                 let has_more = records.last().is_none_or(|(last, _)| *last < range.end);
                 records.retain(|(position, _)| range.contains(position));
@@ -271,12 +282,23 @@ impl TenantBucket {
         &self,
         change: impl Fn(Option<Manifest>) -> Result<Manifest, StorageError>,
     ) -> Result<Manifest, StorageError> {
+        let check = || std::future::ready(Ok(()));
+        self.replace_manifest_if(check, change).await
+    }
+
+    /// Like `replace_manifest`, if `check` succeeds between each read of the manifest and its write.
+    pub(crate) async fn replace_manifest_if<F: Future<Output = Result<(), StorageError>>>(
+        &self,
+        check: impl Fn() -> F,
+        change: impl Fn(Option<Manifest>) -> Result<Manifest, StorageError>,
+    ) -> Result<Manifest, StorageError> {
         let key = self.format_key("manifest");
         loop {
             let (current, version) = self
                 .read_object::<Manifest>(&key, Priority::Commit)
                 .await?
                 .unzip();
+            check().await?;
             let revision = current.as_ref().map_or(1, |manifest| manifest.revision + 1);
             let manifest = Manifest {
                 revision,

@@ -15,8 +15,8 @@ use pagefill_store::Priority;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    COLLECTION_GRACE, Compactor, Log, StorageError, TenantBucket, reachability::Reachability,
-    retention::Expiry,
+    COLLECTION_GRACE, Compactor, Log, StorageError, TenantBucket, deletion::needs_later_sweep,
+    reachability::Reachability, retention::Expiry,
 };
 
 /// A larger seal may hold commits. One that holds only its nonce is smaller.
@@ -110,6 +110,12 @@ impl Inventory {
 }
 
 impl Garbage {
+    /// Spares the log records from `end` on.
+    pub(crate) fn spare_records_from(&mut self, end: Position) {
+        (self.log_ranges.iter_mut()).for_each(|range| range.end = range.end.min(end));
+        self.log_ranges.retain(|range| !range.is_empty());
+    }
+
     fn may_be_first_seal(&self, position: Position) -> bool {
         let ends = &self.epoch_ends;
         let index = ends.binary_search_by_key(&position.epoch, |end| end.seal_position.epoch);
@@ -202,7 +208,13 @@ pub(crate) async fn release_objects(
 /// number of deleted objects. It is also safe while the tenant has one.
 pub async fn collect_closed_tenant(bucket: &TenantBucket) -> Result<usize, StorageError> {
     let previous = bucket.read_existing_manifest(Priority::Maintenance).await?;
-    if previous.restore_points.is_empty() && previous.pins.is_empty() {
+    if previous.lifecycle != TenantLifecycle::Active {
+        return bucket.request_sweep().await.map(|()| 0);
+    }
+    if previous.restore_points.is_empty()
+        && previous.pins.is_empty()
+        && !needs_later_sweep(&previous)
+    {
         return Ok(0);
     }
     let expiry = Expiry::read(&bucket.store).await?;
@@ -211,10 +223,18 @@ pub async fn collect_closed_tenant(bucket: &TenantBucket) -> Result<usize, Stora
         return Ok(0);
     }
     let inventory = Inventory::take(bucket, released_pins).await?;
-    // An owner may yet publish a layer of its epoch, unless a manifest has already reached it.
+    // An owner's jobs outlive its epochs. It may yet publish any layer that no manifest has
+    // reached, unless the layer ends inside a current one and so can replace nothing.
     let published = Reachability::new(&previous);
-    let is_final =
-        |_: &Manifest, id: LayerId| id.epoch < previous.writer_epoch || published.keeps_layer(id);
+    let is_misaligned = |id: LayerId| {
+        (previous.layers.iter())
+            .any(|layer| (layer.first_txid..layer.id.last_txid).contains(&id.last_txid))
+    };
+    let is_final = |_: &Manifest, id: LayerId| {
+        published.keeps_layer(id)
+            || id.epoch < previous.state.first_epoch
+            || (id.epoch < previous.writer_epoch && is_misaligned(id))
+    };
     let expire = |manifest: &mut Manifest| expiry.apply(manifest);
     let (garbage, _) = release_objects(bucket, inventory, expire, is_final).await?;
     garbage.delete().await

@@ -392,7 +392,7 @@ impl CompactionJob {
                 .as_ref()
                 .filter(|floor| floor.position > manifest.state.position)
             {
-                add_restore_point(manifest);
+                add_restore_point(manifest, floor.timestamp_ms);
                 manifest.state = floor.clone();
                 manifest.tail_length_hint = compute_tail_length_hint(self.tail_record_count);
             }

@@ -2,21 +2,27 @@
 //!
 //! The registry entry and the sweep request are separate objects, so they can race with a change of
 //! the manifest. Whoever deletes one reads the manifest afterwards, and restores it if it is needed.
+//! `repair_listings` undoes a deletion that arrives later still.
 
 use std::time::Duration;
 
-use pagefill_format::{DeletedTenant, LayerId, LogState, Manifest, TenantLifecycle};
-use pagefill_store::Priority;
+use pagefill_format::{
+    DeletedTenant, Epoch, LayerId, LogState, Manifest, TenantLifecycle, TenantName,
+};
+use pagefill_store::{Priority, Store};
+use tokio::time::sleep;
 
 use crate::{
     Log, StorageError, TenantBucket,
     collection::{Inventory, find_released_pins, release_objects},
     incremental_import::CHECKPOINT_NAME,
+    reachability::Reachability,
     retention::Expiry,
 };
 
 /// A creation that is still pending after this long is cancelled. If it is alive, it fails.
 const CREATION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const LATE_LAYER_CHECK_COUNT: u32 = 8;
 
 pub(crate) async fn unregister_tenant(bucket: &TenantBucket) -> Result<(), StorageError> {
     let keys = [
@@ -78,6 +84,19 @@ fn retain_deleted_tenant(manifest: &mut Manifest, end: &LogState, now_ms: u64) {
     manifest.deleted_tenants.push(deleted);
 }
 
+/// Turns `manifest` into a tombstone that holds `state`, which is as for `write_tombstone`.
+pub(crate) fn apply_deletion(manifest: &mut Manifest, state: &LogState, now_ms: u64) {
+    if manifest.lifecycle == TenantLifecycle::Active {
+        retain_deleted_tenant(manifest, state, now_ms);
+    }
+    (manifest.layers, manifest.trailers) = Default::default();
+    (manifest.restore_points, manifest.pending_restore) = Default::default();
+    manifest.lifecycle = TenantLifecycle::Deleted;
+    if state.position > manifest.state.position {
+        manifest.state = state.clone();
+    }
+}
+
 /// Turns the manifest into a tombstone that holds `state`, unless it has moved on to another tenant.
 /// `state` is the end of a deleted tenant's log, or the initial state of a pending tenant.
 pub(crate) async fn write_tombstone(
@@ -89,15 +108,7 @@ pub(crate) async fn write_tombstone(
         if (is_active && !state.is_deleted) || manifest.state.first_epoch != state.first_epoch {
             return Err(bucket.report_superseded());
         }
-        if is_active {
-            retain_deleted_tenant(manifest, state, bucket.store.get_unix_time_ms());
-        }
-        (manifest.layers, manifest.trailers) = Default::default();
-        (manifest.restore_points, manifest.pending_restore) = Default::default();
-        manifest.lifecycle = TenantLifecycle::Deleted;
-        if state.position > manifest.state.position {
-            manifest.state = state.clone();
-        }
+        apply_deletion(manifest, state, bucket.store.get_unix_time_ms());
         Ok(())
     };
     match bucket.update_manifest(clear_manifest).await {
@@ -122,20 +133,26 @@ pub async fn finish_deletion(bucket: &TenantBucket) -> Result<bool, StorageError
     Ok(state.is_deleted)
 }
 
-/// Applies `change` to the manifest, and deletes what the name's earlier tenants no longer need.
+/// Returns whether `id` belongs to no tenant that can still publish it.
+fn is_earlier_layer(manifest: &Manifest, id: LayerId) -> bool {
+    match manifest.lifecycle {
+        TenantLifecycle::Deleted => id.epoch <= manifest.state.position.epoch,
+        // The name is in use again, and its owner collects the new tenant's objects.
+        _ => id.epoch < manifest.state.first_epoch,
+    }
+}
+
+/// Applies `change` to the manifest, deletes what the name's earlier tenants no longer need, and
+/// returns the changed manifest.
 async fn collect_earlier_tenants(
     bucket: &TenantBucket,
     inventory: Inventory,
     change: impl Fn(&mut Manifest),
-) -> Result<(), StorageError> {
-    let is_final = |manifest: &Manifest, id: LayerId| match manifest.lifecycle {
-        TenantLifecycle::Deleted => id.epoch <= manifest.state.position.epoch,
-        // The name is in use again, and its owner collects the new tenant's objects.
-        _ => id.epoch < manifest.state.first_epoch,
-    };
-    let (garbage, manifest) = release_objects(bucket, inventory, change, is_final).await?;
+) -> Result<Manifest, StorageError> {
+    let (garbage, manifest) = release_objects(bucket, inventory, change, is_earlier_layer).await?;
     garbage.delete().await?;
-    withdraw_sweep_request(bucket, &manifest).await
+    withdraw_sweep_request(bucket, &manifest).await?;
+    Ok(manifest)
 }
 
 /// Deletes what deleted tenants and abandoned creations of a name have left, as far as retention
@@ -160,25 +177,74 @@ pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<(), StorageEr
         return Ok(());
     }
     let inventory = Inventory::take(bucket, released_pins).await?;
-    collect_earlier_tenants(bucket, inventory, |manifest| expiry.apply(manifest)).await
+    collect_earlier_tenants(bucket, inventory, |manifest| expiry.apply(manifest))
+        .await
+        .map(drop)
+}
+
+/// A purge that has deleted every object that it listed.
+#[derive(Debug)]
+pub struct Purge {
+    store: Store,
+    tenant: TenantName,
+    manifest: Manifest,
+}
+
+impl Purge {
+    async fn delete_released_layers(&self) -> Result<(), StorageError> {
+        let bucket = TenantBucket::new(&self.store, &self.tenant);
+        let reachability = Reachability::new(&self.manifest);
+        let segments = bucket.list_segments(Priority::Maintenance).await?;
+        let keys: Vec<_> = (segments.into_iter())
+            .filter(|(_, id)| {
+                is_earlier_layer(&self.manifest, *id) && !reachability.keeps_layer(*id)
+            })
+            .map(|(key, _)| key)
+            .collect();
+        Ok(self.store.delete(&keys, Priority::Maintenance).await?)
+    }
+
+    /// Deletes uploads that were in flight at the deletion as they arrive, for a few minutes.
+    pub async fn delete_late_layers(self) {
+        for exponent in 0..LATE_LAYER_CHECK_COUNT {
+            sleep(Duration::from_secs(1 << exponent)).await;
+            if let Err(error) = self.delete_released_layers().await {
+                tracing::warn!(tenant = %self.tenant, %error, "cannot delete late layers");
+            }
+        }
+    }
 }
 
 /// Deletes the objects of all deleted tenants of a name, except for layers that forks use.
-pub async fn purge_deleted_tenants(bucket: &TenantBucket) -> Result<(), StorageError> {
+pub async fn purge_deleted_tenants(bucket: &TenantBucket) -> Result<Purge, StorageError> {
     finish_deletion(bucket).await?;
-    let manifest = bucket.read_manifest(Priority::Commit).await?;
-    // A tombstone that retains nothing may be the result of a purge that failed and is repeated.
-    let manifest = manifest.filter(|manifest| {
-        manifest.lifecycle == TenantLifecycle::Deleted || !manifest.deleted_tenants.is_empty()
-    });
-    let manifest = manifest.ok_or_else(|| StorageError::DeletedTenantNotFound {
+    let not_found = || StorageError::DeletedTenantNotFound {
         tenant: bucket.tenant.clone(),
         epoch: None,
-    })?;
-    let released_pins = find_released_pins(bucket, &manifest.pins).await;
-    let inventory = Inventory::take(bucket, released_pins).await?;
+    };
+    let manifest = bucket.read_manifest(Priority::Commit).await?;
+    let manifest = manifest.ok_or_else(not_found)?;
+    // A manifest that retains nothing may be the result of a purge that failed and is repeated.
+    if manifest.lifecycle != TenantLifecycle::Deleted && manifest.deleted_tenants.is_empty() {
+        let key = bucket.format_deletion_key();
+        let sweep_request = bucket.store.get(&key, Priority::Commit).await?;
+        if sweep_request.is_none() || manifest.state.first_epoch == Epoch::ZERO {
+            return Err(not_found());
+        }
+    }
     // A tenant that is deleted after this call began is retained.
     let is_later = |deleted: &DeletedTenant| deleted.timeline.end > manifest.state.position;
-    let drop_deleted = |current: &mut Manifest| current.deleted_tenants.retain(is_later);
-    collect_earlier_tenants(bucket, inventory, drop_deleted).await
+    let drop_deleted = |current: &mut Manifest| {
+        current.deleted_tenants.retain(is_later);
+        Ok(())
+    };
+    bucket.request_sweep().await?;
+    // This comes first, because a purged tenant may hold a pin on the layers of its own name.
+    let pins = bucket.update_manifest(drop_deleted).await?.pins;
+    let inventory = Inventory::take(bucket, find_released_pins(bucket, &pins).await).await?;
+    Ok(Purge {
+        manifest: collect_earlier_tenants(bucket, inventory, |_| {}).await?,
+        store: bucket.store.clone(),
+        tenant: bucket.tenant.clone(),
+    })
 }

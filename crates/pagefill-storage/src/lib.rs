@@ -17,6 +17,7 @@ mod layer;
 mod lease_clock;
 mod local_pages;
 mod log;
+mod names;
 mod reachability;
 mod reads;
 mod replay;
@@ -40,7 +41,7 @@ pub use collection::{Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use copy::{BucketCopy, CopyError, CopyReport, end_copy};
 pub use creation::{create_empty_tenant, import_database, import_temporary_database};
-pub use deletion::{finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
+pub use deletion::{Purge, finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;
 pub use fork::fork_tenant;
 pub use frame_run::FrameRun;
@@ -52,6 +53,7 @@ pub use local_pages::LocalPages;
 pub use log::{
     COLLECTION_GRACE, Log, LogHead, LogObserver, MEMBER_RECORD_PREFIX, Notice, ReceiptLookup,
 };
+pub use names::{list_all_names, repair_listings};
 pub use restore::{BackupReport, restore_database};
 pub use restore_points::{RestorableState, RestorePointListing, list_restore_points};
 pub use restore_target::RestoreTarget;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use pagefill_format::{
-    Epoch, LayerId, LayerKind, Manifest, Position, Slot, TenantLifecycle, Timeline, Txid,
+    Epoch, LayerId, LayerKind, LogState, Manifest, Position, Slot, TenantLifecycle, Timeline, Txid,
 };
 use pagefill_store::StoreError;
 
@@ -17,7 +17,8 @@ pub(crate) const END_OF_LOG: Position = Position {
 /// Consecutive log records that are retained.
 struct LogSpan {
     positions: Range<Position>,
-    /// The first epoch in which one of its commits can have been uploaded.
+    /// The first epoch in which one of its commits can have been uploaded. An upload can outlive
+    /// any number of its owner's epochs.
     first_epoch: Epoch,
     /// The last transaction before it.
     previous_txid: Txid,
@@ -31,12 +32,31 @@ pub(crate) struct Reachability {
     floor: Position,
 }
 
-fn list_spans(timeline: &Timeline, first_epoch: Epoch) -> impl Iterator<Item = LogSpan> {
+/// Returns the first epoch of the tenant to which `epoch` belongs, or else an earlier one.
+///
+/// The epoch after a deletion has no seal, so each tenant of a name is one run of epochs in `history`.
+fn find_first_epoch(state: &LogState, epoch: Epoch) -> Epoch {
+    if epoch >= state.first_epoch {
+        return state.first_epoch;
+    }
+    let sealed_epochs = state.history.iter().map(|end| end.seal_position.epoch);
+    let mut first_epoch = epoch;
+    for previous in sealed_epochs.rev().filter(|previous| *previous < epoch) {
+        if previous.next() != first_epoch {
+            return first_epoch;
+        }
+        first_epoch = previous;
+    }
+    // `history` may have dropped earlier epochs of the run.
+    Epoch::ZERO
+}
+
+fn list_spans(timeline: &Timeline, state: &LogState) -> impl Iterator<Item = LogSpan> {
     (timeline.restore_points.iter().enumerate())
         .filter(|(index, point)| *index == 0 || point.discontinuity.is_some())
         .map(move |(index, point)| LogSpan {
             positions: point.position..timeline.find_replay_end(index),
-            first_epoch: first_epoch.min(point.position.epoch),
+            first_epoch: find_first_epoch(state, point.position.epoch),
             previous_txid: point.txid,
         })
 }
@@ -44,14 +64,14 @@ fn list_spans(timeline: &Timeline, first_epoch: Epoch) -> impl Iterator<Item = L
 impl Reachability {
     pub fn new(manifest: &Manifest) -> Self {
         let mut spans: Vec<_> = (manifest.deleted_tenants.iter())
-            .flat_map(|deleted| list_spans(&deleted.timeline, Epoch::MAX))
+            .flat_map(|deleted| list_spans(&deleted.timeline, &manifest.state))
             .collect();
         if manifest.lifecycle == TenantLifecycle::Active {
             let timeline = Timeline {
                 end: END_OF_LOG,
                 ..manifest.get_timeline(&manifest.state)
             };
-            spans.extend(list_spans(&timeline, manifest.state.first_epoch));
+            spans.extend(list_spans(&timeline, &manifest.state));
         }
         spans.sort_by_key(|span| span.positions.start);
         let pinned_ids = manifest.pins.iter().flat_map(|pin| &pin.layer_ids);

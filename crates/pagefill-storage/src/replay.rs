@@ -19,7 +19,7 @@ use crate::{
 const READ_CONCURRENCY: usize = 256;
 /// The most by which a correct timestamp can exceed the store's: `Date` and `Last-Modified` have
 /// a resolution of one second each.
-const MAX_CLOCK_ERROR_MS: u64 = 2000;
+pub(crate) const MAX_CLOCK_ERROR_MS: u64 = 2000;
 
 /// Returns `timestamp_ms`, or `bound_ms` if that proves it to come from a fast clock.
 pub(crate) fn correct_timestamp(timestamp_ms: u64, bound_ms: u64) -> u64 {

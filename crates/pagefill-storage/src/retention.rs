@@ -10,9 +10,11 @@ const MAX_POINT_COUNT: usize = 32;
 const MIN_TXID_DISTANCE: u64 = 256;
 /// The same for stored bytes, which a fork or a restore in place would copy.
 const MIN_BYTE_DISTANCE: u64 = 2 << 20;
+/// A point expires with the one after it, so this bounds how long an expired state stays.
+const MIN_TIME_DISTANCE_MS: u64 = 3600 * 1000;
 
-/// Keeps the floor as a restore point, before the floor advances.
-pub(crate) fn add_restore_point(manifest: &mut Manifest) {
+/// Keeps the floor as a restore point, before it advances to a state of `next_timestamp_ms`.
+pub(crate) fn add_restore_point(manifest: &mut Manifest, next_timestamp_ms: u64) {
     let floor = manifest.get_floor_point();
     let (floor_txid, points) = (floor.txid, &mut manifest.restore_points);
     let is_distant = |last: &RestorePoint| {
@@ -21,6 +23,8 @@ pub(crate) fn add_restore_point(manifest: &mut Manifest) {
             .iter()
             .filter(|layer| layer.id.last_txid > last.txid);
         floor_txid >= last.txid + MIN_TXID_DISTANCE
+            || (floor_txid > last.txid
+                && next_timestamp_ms.saturating_sub(last.timestamp_ms) >= MIN_TIME_DISTANCE_MS)
             || newer_layers.map(|layer| layer.length).sum::<u64>() >= MIN_BYTE_DISTANCE
     };
     if points.last().is_none_or(is_distant) {
@@ -63,6 +67,7 @@ impl Expiry {
     /// Uses the settings that are in the bucket now.
     pub async fn read(store: &Store) -> Result<Self, StorageError> {
         let settings = read_cluster_settings(store, Priority::Maintenance).await?;
+        store.confirm_clock().await?;
         Ok(Self::new(&settings, store))
     }
 

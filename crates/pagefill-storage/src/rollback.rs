@@ -133,7 +133,7 @@ impl Log {
                 .filter(|pending| pending.epoch == position.epoch)
                 .ok_or_else(|| FormatError::malformed("seal", "its restore is not in the manifest"))
                 .map_err(report_corruption(&bucket.format_record_key(position)))?;
-            add_restore_point(manifest);
+            add_restore_point(manifest, pending.timestamp_ms);
             manifest.writer_epoch = state.position.epoch;
             manifest.state = state.clone();
             manifest.state.timestamp_ms = pending.timestamp_ms;

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_format::{ClusterSettings, Manifest, envelope::Envelope};
 use pagefill_store::{Priority, Store};
 
-use crate::{StorageError, TenantBucket, bucket::read_object, list_registered_tenants};
+use crate::{Log, StorageError, TenantBucket, bucket::read_object, list_registered_tenants};
 
 const SETTINGS_KEY: &str = "cluster/settings";
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// How long the servers of an upgraded cluster have to contribute their `--retention`.
 const UPGRADE_PERIOD: Duration = Duration::from_secs(3600);
+const READ_CONCURRENCY: usize = 128;
 
 fn to_milliseconds(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
@@ -50,15 +52,21 @@ pub async fn update_cluster_settings<E: From<StorageError>>(
     }
 }
 
-/// Returns whether the first tenant was last written by a release that kept no settings in the bucket.
-async fn is_upgraded_bucket(store: &Store) -> Result<bool, StorageError> {
-    let Some(tenant) = list_registered_tenants(store).await?.into_iter().next() else {
-        return Ok(false);
+/// Returns whether a server has owned the tenant, or may have.
+async fn was_served(bucket: TenantBucket) -> Result<bool, StorageError> {
+    let Some(Manifest { state, .. }) = bucket.read_manifest(Priority::Commit).await? else {
+        return Ok(true);
     };
-    let key = TenantBucket::new(store, &tenant).format_key("manifest");
-    let manifest = store.get(&key, Priority::Commit).await?;
-    let version = manifest.and_then(|object| Manifest::peek_version(&object.bytes));
-    Ok(version.is_none_or(|version| version < Manifest::VERSION))
+    Ok(state.position.epoch > state.first_epoch
+        || (Log::read_record(&bucket, state.position, Priority::Commit).await?).is_some())
+}
+
+/// Returns whether servers have run on a bucket without a retention, as those of 0.1.0 did.
+async fn is_upgraded_bucket(store: &Store) -> Result<bool, StorageError> {
+    let checks = stream::iter(list_registered_tenants(store).await?)
+        .map(|tenant| was_served(TenantBucket::new(store, &tenant)))
+        .buffer_unordered(READ_CONCURRENCY);
+    checks.try_any(std::future::ready).await
 }
 
 /// Raises the cluster's retention to a starting server's `--retention`. A server never lowers it.
@@ -91,6 +99,8 @@ pub async fn set_retention(
     update_cluster_settings(store, |settings| {
         settings.retention_ms = Some(to_milliseconds(retention));
         (settings.is_retention_explicit, settings.expiry_start_ms) = (true, 0);
+        // Even an unchanged value is written, which fences a delayed write of another one.
+        settings.revision += 1;
         Ok(())
     })
     .await

@@ -7,20 +7,33 @@ use tokio::time::Instant;
 
 /// The resolution of the HTTP `Date` header.
 const DATE_RESOLUTION: Duration = Duration::from_secs(1);
+/// Hosts of one store may differ by this much. A reply that is further off needs confirmation.
+const MAX_UNCONFIRMED_STEP: Duration = Duration::from_secs(1);
+/// This many replies in a row must agree before the clock makes a larger step.
+pub(crate) const CONFIRMING_REPLY_COUNT: usize = 8;
 
 /// A clock that advances with the monotonic clock, and agrees with the latest reply's `Date`.
 ///
 /// The wall clock supplies only the initial value, so its later jumps have no effect. A correct
 /// initial value satisfies every reply and keeps its precision. A wrong one is within a second and
 /// a round trip after the first reply, and converges to within a round trip.
+///
+/// Retention deletes data by this clock, so after the first reply no single one moves it far.
 #[derive(Debug)]
-pub struct StoreClock(Mutex<Reading>);
+pub struct StoreClock(Mutex<State>);
 
 #[derive(Debug)]
+struct State {
+    reading: Reading,
+    is_synchronized: bool,
+    /// The time on which the latest replies agree, if `reading` does not, and their number.
+    dissent: Option<(Reading, usize)>,
+}
+
+#[derive(Clone, Copy, Debug)]
 struct Reading {
     taken_at: Instant,
     unix_time: Duration,
-    is_synchronized: bool,
 }
 
 impl Reading {
@@ -38,29 +51,65 @@ impl Default for StoreClock {
 
 impl StoreClock {
     pub fn new(unix_time_ms: u64) -> Self {
-        Self(Mutex::new(Reading {
+        let reading = Reading {
             taken_at: Instant::now(),
             unix_time: Duration::from_millis(unix_time_ms),
+        };
+        Self(Mutex::new(State {
+            reading,
             is_synchronized: false,
+            dissent: None,
         }))
     }
 
     /// Returns the current time. A correction can make it lower than an earlier result.
     pub fn get_unix_time_ms(&self) -> u64 {
-        self.0.lock().extrapolate(Instant::now()).as_millis() as u64
+        self.0
+            .lock()
+            .reading
+            .extrapolate(Instant::now())
+            .as_millis() as u64
     }
 
     /// Applies the `Date`, in whole seconds, of a reply that arrives now to a request of `sent_at`.
     pub fn record_date(&self, date_unix_ms: u64, sent_at: Instant) {
-        let mut reading = self.0.lock();
+        let mut state = self.0.lock();
         let now = Instant::now();
         let earliest = Duration::from_millis(date_unix_ms);
         let latest = earliest + DATE_RESOLUTION + (now - sent_at);
-        *reading = Reading {
-            taken_at: now,
-            unix_time: reading.extrapolate(now).clamp(earliest, latest),
-            is_synchronized: true,
+        // Returns the nearest reading that satisfies the reply, and whether it is a small step away.
+        let correct = |reading: Reading| {
+            let expected = reading.extrapolate(now);
+            let (taken_at, unix_time) = (now, expected.clamp(earliest, latest));
+            let is_near = unix_time.abs_diff(expected) <= MAX_UNCONFIRMED_STEP;
+            (
+                Reading {
+                    taken_at,
+                    unix_time,
+                },
+                is_near,
+            )
         };
+        let (corrected, is_near) = correct(state.reading);
+        let dissent = state.dissent.take();
+        if is_near || !state.is_synchronized {
+            (state.reading, state.is_synchronized) = (corrected, true);
+            return;
+        }
+        let (reading, reply_count) = match dissent.map(|(reading, count)| (correct(reading), count))
+        {
+            Some(((reading, true), count)) => (reading, count + 1),
+            _ => (corrected, 1),
+        };
+        match reply_count < CONFIRMING_REPLY_COUNT {
+            true => state.dissent = Some((reading, reply_count)),
+            false => state.reading = reading,
+        }
+    }
+
+    /// Returns whether the latest reply disagrees with the clock.
+    pub(crate) fn is_disputed(&self) -> bool {
+        self.0.lock().dissent.is_some()
     }
 
     pub(crate) fn is_synchronized(&self) -> bool {
@@ -89,6 +138,28 @@ mod tests {
                 assert!(get_error_ms() <= skew_ms.unsigned_abs().min(1050));
             }
             assert!(get_error_ms() <= 100, "skew {skew_ms}: {}", get_error_ms());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_step_needs_consecutive_replies_that_agree() {
+        for step_ms in [90_000_000, -90_000_000] {
+            let (clock, shifted_ms) = (
+                StoreClock::new(START_MS),
+                START_MS.saturating_add_signed(step_ms),
+            );
+            let record = |time_ms: u64| clock.record_date(time_ms / 1000 * 1000, Instant::now());
+            for _ in 0..3 {
+                record(START_MS);
+                assert!(!clock.is_disputed());
+                (1..CONFIRMING_REPLY_COUNT).for_each(|_| record(shifted_ms));
+                assert_eq!(
+                    (clock.get_unix_time_ms(), clock.is_disputed()),
+                    (START_MS, true)
+                );
+            }
+            record(shifted_ms);
+            assert!(clock.get_unix_time_ms().abs_diff(shifted_ms) <= 1000);
         }
     }
 }

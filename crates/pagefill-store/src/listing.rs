@@ -83,6 +83,25 @@ impl Store {
         Ok(entries)
     }
 
+    /// Lists the path segments that directly follow `prefix` in keys that continue after them.
+    pub async fn list_directories(
+        &self,
+        prefix: &str,
+        priority: Priority,
+    ) -> Result<Vec<String>, StoreError> {
+        let read_directories = async |attempt: Attempt| {
+            let backend = attempt.start_request("list");
+            let listing = backend
+                .list_with_delimiter(Some(attempt.get_path()))
+                .await?;
+            let names = listing.common_prefixes.iter().filter_map(Path::filename);
+            Ok(names.map(str::to_owned).collect())
+        };
+        Request::new(&self.client, Operation::List, prefix, 0, priority)?
+            .execute(read_directories)
+            .await
+    }
+
     pub(crate) async fn list_page(
         &self,
         prefix: &str,

@@ -11,6 +11,7 @@ use crate::{
     attempt::Attempt,
     backend::Backends,
     client::Client,
+    clock::CONFIRMING_REPLY_COUNT,
     error::Failure,
     request::{Operation, Request},
     scheduler::{Permit, SMALL_REQUEST_BYTES},
@@ -122,6 +123,16 @@ impl Store {
     pub async fn synchronize_clock(&self) -> Result<(), StoreError> {
         if !self.client.backends.clock.is_synchronized() {
             (self.list_page("probes/clock", None, Priority::Commit)).await?;
+        }
+        Ok(())
+    }
+
+    /// While the latest reply disagrees with the clock, sends a few requests that confirm or refute it.
+    pub async fn confirm_clock(&self) -> Result<(), StoreError> {
+        for _ in 0..CONFIRMING_REPLY_COUNT {
+            if self.client.backends.clock.is_disputed() {
+                (self.list_page("probes/clock", None, Priority::Commit)).await?;
+            }
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use pagefill_format::TenantName;
 use pagefill_storage::{
-    BackupReport, Progress, StorageError, TenantBucket, fork_tenant, list_registered_tenants,
+    BackupReport, Progress, StorageError, TenantBucket, fork_tenant, list_all_names,
     restore_database, verify_shipped_state, verify_tenant,
 };
 use pagefill_store::{Priority, Store, StoreOptions, Tuning};
@@ -182,7 +182,7 @@ impl VerifyArgs {
     async fn verify_all(&self) -> Result<()> {
         let start_time = Instant::now();
         let store = &Store::connect(&self.options.store, Tuning::default())?;
-        let tenants = list_registered_tenants(store).await?;
+        let tenants = list_all_names(store).await?;
         ensure!(
             !tenants.is_empty(),
             "{} has no tenants",
@@ -190,7 +190,7 @@ impl VerifyArgs {
         );
         let verify = async |tenant| {
             match self.verify(store, tenant, &|_, _| {}).await {
-                // It was deleted after the listing, or its creation has not finished.
+                // It was deleted, or its creation has not finished.
                 Err(StorageError::TenantNotFound(_)) => {
                     let bucket = TenantBucket::new(store, tenant);
                     bucket

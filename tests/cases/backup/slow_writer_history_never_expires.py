@@ -29,7 +29,9 @@ def run_slow_writer_case(cluster: Cluster, is_control: bool) -> str:
     for index in range(1, 31):
         cluster.call_admin("POST", "tenants/acme/compact")
         cluster.set_store_faults({"kind": "shift_date", "offset_s": index * INTERVAL_SECONDS})
-        cluster.call_admin("GET", "settings")
+        # The server follows the shift once 8 replies in a row have shown it.
+        for _ in range(8):
+            cluster.call_admin("GET", "settings")
         if not is_control:
             cluster.execute_sql("acme", f"INSERT INTO t VALUES ({index})")
     cluster.call_admin("POST", "tenants/acme/gc")

@@ -432,8 +432,20 @@ impl ObjectStore for BucketClient {
         unimplemented!("pagefill sends no multipart upload")
     }
 
-    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
-        unimplemented!("pagefill lists without a delimiter")
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let prefix = prefix.filter(|prefix| !prefix.as_ref().is_empty());
+        let depth = prefix.map_or(0, |prefix| prefix.parts().count());
+        let mut objects: Vec<_> = self.list(prefix).try_collect().await?;
+        let mut common_prefixes: Vec<Path> = objects
+            .extract_if(.., |object| object.location.parts().count() > depth + 1)
+            .map(|object| object.location.parts().take(depth + 1).collect())
+            .collect();
+        common_prefixes.dedup();
+        Ok(ListResult {
+            common_prefixes,
+            objects,
+            extensions: Default::default(),
+        })
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {

@@ -3,22 +3,26 @@
 //! A round first copies every tenant, and then collects in the copy. Nothing else writes to the
 //! copy: its settings name the one process that may, and the first server to start there ends it.
 
+mod fence;
+mod lineage;
 mod objects;
 mod tenant;
 
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream};
-use pagefill_format::{ClusterSettings, CopyState, LayerId, Manifest, TenantName};
+use pagefill_format::{ClusterSettings, CopyState, LayerId, Manifest, TenantLifecycle, TenantName};
 use pagefill_store::{Priority, Store};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{
     COLLECTION_GRACE, Garbage, RestoreTarget, StorageError, TenantBucket,
-    collection::{Inventory, find_released_pins, release_objects},
-    deletion::withdraw_sweep_request,
-    list_deleted_tenants, list_registered_tenants, read_cluster_settings,
+    collection::{Inventory, find_released_pins},
+    deletion::{unregister_tenant, withdraw_sweep_request},
+    list_all_names, list_deleted_tenants,
+    reachability::Reachability,
+    read_cluster_settings,
     restore::retry_collected,
     update_cluster_settings,
 };
@@ -67,15 +71,6 @@ pub struct BucketCopy {
     verified_layers: Mutex<BTreeSet<LayerId>>,
 }
 
-async fn list_names(store: &Store) -> Result<BTreeSet<TenantName>, StorageError> {
-    // A tenant that is being deleted enters the second listing before it leaves the first.
-    let registered = list_registered_tenants(store).await?;
-    Ok((registered
-        .into_iter()
-        .chain(list_deleted_tenants(store).await?))
-    .collect())
-}
-
 /// Waits until a writer that has checked the settings just before they changed has finished its write.
 async fn wait_for_fence(store: &Store, settings: &ClusterSettings) {
     let remaining_ms = (settings.copy_fence_ms).saturating_sub(store.get_unix_time_ms());
@@ -110,12 +105,12 @@ impl BucketCopy {
         target: RestoreTarget,
     ) -> Result<Self, StorageError> {
         let source_settings = read_cluster_settings(&source, Priority::Commit).await?;
-        if source_settings.revision == 0 && list_names(&source).await?.is_empty() {
+        if source_settings.revision == 0 && list_all_names(&source).await?.is_empty() {
             return Err(CopyError::EmptySource.into());
         }
         destination.check_requirements().await?;
         let (has_tenants, writer_nonce) = (
-            !list_names(&destination).await?.is_empty(),
+            !list_all_names(&destination).await?.is_empty(),
             fastrand::u64(..),
         );
         let claim_copy = |settings: &mut ClusterSettings| {
@@ -157,7 +152,7 @@ impl BucketCopy {
         }
     }
 
-    /// Fails unless this is still the copy's writer. It precedes every change of a manifest.
+    /// Fails unless this is still the copy's writer.
     async fn check_claim(&self) -> Result<(), StorageError> {
         self.check_writer(&read_cluster_settings(&self.destination, Priority::Commit).await?)
     }
@@ -173,24 +168,44 @@ impl BucketCopy {
         (update_cluster_settings(&self.destination, clear_writer).await).map(drop)
     }
 
-    async fn copy_settings(&self) -> Result<(), StorageError> {
+    /// Takes the source's retention. A source that has lost its objects gets the default one, so a
+    /// shorter retention counts only if an operator has set it and `is_source_intact`.
+    async fn copy_retention(&self, is_source_intact: bool) -> Result<(), StorageError> {
         let source = read_cluster_settings(&self.source, Priority::Commit).await?;
         let copy_retention = |settings: &mut ClusterSettings| {
             self.check_writer(settings)?;
-            settings.retention_ms = source.retention_ms.or(settings.retention_ms);
-            settings.is_retention_explicit = source.is_retention_explicit;
-            Ok::<_, StorageError>(())
+            if source.retention_ms >= settings.retention_ms
+                || (is_source_intact && source.is_retention_explicit)
+            {
+                settings.retention_ms = source.retention_ms;
+                settings.is_retention_explicit = source.is_retention_explicit;
+            }
+            Ok(())
         };
-        update_cluster_settings(&self.destination, copy_retention).await?;
-        if let Some(version) = self.source.get(VERSION_KEY, Priority::Commit).await? {
-            (self
-                .destination
-                .put(VERSION_KEY, version.bytes, Priority::Commit))
+        (update_cluster_settings(&self.destination, copy_retention).await).map(drop)
+    }
+
+    async fn copy_write_version(&self) -> Result<(), StorageError> {
+        let (source, copied) = tokio::try_join!(
+            biased;
+            self.source.get(VERSION_KEY, Priority::Commit),
+            self.destination.get(VERSION_KEY, Priority::Commit),
+        )?;
+        let (copied_bytes, version) = copied.map(|copied| (copied.bytes, copied.version)).unzip();
+        if let Some(source) = source.filter(|source| Some(&source.bytes) != copied_bytes.as_ref()) {
+            self.check_claim().await?;
+            (self.destination.replace(
+                VERSION_KEY,
+                source.bytes,
+                version.as_ref(),
+                Priority::Commit,
+            ))
             .await?;
         }
         Ok(())
     }
 
+    /// Returns only objects that no later round can need, because the deletion may arrive after one.
     async fn find_garbage(
         &self,
         bucket: &TenantBucket,
@@ -200,9 +215,22 @@ impl BucketCopy {
             .await?
             .pins;
         let inventory = Inventory::take(bucket, find_released_pins(bucket, &pins).await).await?;
-        self.check_claim().await?;
-        let is_final = |manifest: &Manifest, id: LayerId| id.epoch <= manifest.state.position.epoch;
-        release_objects(bucket, inventory, |_| {}, is_final).await
+        let source = TenantBucket::new(&self.source, &bucket.tenant);
+        let source =
+            Reachability::new(&source.read_existing_manifest(Priority::Maintenance).await?);
+        let release_pins = |manifest: &mut Manifest| {
+            inventory.release_pins(manifest);
+            Ok(())
+        };
+        let manifest = self.update_copied_manifest(bucket, release_pins).await?;
+        if manifest.lifecycle == TenantLifecycle::Deleted {
+            unregister_tenant(bucket).await?;
+        }
+        let is_final =
+            |id: LayerId| id.epoch <= manifest.state.position.epoch && !source.keeps_layer(id);
+        let mut garbage = inventory.find_garbage(bucket, manifest.clone(), is_final);
+        garbage.spare_records_from(lineage::find_copied_end(&manifest));
+        Ok((garbage, manifest))
     }
 
     /// Deletes what the manifests of `tenants` in the copy no longer reach, after one grace period.
@@ -235,10 +263,10 @@ impl BucketCopy {
 
     /// Brings every tenant's copy up to a state from after the start of the call.
     pub async fn run_round(&self) -> Result<CopyReport, StorageError> {
-        self.copy_settings().await?;
+        self.copy_retention(false).await?;
+        self.copy_write_version().await?;
         self.verified_layers.lock().clear();
-        let (mut tenants, copied_tenants) =
-            tokio::try_join!(biased; list_names(&self.source), list_names(&self.destination))?;
+        let (mut tenants, copied_tenants) = tokio::try_join!(biased; list_all_names(&self.source), list_all_names(&self.destination))?;
         tenants.extend(copied_tenants);
         let mut report = CopyReport::default();
         let mut collected = BTreeSet::new();
@@ -250,13 +278,19 @@ impl BucketCopy {
             match outcome {
                 Ok(outcome) => {
                     report.changed_count += usize::from(outcome.is_changed);
-                    collected.extend((outcome.is_changed || outcome.has_pins).then_some(tenant));
+                    collected.extend(outcome.has_pins.then_some(tenant));
                 }
                 Err(error @ StorageError::Copy(CopyError::NotACopy | CopyError::OtherWriter)) => {
                     return Err(error);
                 }
                 Err(error) => report.failures.push((tenant, error)),
             }
+        }
+        self.copy_retention(report.failures.is_empty()).await?;
+        collected.extend(list_deleted_tenants(&self.destination).await?);
+        for (tenant, _) in &report.failures {
+            // Its next round needs what this one has copied.
+            collected.remove(tenant);
         }
         report
             .failures

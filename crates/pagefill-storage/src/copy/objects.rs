@@ -1,28 +1,38 @@
 //! Copies the layers and log records that a manifest of the copy is going to reach.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
+use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use pagefill_format::{
-    ForkPin, LayerDescriptor, Manifest, PageSize, Position, SEGMENT_BYTES, TenantLifecycle,
-    envelope::Envelope,
+    ForkPin, LayerDescriptor, Manifest, PageSize, Position, SEGMENT_BYTES, Slot, TenantLifecycle,
+    Timeline, envelope::Envelope,
 };
-use pagefill_store::{Priority, StoreError};
+use pagefill_store::{ListEntry, Priority, Store, StoreError};
 use tokio::sync::Semaphore;
 
-use super::BucketCopy;
+use super::{BucketCopy, lineage::find_next_position};
 use crate::{
-    Layer, StorageError, TenantBucket, fork::group_pins, reachability::Reachability,
-    replay::read_corrected_record, verification::verify_layer,
+    Layer, StorageError, TenantBucket,
+    fork::group_pins,
+    reachability::Reachability,
+    replay::{MAX_CLOCK_ERROR_MS, read_corrected_record},
+    task::to_unix_time_ms,
+    verification::verify_layer,
 };
 
 const RECORD_CONCURRENCY: usize = 128;
 const SEGMENT_CONCURRENCY: usize = 32;
+const MAX_RECORD_BYTES_IN_FLIGHT: u32 = 128 << 20;
 
 /// Bounds the memory of all tenants together.
 pub(super) struct Permits {
     segments: Semaphore,
     verifications: Semaphore,
+    record_bytes: Semaphore,
 }
 
 impl Default for Permits {
@@ -30,6 +40,7 @@ impl Default for Permits {
         Self {
             segments: Semaphore::new(SEGMENT_CONCURRENCY),
             verifications: Semaphore::new(4),
+            record_bytes: Semaphore::new(MAX_RECORD_BYTES_IN_FLIGHT as usize),
         }
     }
 }
@@ -57,19 +68,68 @@ fn list_layers(manifest: &Manifest) -> Vec<(&LayerDescriptor, PageSize)> {
     layers
 }
 
+/// An undeleted tenant's timeline can enclose another one, so this looks at each replayed range.
+fn is_in_timeline(timeline: &Timeline, position: Position) -> bool {
+    (timeline.restore_points.iter().enumerate())
+        .any(|(index, point)| (point.position..timeline.find_replay_end(index)).contains(&position))
+}
+
 impl BucketCopy {
-    async fn copy_segment(&self, key: String) -> Result<(), StorageError> {
-        let _permit = self.permits.segments.acquire().await;
-        let object = self.source.get(&key, Priority::Bulk).await?;
-        let bytes = (object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?).bytes;
-        *self.copied_bytes.lock() += bytes.len() as u64;
-        Ok(self.destination.put(&key, bytes, Priority::Bulk).await?)
+    async fn read_segment(&self, key: &str) -> Result<Bytes, StorageError> {
+        let object = self.source.get(key, Priority::Bulk).await?;
+        Ok((object.ok_or_else(|| StoreError::NotFound { key: key.into() })?).bytes)
     }
 
-    /// Reads a layer back from the copy. A damaged one is deleted, so that the next round copies it again.
+    async fn write_object(&self, key: &str, bytes: Bytes) -> Result<(), StorageError> {
+        *self.copied_bytes.lock() += bytes.len() as u64;
+        Ok(self.destination.put(key, bytes, Priority::Bulk).await?)
+    }
+
+    async fn copy_segment(&self, key: String) -> Result<(), StorageError> {
+        let _permit = self.permits.segments.acquire().await;
+        self.write_object(&key, self.read_segment(&key).await?)
+            .await
+    }
+
+    /// Another tenant's copy may depend on the segment, so one reply is not enough to overwrite it.
+    async fn repair_segment(&self, key: String) -> Result<(), StorageError> {
+        let _permits = self.permits.segments.acquire_many(2).await;
+        let (bytes, confirmation) =
+            tokio::try_join!(biased; self.read_segment(&key), self.read_segment(&key))?;
+        match bytes == confirmation {
+            true => self.write_object(&key, bytes).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Reads a layer back from the copy. If that fails and the source's is intact, it is copied again.
     async fn verify_copied_layer(
         &self,
         destination: &TenantBucket,
+        descriptor: &LayerDescriptor,
+        page_size: PageSize,
+    ) -> Result<(), StorageError> {
+        if self.verified_layers.lock().contains(&descriptor.id) {
+            return Ok(());
+        }
+        match self.read_layer(destination, descriptor, page_size).await {
+            Err(StorageError::Corrupt { .. } | StorageError::Format(_)) => {
+                let source = TenantBucket::new(&self.source, &destination.tenant);
+                self.read_layer(&source, descriptor, page_size).await?;
+                stream::iter(list_segment_keys(&source, descriptor).into_iter().map(Ok))
+                    .try_for_each_concurrent(SEGMENT_CONCURRENCY, |key| self.repair_segment(key))
+                    .await?;
+                self.read_layer(destination, descriptor, page_size).await?;
+            }
+            result => result?,
+        }
+        self.verified_layers.lock().insert(descriptor.id);
+        Ok(())
+    }
+
+    async fn read_layer(
+        &self,
+        bucket: &TenantBucket,
         descriptor: &LayerDescriptor,
         page_size: PageSize,
     ) -> Result<(), StorageError> {
@@ -78,37 +138,23 @@ impl BucketCopy {
             true => self.permits.verifications.acquire().await,
             false => self.permits.segments.acquire().await,
         };
-        if self.verified_layers.lock().contains(&descriptor.id) {
-            return Ok(());
-        }
-        let verify = async {
-            let layer =
-                Layer::load(destination, page_size, descriptor, None, Priority::Bulk).await?;
-            verify_layer(&layer, |_| {}).await
-        };
-        let result = verify.await;
-        match result {
-            Ok(()) => _ = self.verified_layers.lock().insert(descriptor.id),
-            Err(StorageError::Corrupt { .. } | StorageError::Format(_)) => {
-                let keys = list_segment_keys(destination, descriptor);
-                self.destination.delete(&keys, Priority::Bulk).await?;
-            }
-            Err(_) => {}
-        }
-        result
+        let layer = Layer::load(bucket, page_size, descriptor, None, Priority::Bulk).await?;
+        verify_layer(&layer, |_| {}).await
     }
 
     /// Pins a fork's layers in the copy of their origin, which may not have been copied yet.
     async fn pin_in_copy(&self, origin: &TenantBucket, pin: ForkPin) -> Result<(), StorageError> {
-        self.check_claim().await?;
-        let add_pin = |manifest: Option<Manifest>| {
-            let mut manifest = manifest.unwrap_or_else(Manifest::new_tombstone);
+        let add_pin = |manifest: &mut Manifest| {
             if !manifest.pins.contains(&pin) {
                 manifest.pins.push(pin.clone());
             }
-            Ok(manifest)
+            Ok(())
         };
-        match origin.replace_manifest(add_pin).await?.lifecycle {
+        match self
+            .update_copied_manifest(origin, add_pin)
+            .await?
+            .lifecycle
+        {
             TenantLifecycle::Active => Ok(()),
             _ => origin.request_sweep().await,
         }
@@ -155,36 +201,94 @@ impl BucketCopy {
             .await
     }
 
-    /// Copies the records in `range` that an earlier attempt has not.
+    /// Returns whether `copy` was written after `original`. Otherwise it may be a record of a history
+    /// that the source has lost since.
+    fn is_copy_of(&self, copy: &ListEntry, original: &ListEntry) -> bool {
+        let compute_age_ms = |store: &Store, entry: &ListEntry| {
+            i128::from(store.get_unix_time_ms()) - i128::from(to_unix_time_ms(entry.modified))
+        };
+        compute_age_ms(&self.destination, copy) + 2 * i128::from(MAX_CLOCK_ERROR_MS)
+            < compute_age_ms(&self.source, original)
+    }
+
+    /// The layers of its large commits must have been copied. They are verified first, so that a
+    /// record in the copy implies intact layers.
+    async fn copy_record(
+        &self,
+        destination: &TenantBucket,
+        page_size: PageSize,
+        position: Position,
+        byte_count: u64,
+    ) -> Result<(), StorageError> {
+        let permit_count = byte_count.min(MAX_RECORD_BYTES_IN_FLIGHT.into()) as u32;
+        let _permit = self.permits.record_bytes.acquire_many(permit_count).await;
+        let source = TenantBucket::new(&self.source, &destination.tenant);
+        let record = read_corrected_record(source, position).await?;
+        for image in (record.get_commits().iter()).filter_map(|commit| commit.layer.clone()) {
+            let layer = Layer::new(destination, page_size, image)?;
+            if layer.get_resident_frames().is_none() {
+                self.verify_copied_layer(destination, &layer.descriptor, page_size)
+                    .await?;
+            }
+        }
+        self.write_object(&destination.format_record_key(position), record.encode())
+            .await
+    }
+
+    /// Copies the records in `range` that an earlier attempt has not. Fails if the source lacks
+    /// one that the log passed through on its way to the floor of `manifest`.
     async fn copy_record_range(
         &self,
         source: &TenantBucket,
         destination: &TenantBucket,
+        manifest: &Manifest,
         range: Range<Position>,
     ) -> Result<(), StorageError> {
-        let present = destination
-            .list_records(range.clone(), Priority::Bulk)
-            .try_concat()
-            .await?;
-        let copy_record = async |position| {
-            let bytes = read_corrected_record(source.clone(), position)
-                .await?
-                .encode();
-            *self.copied_bytes.lock() += bytes.len() as u64;
-            let key = destination.format_record_key(position);
-            Ok::<_, StorageError>(self.destination.put(&key, bytes, Priority::Bulk).await?)
+        let state = &manifest.state;
+        let page_size = (manifest
+            .deleted_tenants
+            .iter()
+            .map(|deleted| &deleted.timeline))
+        .find(|timeline| is_in_timeline(timeline, range.start))
+        .map_or(manifest.page_size, |timeline| timeline.page_size);
+        let present = destination.list_record_entries(range.clone(), Priority::Bulk);
+        let present: BTreeMap<_, _> = present.try_concat().await?.into_iter().collect();
+        let mut expected = range.start;
+        // Moves `expected` to `position`, unless a record before that is missing.
+        let advance = |expected: &mut Position, position: Position| {
+            // `state` has dropped this epoch's end, so the listing decides where it is.
+            let may_have_ended =
+                expected.slot > Slot::ZERO && find_next_position(state, *expected).is_none();
+            if may_have_ended && position == expected.get_next_epoch() {
+                *expected = position;
+            }
+            let key = source.format_record_key(*expected);
+            match position > *expected {
+                true => Err(StorageError::from(StoreError::NotFound { key })),
+                false => Ok(()),
+            }
         };
-        let mut pages = source.list_records(range, Priority::Bulk);
+        let mut pages = source.list_record_entries(range.clone(), Priority::Bulk);
         while let Some(records) = pages.try_next().await? {
-            let positions = records.into_iter().map(|(position, _)| position);
-            let is_absent = |position: &Position| {
-                (present.binary_search_by_key(position, |(position, _)| *position)).is_err()
-            };
-            stream::iter(positions.filter(is_absent).map(Ok))
-                .try_for_each_concurrent(RECORD_CONCURRENCY, &copy_record)
-                .await?;
+            let mut absent = Vec::new();
+            for (position, entry) in records {
+                advance(&mut expected, position)?;
+                // Any other record follows the seal of its epoch.
+                if position == expected {
+                    expected = find_next_position(state, position).unwrap_or(position.add_slots(1));
+                    if !present
+                        .get(&position)
+                        .is_some_and(|copy| self.is_copy_of(copy, &entry))
+                    {
+                        absent.push(Ok((position, entry.size)));
+                    }
+                }
+            }
+            let copy_record =
+                |(position, size)| self.copy_record(destination, page_size, position, size);
+            (stream::iter(absent).try_for_each_concurrent(RECORD_CONCURRENCY, copy_record)).await?;
         }
-        Ok(())
+        advance(&mut expected, range.end)
     }
 
     /// Copies the records that `manifest` retains and `copied` does not.
@@ -203,7 +307,7 @@ impl BucketCopy {
         }
         ranges.retain(|range| !range.is_empty());
         for range in &ranges {
-            self.copy_record_range(source, destination, range.clone())
+            self.copy_record_range(source, destination, manifest, range.clone())
                 .await?;
         }
         Ok(())

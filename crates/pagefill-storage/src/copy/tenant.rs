@@ -4,38 +4,27 @@
 //! copy has no tail, and the records of its restore points can be copied in any order, since no reader
 //! of the previous manifest looks at them. A cluster that starts on the copy finds no owner.
 
+use futures::future::OptionFuture;
 use pagefill_format::{
     Discontinuity, Durability, EpochEnd, LogRecord, LogState, Manifest, Position, Seal, Slot,
     Successor, TenantLifecycle, TenantName,
 };
 use pagefill_store::Priority;
 
-use super::{BucketCopy, CopyError, objects::check_retention};
-use crate::{
-    Log, RestoreTarget, StorageError, TenantBucket,
-    compaction::MIN_TAIL_LENGTH_HINT,
-    deletion::{needs_later_sweep, unregister_tenant},
-    history::History,
-    replay::correct_timestamp,
-    restore_plan::RestorePlan,
-    rollback::record_discontinuity,
+use super::{
+    BucketCopy, CopyError,
+    lineage::{compute_floor, find_previous_position, is_continuation},
+    objects::check_retention,
 };
-
-/// More than the number of epochs through which a source passes between two rounds.
-const EPOCH_OFFSET: u64 = 100_000;
+use crate::{
+    Log, RestoreTarget, StorageError, TenantBucket, compaction::MIN_TAIL_LENGTH_HINT,
+    deletion::apply_deletion, history::History, replay::correct_timestamp,
+    restore_plan::RestorePlan, rollback::record_discontinuity,
+};
 
 pub(super) struct TenantOutcome {
     pub is_changed: bool,
     pub has_pins: bool,
-}
-
-/// Returns the copy's floor for a source whose log ends at `end`. It increases with every change of
-/// the source, so it also identifies what has been copied.
-fn compute_floor(source: &Manifest, end: Position) -> Position {
-    Position {
-        epoch: end.epoch + EPOCH_OFFSET,
-        slot: Slot::new(source.revision) + end.slot.get(),
-    }
 }
 
 /// Returns the copy's manifest for a source whose log ends in `end`, with the layers of the source's floor.
@@ -65,19 +54,28 @@ fn build_manifest(source: &Manifest, end: &LogState) -> Result<Manifest, Storage
     })
 }
 
-/// Returns false if the source has gone back, or is another bucket's tenant of the same name.
-fn is_continuation(next: &LogState, copied: &LogState) -> bool {
-    let is_diverged = copied.history.back().is_some_and(|last| {
-        next.history.iter().any(|end| {
-            end.seal_position.epoch == last.seal_position.epoch
-                && end.mark.epoch_nonce != last.mark.epoch_nonce
-        })
-    });
-    next.position >= copied.position && !is_diverged
+/// Returns the copy's manifest for a source that has no active tenant, or `None` if it has one.
+async fn build_tombstone(source: &TenantBucket) -> Result<Option<Manifest>, StorageError> {
+    let mut manifest = source.read_existing_manifest(Priority::Bulk).await?;
+    if manifest.lifecycle == TenantLifecycle::Active {
+        // A deletion is acknowledged once it is in the log, which is before its tombstone.
+        let log = match Log::open_current(source.clone(), Priority::Bulk).await {
+            Err(StorageError::TenantNotFound(_)) => return Ok(None),
+            result => result?,
+        };
+        let state = log.lock_head().state.clone();
+        // A newer manifest also sets `is_deleted`, without the log's last records.
+        let current = source.read_existing_manifest(Priority::Bulk).await?;
+        if !state.is_deleted || current.revision != manifest.revision {
+            return Ok(None);
+        }
+        apply_deletion(&mut manifest, &state, source.store.get_unix_time_ms());
+    }
+    build_manifest(&manifest, &manifest.state).map(Some)
 }
 
 impl BucketCopy {
-    /// Returns whether the source has not changed since `copied` was written, in one read of its log.
+    /// Returns whether the source has not changed since `copied` was written, in two reads of its log.
     async fn is_current(
         &self,
         source: &TenantBucket,
@@ -103,10 +101,60 @@ impl BucketCopy {
         if end.is_some() && !copied.state.history.iter().any(has_same_nonce) {
             return Ok(false);
         }
-        Ok(
-            compute_floor(&manifest, end.unwrap_or(manifest.state.position))
-                == copied.state.position,
-        )
+        let end = end.unwrap_or(manifest.state.position);
+        if compute_floor(&manifest, end) != copied.state.position {
+            return Ok(false);
+        }
+        // The source may have lost its last records.
+        match find_previous_position(&copied.state, end).filter(|_| end > manifest.state.position) {
+            Some(last) => Ok(Log::read_record(source, last, Priority::Bulk)
+                .await?
+                .is_some()),
+            None => Ok(true),
+        }
+    }
+
+    /// Returns the copy's manifest for the source's last state, and the history of an active tenant.
+    async fn read_source(
+        &self,
+        source: &TenantBucket,
+    ) -> Result<(Manifest, Option<History>), StorageError> {
+        loop {
+            match History::read_log(source, self.target).await {
+                Ok((log, history)) => {
+                    let head = log.lock_head();
+                    return Ok((build_manifest(&head.manifest, &head.state)?, Some(history)));
+                }
+                Err(StorageError::TenantNotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+            if let Some(manifest) = build_tombstone(source).await? {
+                return Ok((manifest, None));
+            }
+        }
+    }
+
+    /// Replaces `copied` with `next`. Pins are the copy's own: a fork's copy may be older or newer
+    /// than that of its source.
+    async fn replace_copied_state(
+        &self,
+        destination: &TenantBucket,
+        copied: &Manifest,
+        next: &Manifest,
+    ) -> Result<Manifest, StorageError> {
+        let replace = |current: &mut Manifest| {
+            // A write of an earlier attempt or writer has arrived since `copied` was read.
+            if current.state != copied.state && current.state != next.state {
+                return Err(destination.report_superseded());
+            }
+            let pins = std::mem::take(&mut current.pins);
+            *current = Manifest {
+                pins,
+                ..next.clone()
+            };
+            Ok(())
+        };
+        self.update_copied_manifest(destination, replace).await
     }
 
     /// Returns the copy's next manifest, unless `copied` is current. It uploads the merged tail.
@@ -114,34 +162,35 @@ impl BucketCopy {
         &self,
         source: &TenantBucket,
         destination: &TenantBucket,
-        copied: &Manifest,
+        copied: &mut Manifest,
     ) -> Result<Option<Manifest>, StorageError> {
-        let (manifest, history) = match History::read_log(source, self.target).await {
-            Ok((log, history)) => {
-                let head = log.lock_head();
-                (build_manifest(&head.manifest, &head.state)?, Some(history))
-            }
-            Err(StorageError::TenantNotFound(_)) => {
-                let manifest = source.read_existing_manifest(Priority::Bulk).await?;
-                if manifest.lifecycle == TenantLifecycle::Active {
-                    // A deletion or a creation is in progress, and the next round copies its result.
-                    return Ok(None);
-                }
-                (build_manifest(&manifest, &manifest.state)?, None)
-            }
-            Err(error) => return Err(error),
-        };
+        let (manifest, history) = self.read_source(source).await?;
         if !is_continuation(&manifest.state, &copied.state) {
             return Err(CopyError::Diverged(source.tenant.clone()).into());
         }
-        let Some(history) = history else {
-            return Ok(Some(manifest).filter(|new| new.state.position != copied.state.position));
-        };
-        let timeline = history.timeline.clone();
-        let plan = RestorePlan::new(history, self.target).await?;
+        let timeline = history.as_ref().map(|history| history.timeline.clone());
+        let plan = history.map(|history| RestorePlan::new(history, self.target));
+        let plan = OptionFuture::from(plan).await.transpose()?;
         if manifest.state.position == copied.state.position {
             return Ok(None);
         }
+        let floor_epoch = manifest.state.position.epoch;
+        if copied.lifecycle != TenantLifecycle::Active && copied.state.position.epoch < floor_epoch
+        {
+            // If the round stops, a cluster that starts on the copy begins this name's next tenant
+            // after every record and layer that the round has written, or may still write.
+            let mut reserved = copied.clone();
+            reserved.state.position = Position {
+                epoch: floor_epoch,
+                slot: Slot::ZERO,
+            };
+            *copied = (self.replace_copied_state(destination, copied, &reserved)).await?;
+        }
+        // The request stays until a collection has deleted what this round releases or abandons.
+        destination.request_sweep().await?;
+        let Some((plan, timeline)) = plan.zip(timeline) else {
+            return Ok(Some(manifest));
+        };
         let state = plan
             .merge_commits(destination, manifest.writer_epoch)
             .await?;
@@ -170,10 +219,13 @@ impl BucketCopy {
         let source = &TenantBucket::new(&self.source, tenant);
         let destination = &TenantBucket::new(&self.destination, tenant);
         let copied = destination.read_manifest(Priority::Bulk).await?;
-        let copied = copied.unwrap_or_else(Manifest::new_tombstone);
+        let mut copied = copied.unwrap_or_else(Manifest::new_tombstone);
         let manifest = match self.is_current(source, &copied).await? {
             true => None,
-            false => self.prepare_manifest(source, destination, &copied).await?,
+            false => {
+                self.prepare_manifest(source, destination, &mut copied)
+                    .await?
+            }
         };
         let outcome = TenantOutcome {
             is_changed: manifest.is_some(),
@@ -182,31 +234,17 @@ impl BucketCopy {
         let Some(manifest) = manifest else {
             return Ok(outcome);
         };
-        tokio::try_join!(
-            biased;
-            self.copy_layers(source, destination, &manifest, &copied),
-            self.copy_records(source, destination, &manifest, &copied),
-        )?;
+        self.copy_layers(source, destination, &manifest, &copied)
+            .await?;
+        self.copy_records(source, destination, &manifest, &copied)
+            .await?;
         check_retention(source, &manifest).await?;
-        let is_active = manifest.lifecycle == TenantLifecycle::Active;
-        if !is_active || needs_later_sweep(&manifest) {
-            destination.request_sweep().await?;
-        }
-        if is_active && copied.lifecycle != TenantLifecycle::Active {
+        if manifest.lifecycle == TenantLifecycle::Active
+            && copied.lifecycle != TenantLifecycle::Active
+        {
             destination.register().await?;
         }
-        self.check_claim().await?;
-        // Pins are the copy's own: a fork's copy may be older or newer than that of its source.
-        let keep_pins = |current: Option<Manifest>| {
-            Ok(Manifest {
-                pins: current.map(|current| current.pins).unwrap_or_default(),
-                ..manifest.clone()
-            })
-        };
-        destination.replace_manifest(keep_pins).await?;
-        if !is_active {
-            unregister_tenant(destination).await?;
-        }
+        (self.replace_copied_state(destination, &copied, &manifest)).await?;
         Ok(outcome)
     }
 }

@@ -13,7 +13,7 @@ use crate::support::*;
 
 const LATENCY: Duration = Duration::from_millis(10);
 
-async fn run_round(copy: &BucketCopy) -> CopyReport {
+pub async fn run_round(copy: &BucketCopy) -> CopyReport {
     let report = copy.run_round().await.unwrap();
     assert!(report.failures.is_empty(), "{:?}", report.failures);
     report

@@ -8,9 +8,9 @@ use object_store::{
 };
 use pagefill_format::{LogRecord, Manifest, Txid, envelope::Envelope};
 use pagefill_storage::{
-    CompactionGoal, RestoreTarget::Latest, StorageError, collect_closed_tenant,
-    create_empty_tenant, fork_tenant, list_deleted_tenants, list_registered_tenants,
-    sweep_deleted_tenant,
+    CompactionGoal, RestoreTarget::Latest, StorageError, TenantBucket, collect_closed_tenant,
+    create_empty_tenant, fork_tenant, list_all_names, list_deleted_tenants,
+    list_registered_tenants, purge_deleted_tenants, repair_listings, sweep_deleted_tenant,
 };
 use pagefill_store::{Store, Tuning};
 use tokio::time::{sleep, timeout};
@@ -310,4 +310,149 @@ async fn tenant_without_an_owner_loses_its_expired_restore_points_and_pins() {
     assert_eq!(source.list_keys("layers/").await.len(), 1);
     assert_eq!(source.list_keys("log/").await.len(), 1);
     source.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_by_another_server_spares_a_job_that_outlives_its_epoch() {
+    let store = create_slow_store(Duration::from_millis(10));
+    let mut owner = Owner::import(&store, "app", Pages::generate(512, 300), DAY).await;
+    owner.fork("fork", Latest).await.unwrap().delete().await;
+    purge_deleted_tenants(&TenantBucket::new(&store, &parse_name("fork")))
+        .await
+        .unwrap();
+    owner.commit_small_writes(3).await;
+    owner.compact(CompactionGoal::Tail).await;
+    let mut job = std::pin::pin!((owner.compactor.plan(CompactionGoal::Snapshot).unwrap()).run());
+    let layer_count = owner.list_keys("layers/").await.len();
+    while owner.list_keys("layers/").await.len() == layer_count {
+        assert!(timeout(Duration::from_millis(1), &mut job).await.is_err());
+    }
+    // The job is suspended before its publication, and holds the lock that orders publications.
+    // So the change of the manifest in the owner's next epoch comes from another `Compactor`.
+    let mut next = owner.start_successor().await;
+    next.commit_small_writes(1).await;
+    next.compact(CompactionGoal::DueTail).await;
+    owner.compactor.set_epoch(next.position.epoch);
+    collect_closed_tenant(&owner.log.bucket).await.unwrap();
+    job.await.unwrap();
+    next.verify().await.unwrap();
+}
+
+/// Returns the owner of a tenant whose oldest restore point is followed by a large commit that was
+/// uploaded in the epoch before that of the point.
+async fn commit_across_epochs() -> Owner {
+    let mut previous = Owner::create(DAY).await;
+    previous.commit_small_writes(1).await;
+    let mut owner = previous.start_successor().await;
+    owner.compact(CompactionGoal::DueTail).await;
+    sleep(2 * DAY).await;
+    owner.collect_garbage().await;
+    let write = owner.get_pages().generate_write(1, 500);
+    previous.timestamp_ms = owner.store.get_unix_time_ms();
+    let (_, record) = previous.prepare_record(&write, 1).await;
+    assert!(owner.append_record((owner.position, record)).await);
+    (owner.position, owner.timestamp_ms) = (owner.position.add_slots(1), previous.timestamp_ms);
+    owner.states = previous.states.split_off(&owner.get_txid());
+    owner.commit_small_writes(1).await;
+    owner
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_commit_that_spans_epochs_survives_deletion_copy_and_undeletion() {
+    let owner = commit_across_epochs().await;
+    owner.delete().await;
+    let destination = Store::new_in_memory();
+    let copy = claim_copy(&owner.store, &destination).await.unwrap();
+    assert!(copy.run_round().await.unwrap().failures.is_empty());
+    assert_eq!(list_keys(&destination, "layers/commit").await.len(), 1);
+
+    let undeleted = owner.undelete().await.unwrap();
+    undeleted.rewrite_backup().await;
+    undeleted.check_every_state().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_tenant_loses_its_large_commits_while_a_later_one_is_retained() {
+    let first = commit_across_epochs().await;
+    first.delete().await;
+    sleep(2 * DAY).await;
+    let second = Owner::import(&first.store, "app", Pages::generate(512, 10), DAY).await;
+    second.delete().await;
+    sweep_all(&first.store).await;
+    assert_eq!(first.list_keys("layers/commit").await.len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn listings_are_repaired_after_late_requests() {
+    let active = Owner::create(DAY).await;
+    let store = &active.store;
+    let deleted = Owner::import(store, "deleted", Pages::generate(512, 10), DAY).await;
+    deleted.delete().await;
+    let keys = ["tenants/app", "deleted/deleted"].map(String::from);
+    store.delete(&keys, PRIORITY).await.unwrap();
+    let names = ["app", "deleted"].map(parse_name);
+    assert_eq!(list_all_names(store).await.unwrap(), names.clone().into());
+
+    repair_listings(store, |_| true).await.unwrap();
+    sweep_all(store).await;
+    assert_eq!(list_registered_tenants(store).await.unwrap(), names[..1]);
+    assert_eq!(list_deleted_tenants(store).await.unwrap(), names[1..]);
+
+    sleep(2 * DAY).await;
+    sweep_all(store).await;
+    (store
+        .put("tenants/deleted", Default::default(), PRIORITY)
+        .await)
+        .unwrap();
+    collect_closed_tenant(&deleted.log.bucket).await.unwrap();
+    sweep_all(store).await;
+    assert_eq!(list_registered_tenants(store).await.unwrap(), names[..1]);
+    assert_eq!(deleted.list_keys("layers/").await.len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_that_arrives_after_a_purge_is_deleted() {
+    for has_server_died in [false, true] {
+        let mut owner = Owner::create(DAY).await;
+        owner.delete().await;
+        let purge = purge_deleted_tenants(&owner.log.bucket).await.unwrap();
+        let write = owner.get_pages().generate_write(1, 500);
+        owner.prepare_record(&write, 1).await;
+        assert_eq!(owner.list_keys("layers/").await.len(), 1);
+        if has_server_died {
+            repair_listings(&owner.store, |_| true).await.unwrap();
+            sweep_all(&owner.store).await;
+        } else {
+            purge.delete_late_layers().await;
+        }
+        assert_eq!(owner.list_keys("layers/").await.len(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_releases_the_pin_of_a_name_on_its_own_layers() {
+    let original = Owner::create(DAY).await;
+    let copy = original.fork("copy", Latest).await.unwrap();
+    original.delete().await;
+    copy.fork("app", Latest).await.unwrap().delete().await;
+    copy.delete().await;
+    for owner in [&copy, &original] {
+        purge_deleted_tenants(&owner.log.bucket).await.unwrap();
+    }
+    assert_eq!(list_keys(&copy.store, "/layers/").await.len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_purge_of_a_reused_name_can_be_repeated() {
+    let deleted = Owner::create(DAY).await;
+    deleted.delete().await;
+    let owner = Owner::import(&deleted.store, "app", Pages::generate(512, 10), DAY).await;
+    let purge = || purge_deleted_tenants(&owner.log.bucket);
+    assert!(timeout(Duration::from_secs(1), purge()).await.is_err());
+    purge().await.unwrap();
+    assert_eq!(owner.list_keys("layers/").await.len(), 1);
+    assert!(matches!(
+        purge().await,
+        Err(StorageError::DeletedTenantNotFound { .. })
+    ));
 }

@@ -1,6 +1,7 @@
 //! Tests of a tenant's backup over an in-memory store. Time is paused, so grace periods cost nothing.
 
 mod copy;
+mod copy_faults;
 mod deletion;
 mod golden;
 mod import;

@@ -181,3 +181,20 @@ async fn restore_point_from_a_fast_clock_expires() {
     owner.collect_garbage().await;
     assert_eq!(owner.list_keys("layers/").await.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn history_of_a_tenant_that_writes_rarely_expires_on_time() {
+    let mut owner = Owner::create(DAY).await;
+    for _ in 0..10 {
+        tokio::time::sleep(DAY * 2 / 5).await;
+        owner.timestamp_ms = owner.store.get_unix_time_ms();
+        owner.commit_small_writes(1).await;
+        owner.compact(CompactionGoal::Tail).await;
+        owner.collect_garbage().await;
+    }
+    // Txid 8 was replaced 0.8 days ago, and txid 7 1.2 days ago.
+    owner.states = owner.states.split_off(&Txid::new(8));
+    owner.check_every_state().await;
+    let expired = RestoreTarget::Txid(Txid::new(7));
+    assert_refused(&owner, expired, &["no restore point"]).await;
+}

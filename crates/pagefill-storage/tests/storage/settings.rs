@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefill_storage::{raise_retention, set_retention};
+use pagefill_storage::{create_empty_tenant, raise_retention, set_retention};
 use pagefill_store::Store;
 
 use crate::support::*;
@@ -29,4 +29,32 @@ async fn servers_raise_the_retention_and_only_an_operator_lowers_it() {
         .unwrap();
     assert_eq!(start_server(&store, None).await, 60);
     assert_eq!(start_server(&store, Some(61)).await, 61);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unchanged_retention_fences_a_delayed_change() {
+    let (store, key) = (Store::new_in_memory(), "cluster/settings");
+    set_retention(&store, DAY).await.unwrap();
+    let version = store.get(key, PRIORITY).await.unwrap().unwrap().version;
+    set_retention(&store, DAY).await.unwrap();
+    let delayed_write = store.replace(key, "shorter".into(), Some(&version), PRIORITY);
+    assert_eq!(delayed_write.await.unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bucket_that_was_served_without_settings_has_an_hour_without_expiry() {
+    for is_served in [false, true] {
+        let store = Store::new_in_memory();
+        (create_empty_tenant(&store, &parse_name("a")).await).unwrap();
+        if is_served {
+            Owner::import(&store, "b", Pages::generate(512, 10), DAY).await;
+            let keys = ["cluster/settings".to_owned()];
+            store.delete(&keys, PRIORITY).await.unwrap();
+        }
+        let settings = raise_retention(&store, Some(Duration::ZERO)).await.unwrap();
+        assert_eq!(
+            settings.expiry_start_ms > store.get_unix_time_ms(),
+            is_served
+        );
+    }
 }

@@ -1,0 +1,43 @@
+//! Keeps a former writer of a copy from changing it, however late its requests arrive.
+//!
+//! A writer checks its claim between each read of a manifest and its compare-and-swap. So whoever has
+//! taken the claim away, and then changes a manifest, has fenced every earlier writer of that name.
+
+use pagefill_format::Manifest;
+use pagefill_store::Priority;
+
+use super::{BucketCopy, lineage::is_copied_floor};
+use crate::{LeaseStart, Log, StorageError, TenantBucket};
+
+impl BucketCopy {
+    /// Every change of a manifest in the copy passes through here. `change` is that of
+    /// `TenantBucket::replace_manifest`, and is given a tombstone if there is no manifest.
+    pub(super) async fn update_copied_manifest(
+        &self,
+        bucket: &TenantBucket,
+        change: impl Fn(&mut Manifest) -> Result<(), StorageError>,
+    ) -> Result<Manifest, StorageError> {
+        let change = |manifest: Option<Manifest>| {
+            let mut manifest = manifest.unwrap_or_else(Manifest::new_tombstone);
+            change(&mut manifest).map(|()| manifest)
+        };
+        (bucket.replace_manifest_if(|| self.check_claim(), change)).await
+    }
+}
+
+impl Log {
+    /// Like `open`, for a server that may append. If `copy` wrote the manifest, this writes it again.
+    pub async fn open_for_serving(
+        bucket: TenantBucket,
+        priority: Priority,
+    ) -> Result<Self, StorageError> {
+        let log = Self::open(bucket, priority).await?;
+        if is_copied_floor(&log.lock_head().manifest.state) {
+            let sent_at = LeaseStart::now();
+            let manifest = log.bucket.update_manifest(|_| Ok(())).await?;
+            log.adopt_manifest(manifest, sent_at, None, priority)
+                .await?;
+        }
+        Ok(log)
+    }
+}

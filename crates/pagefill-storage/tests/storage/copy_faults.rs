@@ -1,0 +1,312 @@
+//! The copy of a bucket whose source goes back, and whose writer stops or is late.
+
+use std::{pin::pin, time::Duration};
+
+use bytes::Bytes;
+use pagefill_format::{Commit, LogRecord, Position, Receipt, RequestId, Txid};
+use pagefill_storage::{
+    BucketCopy, CompactionGoal, Log, RestoreTarget::Latest, StorageError, TenantBucket, end_copy,
+    purge_deleted_tenants, raise_retention, read_cluster_settings, set_retention,
+};
+use pagefill_store::Store;
+use tokio::time::{sleep, timeout};
+
+use crate::{copy::run_round, support::*};
+
+const LATENCY: Duration = Duration::from_millis(10);
+
+async fn expect_failure(copy: &BucketCopy, expected: &str) {
+    let failures = copy.run_round().await.unwrap().failures;
+    let is_expected = |(_, error): &(_, StorageError)| error.to_string().contains(expected);
+    assert!(failures.iter().any(is_expected), "{expected}: {failures:?}");
+}
+
+async fn read_bytes(store: &Store, key: &str) -> Bytes {
+    store.get(key, PRIORITY).await.unwrap().unwrap().bytes
+}
+
+/// Deletes the last `count` records of the owner's log, and returns the owner as it was before them.
+async fn lose_last_records(owner: &Owner, count: u64) -> Owner {
+    for index in 1..=count {
+        let slot = owner.position.slot.checked_sub(index).unwrap();
+        owner
+            .delete_record(Position {
+                slot,
+                ..owner.position
+            })
+            .await;
+    }
+    let mut earlier = owner.clone();
+    (earlier.states).split_off(&Txid::new(owner.get_txid().get() - count + 1));
+    earlier
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_is_kept_when_its_source_has_lost_its_last_records() {
+    let (mut app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    app.commit_small_writes(5).await;
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    run_round(&copy).await;
+    let earlier = lose_last_records(&app, 2).await;
+    expect_failure(&copy, "does not continue").await;
+    earlier.start_successor().await.commit_small_writes(9).await;
+    expect_failure(&copy, "does not continue").await;
+    app.read_from(&destination).check_every_state().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_of_an_abandoned_history_are_copied_again() {
+    let (mut app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    run_round(&copy).await;
+    app.commit_small_writes(3).await;
+    // An interrupted round has copied these records, and not the manifest.
+    for key in app.list_keys("log/").await {
+        let bytes = read_bytes(&app.store, &key).await;
+        destination.put(&key, bytes, PRIORITY).await.unwrap();
+    }
+    let mut app = lose_last_records(&app, 2).await.start_successor().await;
+    app.commit_small_writes(2).await;
+    run_round(&copy).await;
+    app.read_from(&destination).check_every_state().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_record_below_the_floor_fails_the_tenant_until_it_is_back() {
+    let (mut app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    app.commit_small_writes(4).await;
+    app.compact(CompactionGoal::Tail).await;
+    for key in app.list_keys("log/00000001").await {
+        let bytes = read_bytes(&app.store, &key).await;
+        (app.store.delete(std::slice::from_ref(&key), PRIORITY).await).unwrap();
+        expect_failure(&copy, &key).await;
+        app.store.put(&key, bytes, PRIORITY).await.unwrap();
+    }
+    run_round(&copy).await;
+    app.read_from(&destination).check_every_state().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_of_a_copy_is_shortened_only_by_an_intact_source() {
+    let (app, destination) = (Owner::create(30 * DAY).await, Store::new_in_memory());
+    let (source, copy) = (
+        &app.store,
+        claim_copy(&app.store, &destination).await.unwrap(),
+    );
+    let read_retention = async || {
+        let settings = read_cluster_settings(&destination, PRIORITY).await;
+        Duration::from_millis(settings.unwrap().retention_ms.unwrap())
+    };
+    run_round(&copy).await;
+    set_retention(source, 20 * DAY).await.unwrap();
+    run_round(&copy).await;
+    assert_eq!(read_retention().await, 20 * DAY);
+
+    (source.delete(&list_keys(source, "").await, PRIORITY).await).unwrap();
+    raise_retention(source, None).await.unwrap();
+    expect_failure(&copy, "manifest").await;
+    set_retention(source, DAY).await.unwrap();
+    expect_failure(&copy, "manifest").await;
+    assert_eq!(read_retention().await, 20 * DAY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_is_copied_before_its_tombstone_exists() {
+    let (mut app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    run_round(&copy).await;
+    app.commit_small_writes(2).await;
+    app.seal_deleted().await;
+    assert_eq!(run_round(&copy).await.changed_count, 1);
+    let copied = app.read_from(&destination);
+    assert!(matches!(
+        copied.restore(Latest).await,
+        Err(StorageError::TenantNotFound(_))
+    ));
+    let bucket = TenantBucket::new(&destination, &parse_name("app"));
+    (pagefill_storage::undelete_tenant(&bucket, None).await).unwrap();
+    copied.check_every_state().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_copy_keeps_the_token_revocation_of_a_purged_tenant() {
+    let (app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    app.delete().await;
+    purge_deleted_tenants(&app.log.bucket).await.unwrap();
+    run_round(&claim_copy(&app.store, &destination).await.unwrap()).await;
+    let read_revocation = async |store| {
+        let bucket = TenantBucket::new(store, &parse_name("app"));
+        let manifest = bucket.read_existing_manifest(PRIORITY).await;
+        manifest.unwrap().tokens_valid_from_ms
+    };
+    let expected = read_revocation(&app.store).await;
+    assert_eq!(
+        (read_revocation(&destination).await, expected > 0),
+        (expected, true)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_copy_follows_every_change() {
+    let mut app = Owner::create(DAY).await;
+    let (second, third) = (Store::new_in_memory(), Store::new_in_memory());
+    let first_copy = claim_copy(&app.store, &second).await.unwrap();
+    run_round(&first_copy).await;
+    let second_copy = claim_copy(&second, &third).await.unwrap();
+    for round in 0..4 {
+        if round == 2 {
+            app = app.start_successor().await;
+        }
+        app.commit_small_writes(2).await;
+        run_round(&first_copy).await;
+        assert_eq!(run_round(&second_copy).await.changed_count, 1);
+        app.read_from(&third).check_every_state().await;
+    }
+}
+
+/// The round stops at each of its steps, a cluster starts on the copy, and then the round goes on.
+#[tokio::test(start_paused = true)]
+async fn late_round_never_changes_the_tenants_of_a_recovered_cluster() {
+    for (delay_ms, is_copied) in (5..400)
+        .step_by(10)
+        .flat_map(|ms| [(ms, false), (ms, true)])
+    {
+        let (source, destination) = (create_slow_store(LATENCY), create_slow_store(LATENCY));
+        let mut app = Owner::import(&source, "app", Pages::generate(512, 30), DAY).await;
+        app.commit_small_writes(3).await;
+        app.fork("fork", Latest).await.unwrap();
+        let copy = claim_copy(&source, &destination).await.unwrap();
+        if is_copied {
+            run_round(&copy).await;
+            app.commit_small_writes(3).await;
+        }
+        let mut round = pin!(copy.run_round());
+        let is_finished = (timeout(Duration::from_millis(delay_ms), &mut round).await).is_ok();
+        end_copy(&destination).await.unwrap();
+        let mut recovered = match open_log(&destination, "app").await {
+            Ok(_) => app.read_from(&destination).start_successor().await,
+            Err(_) => Owner::import(&destination, "app", Pages::generate(512, 20), DAY).await,
+        };
+        recovered.commit_small_writes(2).await;
+        if !is_finished {
+            _ = round.await;
+        }
+        recovered.check_every_state().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_that_opens_a_copied_tenant_fences_a_delayed_write_of_its_manifest() {
+    let (app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    run_round(&claim_copy(&app.store, &destination).await.unwrap()).await;
+    let bucket = TenantBucket::new(&destination, &parse_name("app"));
+    let (_, version) = bucket.read_active_manifest(PRIORITY).await.unwrap();
+    let key = bucket.format_key("manifest");
+    Log::open_for_serving(bucket, PRIORITY).await.unwrap();
+    let delayed_write = destination.replace(&key, "later".into(), Some(&version), PRIORITY);
+    assert_eq!(delayed_write.await.unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_writer_deletes_nothing_that_its_successor_has_copied() {
+    let (mut app, destination) = (Owner::create(Duration::ZERO).await, Store::new_in_memory());
+    app.commit_small_writes(2).await;
+    let first = claim_copy(&app.store, &destination).await.unwrap();
+    run_round(&first).await;
+    app.rewrite_backup().await;
+    app.commit_small_writes(1).await;
+    // The round is suspended in the grace period before its deletions.
+    let mut round = pin!(first.run_round());
+    assert!(timeout(Duration::from_secs(2), &mut round).await.is_err());
+    app.states = app.states.split_off(&app.get_txid());
+    app.commit_small_writes(5).await;
+    run_round(&claim_copy(&app.store, &destination).await.unwrap()).await;
+    _ = round.await;
+    app.read_from(&destination).check_every_state().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_is_finished_after_a_round_that_stopped_before_its_deletions() {
+    let (app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    run_round(&copy).await;
+    app.delete().await;
+    purge_deleted_tenants(&app.log.bucket).await.unwrap();
+    assert!(
+        timeout(Duration::from_secs(2), copy.run_round())
+            .await
+            .is_err()
+    );
+    sleep(LATENCY).await;
+    run_round(&copy).await;
+    assert_eq!(list_keys(&destination, "/layers/").await, [""; 0]);
+    assert_eq!(list_keys(&destination, "/boot").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_in_flight_are_bounded_in_bytes() {
+    let source = Store::new_in_memory();
+    let owner = Owner::import(&source, "app", Pages::generate(512, 10), DAY).await;
+    let receipt = Receipt {
+        request_id: RequestId::generate(),
+        response: Some(vec![0; 4 << 20].into()),
+    };
+    for _ in 0..48 {
+        let record = LogRecord::Commit(Commit {
+            receipts: vec![receipt.clone()],
+            ..Commit::default()
+        });
+        assert!(
+            owner
+                .append_record((owner.log.get_position(), record))
+                .await
+        );
+    }
+    owner.compact(CompactionGoal::Tail).await;
+    let destination = create_slow_store(Duration::from_millis(100));
+    let copy = claim_copy(&source, &destination).await.unwrap();
+    let mut round = pin!(copy.run_round());
+    while list_keys(&destination, "log/00000001").await.is_empty() {
+        assert!(timeout(LATENCY, &mut round).await.is_err());
+    }
+    // A round that had read all 192 MiB by now would not notice their loss.
+    let keys = owner.list_keys("log/00000001").await;
+    source.delete(&keys, PRIORITY).await.unwrap();
+    assert_eq!(round.await.unwrap().failures.len(), 1);
+}
+
+async fn invert_bit(store: &Store, key: &str) {
+    let mut bytes = read_bytes(store, key).await.to_vec();
+    bytes[100] ^= 1;
+    store.put(key, bytes.into(), PRIORITY).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_commit_that_only_the_log_names_is_verified() {
+    let (mut app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    app.commit(&app.get_pages().generate_write(1, 500), 1).await;
+    app.rewrite_backup().await;
+    let key = &app.list_keys("layers/commit").await[0];
+    invert_bit(&app.store, key).await;
+    expect_failure(&copy, "is corrupt").await;
+    invert_bit(&app.store, key).await;
+    run_round(&copy).await;
+    app.read_from(&destination).check_every_state().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_read_back_for_a_fork_keeps_the_layer_of_its_origin() {
+    let (app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    run_round(&copy).await;
+    app.fork("fork", Latest).await.unwrap();
+    // For one round, both stores answer with a damaged layer.
+    let key = &app.list_keys("layers/").await[0];
+    invert_bit(&app.store, key).await;
+    invert_bit(&destination, key).await;
+    expect_failure(&copy, "is corrupt").await;
+    invert_bit(&destination, key).await;
+    app.read_from(&destination).check_backup().await;
+}
