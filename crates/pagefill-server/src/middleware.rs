@@ -58,18 +58,42 @@ pub(crate) async fn check_origin(
     request: Request,
     next: Next,
 ) -> Response {
-    match request.headers().get(header::ORIGIN) {
-        Some(origin) if state.authenticator.is_disabled() && !is_loopback_origin(origin) => {
-            let message = format!("with --no-auth, origin {origin:?} must be a loopback address");
-            ApiError::new(StatusCode::FORBIDDEN, "FORBIDDEN", message).into_response()
-        }
-        _ => next.run(request).await,
+    if !state.authenticator.is_disabled() {
+        return next.run(request).await;
     }
+    // A page whose name resolves to the loopback address sends no `Origin` with a GET.
+    let headers = request.headers();
+    let message = match (headers.get(header::ORIGIN), headers.get(header::HOST)) {
+        (Some(origin), _) if !is_loopback_origin(origin) => {
+            format!("with --no-auth, origin {origin:?} must be a loopback address")
+        }
+        (_, Some(host)) if may_be_public_name(host) => {
+            format!("with --no-auth, host {host:?} must be an IP address or end in localhost")
+        }
+        _ => return next.run(request).await,
+    };
+    ApiError::new(StatusCode::FORBIDDEN, "FORBIDDEN", message).into_response()
+}
+
+/// Returns the host of a URL or an authority, without the brackets of an IPv6 address.
+fn parse_host(value: &HeaderValue) -> Option<String> {
+    let uri = Uri::try_from(value.as_bytes()).ok()?;
+    Some(uri.host()?.trim_matches(['[', ']']).to_ascii_lowercase())
+}
+
+fn is_localhost(host: &str) -> bool {
+    host.rsplit('.').next() == Some("localhost")
 }
 
 fn is_loopback_origin(origin: &HeaderValue) -> bool {
-    let uri = Uri::try_from(origin.as_bytes()).unwrap_or_default();
-    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
-    host.rsplit('.').next() == Some("localhost")
-        || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    parse_host(origin).is_some_and(|host| {
+        is_localhost(&host) || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    })
+}
+
+/// A name without a period, such as that of a proxy's upstream, is not in the public DNS.
+fn may_be_public_name(authority: &HeaderValue) -> bool {
+    parse_host(authority).is_none_or(|host| {
+        host.contains('.') && !is_localhost(&host) && host.parse::<IpAddr>().is_err()
+    })
 }

@@ -8,7 +8,9 @@ use clap::{Args, ValueEnum};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing_subscriber::EnvFilter;
+use tracing::{Level, Metadata};
+use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::{EnvFilter, prelude::*};
 
 /// A query that waits for a missing page occupies a blocking thread, and a rack loss makes about
 /// a thousand wait at once.
@@ -94,16 +96,24 @@ impl ProcessOptions {
         let filter = self.log.as_deref().unwrap_or(default_filter);
         let filter =
             EnvFilter::try_new(filter).with_context(|| format!("invalid --log {filter:?}"))?;
-        let subscriber = tracing_subscriber::fmt()
-            .with_env_filter(filter)
+        let layer = tracing_subscriber::fmt::layer()
             // Reporting a failed write would panic, as after the terminal has closed.
             .log_internal_errors(false)
             .with_writer(io::stderr);
-        match self.log_format {
-            LogFormat::Text if io::stderr().is_terminal() => subscriber.init(),
-            LogFormat::Text => subscriber.with_ansi(false).init(),
-            LogFormat::Json => subscriber.json().flatten_event(true).init(),
-        }
+        let layer = match self.log_format {
+            LogFormat::Text if io::stderr().is_terminal() => layer.boxed(),
+            LogFormat::Text => layer.with_ansi(false).boxed(),
+            LogFormat::Json => layer.json().flatten_event(true).boxed(),
+        };
+        // At this level libraries log the contents of messages, which include tokens and rows.
+        let is_library_trace = |metadata: &Metadata| {
+            *metadata.level() == Level::TRACE && !metadata.target().starts_with("pagefill")
+        };
+        tracing_subscriber::registry()
+            .with(layer)
+            .with(filter_fn(move |metadata| !is_library_trace(metadata)))
+            .with(filter)
+            .init();
         Ok(())
     }
 }

@@ -6,6 +6,8 @@ use std::process::Command;
 use pagefill_testkit::{Process, allocate_address, build_http_client, wait_until};
 use reqwest::Certificate;
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::fixture::{Fixture, TIMEOUT, build_command, expect_failure, expect_success};
 
@@ -193,23 +195,51 @@ async fn tokens_are_enforced_over_tls_and_stay_out_of_logs_and_help() {
 async fn server_without_authentication_refuses_pages_from_other_machines() {
     let fixture = Fixture::new().await;
     let cluster = fixture.start_cluster(1, &[]).await;
-    for (origin, expected_status) in [
-        ("http://localhost:3000", 200),
-        ("http://[::1]:3000", 200),
-        ("https://localhost.example", 403),
-        ("null", 403),
+    for (name, value, expected_status) in [
+        ("origin", "http://localhost:3000", 200),
+        ("origin", "http://[::1]:3000", 200),
+        ("origin", "https://localhost.example", 403),
+        ("origin", "null", 403),
+        ("host", "acme.localhost:8080", 200),
+        ("host", "[::1]:8080", 200),
+        ("host", "upstream", 200),
+        ("host", "site.example:8080", 403),
+        ("host", "localhost.example", 403),
     ] {
         let request =
             build_http_client(TIMEOUT).get(format!("{}/admin/v1/nodes", cluster.servers[0].url()));
-        assert_eq!(
-            request
-                .header("origin", origin)
-                .send()
-                .await
-                .unwrap()
-                .status(),
-            expected_status,
-            "{origin}"
-        );
+        let response = request.header(name, value).send().await.unwrap();
+        assert_eq!(response.status(), expected_status, "{name}: {value}");
     }
+}
+
+/// Reads from `socket` until it has received `expected`.
+async fn read_until(socket: &mut TcpStream, expected: &str) {
+    let mut bytes = Vec::new();
+    while !String::from_utf8_lossy(&bytes).contains(expected) {
+        assert_ne!(socket.read_buf(&mut bytes).await.unwrap(), 0, "{bytes:?}");
+    }
+}
+
+#[tokio::test]
+async fn trace_log_does_not_contain_the_token_of_a_websocket() {
+    let fixture = Fixture::new().await;
+    let [address, peer_address] = [(); 2].map(|()| allocate_address().to_string());
+    let arguments = "--no-auth --log trace";
+    let mut command = build_serve_command(&fixture, &address, &peer_address, arguments);
+    let server = Process::spawn(&mut command, &fixture.get_path("server.log")).unwrap();
+    let health_url = format!("http://{address}/health");
+    server.wait_until_ready(&health_url).await.unwrap();
+    let mut socket = TcpStream::connect(&address).await.unwrap();
+    let handshake = "GET /t/acme/ HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+                     Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n";
+    socket.write_all(handshake.as_bytes()).await.unwrap();
+    read_until(&mut socket, "\r\n\r\n").await;
+    // A text frame with a mask of zero.
+    let hello = br#"{"type": "hello", "jwt": "secret-token"}"#;
+    let frame = [&[0x81, 0x80 | hello.len() as u8, 0, 0, 0, 0][..], hello].concat();
+    socket.write_all(&frame).await.unwrap();
+    read_until(&mut socket, "hello_ok").await;
+    let log = fs::read_to_string(fixture.get_path("server.log")).unwrap();
+    assert!(log.contains("TRACE") && !log.contains("secret-token"));
 }
