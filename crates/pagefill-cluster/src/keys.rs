@@ -1,6 +1,8 @@
 //! The cluster's keys, the TLS configuration derived from each, and their rotation.
 
-use std::{error::Error, fmt, sync::Arc, time::Duration};
+mod retirement;
+
+use std::{collections::BTreeSet, error::Error, fmt, sync::Arc, time::Duration};
 
 use futures::{
     StreamExt,
@@ -130,6 +132,10 @@ impl PeerKey {
 pub(crate) struct KeyRing {
     source: Arc<dyn KeySource>,
     keys: Mutex<Vec<PeerKey>>,
+    /// What `keys` were derived from.
+    cluster_keys: Mutex<Vec<ClusterKey>>,
+    /// The ids of the keys that the bucket is known to record as retired.
+    retired_ids: Mutex<BTreeSet<String>>,
     reload_lock: tokio::sync::Mutex<()>,
 }
 
@@ -138,6 +144,8 @@ impl KeyRing {
         let ring = Self {
             source,
             keys: Mutex::default(),
+            cluster_keys: Mutex::default(),
+            retired_ids: Mutex::default(),
             reload_lock: Default::default(),
         };
         ring.replace_keys(&ring.source.read_keys()?)?;
@@ -169,6 +177,7 @@ impl KeyRing {
                 previous.retired.cancel();
             }
         }
+        *self.cluster_keys.lock() = cluster_keys.to_vec();
         self.source.adopt_keys(cluster_keys);
         Ok(())
     }
@@ -255,9 +264,10 @@ impl Node {
         let Some(ring) = self.key_ring.get() else {
             return Ok(());
         };
-        let _reloading = ring.reload_lock.lock().await;
+        let reloading = ring.reload_lock.lock().await;
         let reject = |cause| ErrorKind::InvalidRequest.with_message(cause);
         let keys = ring.source.read_keys().map_err(reject)?;
+        ring.check_not_retired(&keys).map_err(reject)?;
         let is_kept = |id: &KeyId| keys.iter().any(|key| key.id == *id);
         if !ring.list_ids().iter().all(is_kept) {
             for (member, ids) in
@@ -274,7 +284,16 @@ impl Node {
         ring.replace_keys(&keys).map_err(reject)?;
         let key_ids: Vec<_> = keys.iter().map(|key| key.id.to_string()).collect();
         tracing::info!(?key_ids, "reloaded the keys");
-        Ok(())
+        drop(reloading);
+        let update_record = async {
+            self.record_key_order().await?;
+            self.retire_unused_keys().await
+        };
+        update_record.await.map_err(|error| {
+            ErrorKind::Unavailable.with_message(format!(
+                "the keys are loaded, but not recorded in the bucket ({error}); repeat the request"
+            ))
+        })
     }
 
     /// Returns the keys of every member, after each has read them again if `should_reload`.

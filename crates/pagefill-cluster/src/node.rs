@@ -250,7 +250,7 @@ impl Node {
         let store = &self.store;
         (store.run_without_timeouts(store.check_requirements())).await?;
         let register = async {
-            tokio::try_join!(biased; self.register(), self.renew_bucket_lease(store).err_into())?;
+            tokio::try_join!(biased; self.record_key_order(), self.register(), self.renew_bucket_lease(store).err_into())?;
             // A duplicate of this server must be refused before it replaces the log's mark.
             tokio::try_join!(biased; self.join_settings().err_into(), self.open_write_ahead_log().err_into()).map(drop)
         };
@@ -275,6 +275,7 @@ impl Node {
         self.spawn(self.clone().run_closed_tenant_collection());
         self.spawn(self.clone().run_settings_refresh());
         self.spawn(self.clone().run_metering());
+        self.spawn(self.clone().run_key_checks());
         self.notify_members(Message::Join).await;
         Ok(())
     }

@@ -255,3 +255,37 @@ async fn server_with_no_key_of_the_running_servers_is_refused() {
         "{log}"
     );
 }
+
+#[tokio::test]
+async fn retired_key_is_refused_on_a_server_that_starts_alone() {
+    let mut cluster = SecuredCluster::start().await;
+    let old_token = cluster.create_token("app").await;
+    // Server 3 misses both steps of the rotation, and server 4 the second.
+    for (stale_index, step) in [(3, "add"), (4, "retire")] {
+        cluster.copy_key_file(stale_index);
+        expect_success(cluster.build_command(&format!("key {step} cluster.key"))).await;
+        (0..3).for_each(|index| cluster.copy_key_file(index));
+        let mut reload = cluster.build_admin_command("key reload");
+        reload.env("PAGEFILL_KEY_FILE", format!("{stale_index}.key"));
+        expect_success(reload).await;
+    }
+    for process in &cluster.processes {
+        process.send_signal(Signal::KILL).unwrap();
+        process.wait_for_exit(TIMEOUT).await.unwrap();
+    }
+
+    let (process, _) = cluster.spawn_server(3);
+    let status = process.wait_for_exit(TIMEOUT).await.unwrap();
+    let log = fs::read_to_string(cluster.fixture.get_path("3.log")).unwrap();
+    assert!(!status.success() && log.contains("has retired"), "{log}");
+
+    let (process, url) = cluster.spawn_server(4);
+    let health_url = format!("{url}/health");
+    process.wait_until_ready(&health_url).await.unwrap();
+    (cluster.urls, cluster.processes) = (vec![url], vec![process]);
+    (cluster.check_token("app", &old_token, Some("not signed"))).await;
+    let new_token = cluster.create_token("app").await;
+    cluster.check_token("app", &new_token, None).await;
+    let output = cluster.build_admin_command("key reload").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("has retired"));
+}
