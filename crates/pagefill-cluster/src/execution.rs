@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::{RequestId, Txid};
-use pagefill_hrana::{Intent, StreamRequest, classify_requests, may_read_after_commit};
+use pagefill_hrana::{Intent, StreamRequest, classify_requests};
 use pagefill_sqlite::{Connection, MissStatistics, Workload};
 use tokio::time::{Instant, timeout};
 
@@ -19,6 +19,7 @@ use crate::{
     replica::Replica,
     request_log::log_slow_request,
     streams::{Baton, report_expired_stream},
+    workload::{self, may_read_after_commit},
 };
 
 /// What a follower has done with a read while its group was confirming the state.
@@ -69,7 +70,9 @@ async fn create_owner_job(
     request_id: RequestId,
 ) -> Result<Job, RequestError> {
     let connection = owner.streams.resume(&pipeline.baton)?;
-    let workload = parse_workload(&pipeline.requests, connection.as_ref())?;
+    let stored_sql = (connection.as_ref()).map(|connection| connection.session.get_stored_sql());
+    let workload =
+        workload::parse_workload(&pipeline.requests, stored_sql.unwrap_or_default()).await?;
     if connection.is_none()
         && workload.intent != Intent::ReadOnly
         && !matches!(workload.requests.last(), Some(StreamRequest::Close))
@@ -82,7 +85,7 @@ async fn create_owner_job(
         owner: Some((owner.clone(), request_id)),
         workload,
         baton: pipeline.baton,
-        access: pipeline.grant.access,
+        grant: pipeline.grant,
         connection,
         may_abort: false,
     })
@@ -138,7 +141,7 @@ impl Node {
         }
         let (replica, workload) = (job.replica.clone(), job.workload.clone());
         // A commit cannot be aborted, so the pages of later statements are fetched in advance.
-        if job.connection.is_some() || may_read_after_commit(&workload.requests) {
+        if job.connection.is_some() || may_read_after_commit(&workload).await {
             let misses = match job.needs_write_lock() {
                 true => replica.database.prefetch(&workload).await,
                 false => MissStatistics::default(),
@@ -254,7 +257,7 @@ impl Node {
         pipeline: &Pipeline,
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RequestError> {
-        let workload = parse_workload(&pipeline.requests, None)?;
+        let workload = workload::parse_workload(&pipeline.requests, Default::default()).await?;
         {
             let mut follower = replica.follower.lock();
             (follower.is_owner_needed, follower.last_use) = (true, Instant::now());
@@ -265,7 +268,7 @@ impl Node {
             owner: None,
             workload,
             baton: pipeline.baton,
-            access: pipeline.grant.access,
+            grant: pipeline.grant,
             connection: None,
             may_abort: false,
         };

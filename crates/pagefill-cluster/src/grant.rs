@@ -33,6 +33,24 @@ impl From<Access> for Grant {
     }
 }
 
+impl Grant {
+    /// A request checks this again whenever it has waited or run, since that can take minutes.
+    pub(crate) fn check_revocation(self, replica: &Replica) -> Result<(), RequestError> {
+        let (Some(issued_at_ms), tenant) = (self.issued_at_ms, &replica.tenant) else {
+            return Ok(());
+        };
+        let valid_from_ms = replica.log.lock_head().manifest.tokens_valid_from_ms;
+        if issued_at_ms < valid_from_ms {
+            let time = UNIX_EPOCH + Duration::from_millis(valid_from_ms.min(MAX_FORMATTED_MS));
+            return Err(ErrorKind::TokenRejected.with_message(format!(
+                "tokens for tenant {tenant} that were issued before {} are revoked, or belong to a deleted tenant of that name",
+                humantime::format_rfc3339_millis(time)
+            )));
+        }
+        Ok(())
+    }
+}
+
 impl Node {
     pub(crate) fn check_grant(&self, replica: &Replica, grant: Grant) -> Result<(), RequestError> {
         let Some(issued_at_ms) = grant.issued_at_ms else {
@@ -47,15 +65,7 @@ impl Node {
                  of the machine that issued it"
             )));
         }
-        let valid_from_ms = replica.log.lock_head().manifest.tokens_valid_from_ms;
-        if issued_at_ms < valid_from_ms {
-            let time = UNIX_EPOCH + Duration::from_millis(valid_from_ms.min(MAX_FORMATTED_MS));
-            return Err(ErrorKind::TokenRejected.with_message(format!(
-                "tokens for tenant {tenant} that were issued before {} are revoked, or belong to a deleted tenant of that name",
-                humantime::format_rfc3339_millis(time)
-            )));
-        }
-        Ok(())
+        grant.check_revocation(replica)
     }
 
     /// Revokes the tenant's tokens that were issued before `issued_before_ms`, by default now.

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
-    ErrorKind, Node, RequestError, metering::read_thread_cpu_time, owner::Owner, replica::Replica,
-    streams::Baton, write_admission::WriteChecks,
+    ErrorKind, Grant, Node, RequestError, metering::read_thread_cpu_time, owner::Owner,
+    replica::Replica, streams::Baton, write_admission::WriteChecks,
 };
 
 pub(crate) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
@@ -28,7 +28,7 @@ pub(crate) struct Job {
     pub owner: Option<(Arc<Owner>, RequestId)>,
     pub workload: Arc<Workload>,
     pub baton: Baton,
-    pub access: Access,
+    pub grant: Grant,
     pub connection: Option<Connection>,
     /// Whether the run ends at its first miss, if it has not committed. Needs a new stream.
     pub may_abort: bool,
@@ -73,7 +73,7 @@ impl Job {
 
     pub fn needs_write_lock(&self) -> bool {
         self.workload.intent == Intent::Write
-            && self.access == Access::ReadWrite
+            && self.grant.access == Access::ReadWrite
             && !self.holds_write_lock()
     }
 
@@ -83,10 +83,12 @@ impl Job {
         let initial_cpu_time = read_thread_cpu_time();
         let (write_access, write_checks) = (self.owner.as_ref())
             .map(|(owner, _)| {
-                let size_quota_bytes = self.replica.log.lock_head().manifest.size_quota_bytes;
-                let checks = Arc::new(WriteChecks::new(self.replica.clone(), owner.clone()));
-                let access = owner.write_access.with_size_quota(size_quota_bytes);
-                (access.with_admission(checks.clone()), checks)
+                let checks = Arc::new(WriteChecks::new(
+                    self.replica.clone(),
+                    owner.clone(),
+                    self.grant,
+                ));
+                (owner.write_access.with_admission(checks.clone()), checks)
             })
             .unzip();
         let may_yield = write_guard.is_some()
@@ -107,8 +109,13 @@ impl Job {
             }
             run_count += 1;
             let (access, guard) = (write_access.clone(), write_guard.take());
-            let execution =
-                database.execute(&mut connection, &self.workload, self.access, access, guard);
+            let execution = database.execute(
+                &mut connection,
+                &self.workload,
+                self.grant.access,
+                access,
+                guard,
+            );
             let row_counts = connection.session.take_row_counts();
             if !execution.is_discarded {
                 break (connection, execution, row_counts);
@@ -124,6 +131,7 @@ impl Job {
         let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
         // After a commit, only the refused statements fail: the request's error would deny that commit.
         let refusal = write_checks.and_then(|checks| checks.get_refusal());
+        let refusal = refusal.or_else(|| self.grant.check_revocation(&self.replica).err());
         if let Some(error) = refusal.filter(|_| !has_committed) {
             database.release_connection(connection);
             *write_guard = execution.write_guard;

@@ -56,6 +56,7 @@ mod version;
 mod wal;
 mod wire;
 mod working_set;
+mod workload;
 mod write_admission;
 
 pub use error::{ErrorKind, RequestError};
@@ -71,3 +72,4 @@ pub use tcp::bind_listener;
 pub use undo::Restoration;
 pub use usage::{TenantUsage, UsageOrder, UsageQuery, UsageReport};
 pub use version::{VersionError, VersionRange, VersionStatus};
+pub use workload::{MAX_INLINE_PARSE_BYTES, run_parser};

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefill_cluster::{ErrorKind, Grant, Node};
 use pagefill_format::TenantName;
-use pagefill_hrana::{Access, PipelineRequest, Stmt, StreamRequest};
+use pagefill_hrana::{Access, PipelineRequest, StreamRequest};
 use support::{Network, execute_sql, start_cluster};
 use tempfile::TempDir;
 
@@ -15,14 +15,24 @@ const TOKEN_GRANT: Grant = Grant {
     issued_at_ms: Some(1),
 };
 
-async fn read_with_token(node: &Node, tenant: &TenantName) -> Result<(), ErrorKind> {
-    let stmt = Stmt::new("SELECT * FROM t", Vec::new());
+/// Returns the JSON response to `sql`.
+async fn execute_with_token(
+    node: &Node,
+    tenant: &TenantName,
+    sql: &str,
+) -> Result<String, ErrorKind> {
     let request = PipelineRequest {
         baton: None,
-        requests: vec![StreamRequest::Execute { stmt }, StreamRequest::Close],
+        requests: vec![StreamRequest::Sequence(sql.into()), StreamRequest::Close],
     };
-    let result = node.execute(tenant, request, TOKEN_GRANT).await;
-    result.map(drop).map_err(|error| error.kind)
+    let response = node.execute(tenant, request, TOKEN_GRANT).await;
+    Ok(String::from_utf8(response.map_err(|error| error.kind)?.into()).unwrap())
+}
+
+async fn read_with_token(node: &Node, tenant: &TenantName) -> Result<(), ErrorKind> {
+    execute_with_token(node, tenant, "SELECT * FROM t")
+        .await
+        .map(drop)
 }
 
 /// Returns a server, and the owner of a tenant, whose start the former has missed.
@@ -81,4 +91,29 @@ async fn revocation_outlasts_the_manifest_of_an_isolated_reader() {
     other.revoke_tokens(&tenant, None).await.unwrap();
     let result = read_with_token(reader, &tenant).await;
     assert_eq!(result, Err(ErrorKind::TokenRejected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_waits_for_the_lock_does_not_outlive_its_token() {
+    let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
+    let (_network, nodes) = start_cluster(directory.path(), 1).await;
+    let node = &nodes[0];
+    node.create_tenant(&tenant).await.unwrap();
+    let lock_request = PipelineRequest {
+        baton: None,
+        requests: vec![StreamRequest::Sequence("BEGIN IMMEDIATE".into())],
+    };
+    // This transaction holds the write lock until it expires, after 5 s.
+    (node.execute(&tenant, lock_request, Access::ReadWrite).await).unwrap();
+    let revoke = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        node.revoke_tokens(&tenant, None).await.unwrap();
+    };
+    let (result, ()) = tokio::join!(
+        execute_with_token(node, &tenant, "CREATE TABLE t (a)"),
+        revoke
+    );
+    assert_eq!(result, Err(ErrorKind::TokenRejected));
+    let response = execute_sql(node, &tenant, "SELECT * FROM t").await.unwrap();
+    assert!(response.contains("no such table"), "{response}");
 }

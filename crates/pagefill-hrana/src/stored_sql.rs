@@ -83,6 +83,24 @@ impl StoredSql {
         }
     }
 
+    /// Returns the total length of the SQL texts that `requests` may execute or describe.
+    pub fn count_sql_bytes(&self, requests: &[StreamRequest]) -> usize {
+        let (mut stored_sql, mut byte_count) = (self.clone(), 0);
+        for request in requests {
+            stored_sql.apply_request(request);
+            match request {
+                StreamRequest::StoreSql { .. } | StreamRequest::CloseSql { .. } => {}
+                StreamRequest::Describe(source) => {
+                    byte_count += stored_sql.resolve(source).map_or(0, str::len)
+                }
+                _ => (stored_sql).visit_statements(std::slice::from_ref(request), |sql, _| {
+                    byte_count += sql.len()
+                }),
+            }
+        }
+        byte_count
+    }
+
     /// Applies `request` if it is `store_sql` or `close_sql`, ignoring errors.
     pub fn apply_request(&mut self, request: &StreamRequest) {
         match request {

@@ -45,6 +45,8 @@ pub enum WriteStage {
 /// Decides whether a write transaction may go on. It runs on the request's thread.
 pub trait WriteAdmission: Send + Sync {
     fn admit_write(&self, stage: WriteStage) -> Result<(), FileError>;
+    /// Returns the size past which the database may not grow. It can change during a request.
+    fn get_size_quota(&self) -> Option<u64>;
 }
 
 /// The right to commit. It ends when the volume's generation changes, as it does when an owner is deposed.
@@ -52,7 +54,6 @@ pub trait WriteAdmission: Send + Sync {
 pub struct WriteAccess {
     pub(crate) generation: u64,
     lock: Arc<tokio::sync::Mutex<()>>,
-    pub(crate) size_quota_bytes: Option<u64>,
     admission: Option<Arc<dyn WriteAdmission>>,
 }
 
@@ -61,25 +62,20 @@ impl WriteAccess {
         Self {
             generation: volume.get_generation(),
             lock: Arc::default(),
-            size_quota_bytes: None,
             admission: None,
         }
     }
 
-    /// Returns the same right, except that it cannot grow the database past `size_quota_bytes`.
-    pub fn with_size_quota(&self, size_quota_bytes: Option<u64>) -> Self {
+    /// Returns the same right, except that each transaction must pass `admission`.
+    pub fn with_admission(&self, admission: Arc<dyn WriteAdmission>) -> Self {
         Self {
-            size_quota_bytes,
+            admission: Some(admission),
             ..self.clone()
         }
     }
 
-    /// Returns the same right, except that each transaction must pass `admission`.
-    pub fn with_admission(self, admission: Arc<dyn WriteAdmission>) -> Self {
-        Self {
-            admission: Some(admission),
-            ..self
-        }
+    pub(crate) fn get_size_quota(&self) -> Option<u64> {
+        self.admission.as_ref()?.get_size_quota()
     }
 
     pub(crate) fn admit_write(&self, stage: WriteStage) -> Result<(), FileError> {

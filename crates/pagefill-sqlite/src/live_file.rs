@@ -151,7 +151,7 @@ impl LiveFile {
     /// Fails if a write that ends at `end_offset` grows the database further than its quota allows.
     fn check_size_quota(&mut self, end_offset: u64) -> Result<(), FileError> {
         let access = self.write_access.as_ref();
-        let Some(quota_bytes) = access.and_then(|access| access.size_quota_bytes) else {
+        let Some(quota_bytes) = access.and_then(WriteAccess::get_size_quota) else {
             return Ok(());
         };
         let snapshot = &require_transaction(&mut self.transaction)?.snapshot;
@@ -288,6 +288,9 @@ impl DatabaseFile for LiveFile {
         if transaction.written_pages.is_empty() {
             return Ok(());
         }
+        // The quota may have been lowered since pages were spilled.
+        let length = transaction.get_length();
+        self.check_size_quota(length)?;
         self.acquire_write_lock(WriteStage::Commit)?;
         let transaction = require_transaction(&mut self.transaction)?;
         let change = transaction.snapshot.commit(

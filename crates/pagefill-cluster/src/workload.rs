@@ -1,0 +1,73 @@
+//! Parses and classifies a pipeline, in bounded time and without blocking an async worker thread.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagefill_hrana::{StoredSql, StreamRequest, classify_requests};
+use pagefill_sqlite::Workload;
+use pagefill_storage::run_blocking;
+
+use crate::{ErrorKind, RequestError};
+
+/// Parsing more than this would delay the other tasks of an async worker thread.
+pub const MAX_INLINE_PARSE_BYTES: usize = 256 << 10;
+/// The limit on a pipeline's SQL, in which stored text counts once for each reference.
+const MAX_EXPANDED_SQL_BYTES: usize = 256 << 20;
+
+/// Runs `parse`, whose time is linear in `byte_count`, on a blocking thread unless that is small.
+pub async fn run_parser<T: Send + 'static>(
+    byte_count: usize,
+    parse: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match byte_count > MAX_INLINE_PARSE_BYTES {
+        true => run_blocking(parse).await,
+        false => parse(),
+    }
+}
+
+/// Returns the work of parsing the SQL of `requests`, in bytes. Fails if that exceeds the limit.
+fn check_sql_size(
+    requests: &[StreamRequest],
+    stored_sql: &StoredSql,
+) -> Result<usize, RequestError> {
+    match stored_sql.count_sql_bytes(requests) {
+        byte_count @ ..=MAX_EXPANDED_SQL_BYTES => Ok(byte_count),
+        byte_count => Err(ErrorKind::InvalidRequest.with_message(format!(
+            "with stored SQL in place of each sql_id, the request has {byte_count} bytes of SQL; the limit is {MAX_EXPANDED_SQL_BYTES}"
+        ))),
+    }
+}
+
+/// `stored_sql` is what earlier requests of the stream have stored.
+pub(crate) async fn parse_workload(
+    json: &Bytes,
+    stored_sql: StoredSql,
+) -> Result<Arc<Workload>, RequestError> {
+    let (json_bytes, json) = (json.len(), json.clone());
+    let requests = run_parser(json_bytes, move || serde_json::from_slice(&json)).await;
+    let requests = requests.map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
+    Ok(create_workload(requests, stored_sql, json_bytes)
+        .await?
+        .into())
+}
+
+async fn create_workload(
+    requests: Vec<StreamRequest>,
+    stored_sql: StoredSql,
+    json_bytes: usize,
+) -> Result<Workload, RequestError> {
+    let sql_bytes = check_sql_size(&requests, &stored_sql)?;
+    let create = move || Workload {
+        intent: classify_requests(&requests),
+        requests,
+        stored_sql,
+    };
+    Ok(run_parser(sql_bytes.max(json_bytes), create).await)
+}
+
+pub(crate) async fn may_read_after_commit(workload: &Arc<Workload>) -> bool {
+    let sql_bytes = workload.stored_sql.count_sql_bytes(&workload.requests);
+    let workload = workload.clone();
+    let predict = move || pagefill_hrana::may_read_after_commit(&workload.requests);
+    run_parser(sql_bytes, predict).await
+}
