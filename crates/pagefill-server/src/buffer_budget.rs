@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use bytesize::ByteSize;
 use pagefill_format::TenantName;
 use parking_lot::Mutex;
@@ -10,12 +11,12 @@ use parking_lot::Mutex;
 use crate::{ApiError, ErrorKind, RequestError};
 
 /// A message of up to this size needs no reservation, so a COMMIT is never refused.
-pub(crate) const MAX_UNCOUNTED_BYTES: usize = 64 << 10;
+const MAX_UNCOUNTED_BYTES: usize = 64 << 10;
 const DEFAULT_MAX_BYTES: usize = 2 << 30;
 
 /// One tenant may use half of it. Clones share their usage.
 #[derive(Clone)]
-pub struct BufferBudget {
+pub(crate) struct BufferBudget {
     max_bytes: usize,
     usage: Arc<Mutex<Usage>>,
 }
@@ -27,8 +28,10 @@ struct Usage {
     tenant_bytes: HashMap<TenantName, usize>,
 }
 
-/// Counts toward the budget until it is dropped.
-pub(crate) struct Reservation {
+/// Counts toward the budget until its last clone is dropped.
+pub(crate) type Reservation = Arc<ReservedBytes>;
+
+pub(crate) struct ReservedBytes {
     usage: Arc<Mutex<Usage>>,
     tenant: TenantName,
     byte_count: usize,
@@ -50,11 +53,7 @@ impl BufferBudget {
 
     /// Fails with `OVERLOADED` if the bytes do not fit, unless they are the only ones. It never
     /// waits, as the holders of the budget may be waiting for the caller's transaction.
-    pub(crate) fn reserve(
-        &self,
-        tenant: &TenantName,
-        byte_count: usize,
-    ) -> Result<Reservation, ApiError> {
+    pub fn reserve(&self, tenant: &TenantName, byte_count: usize) -> Result<Reservation, ApiError> {
         let mut usage = self.usage.lock();
         let tenant_bytes = usage.tenant_bytes.get(tenant).unwrap_or(&0) + byte_count;
         let total_bytes = usage.total_bytes + byte_count;
@@ -73,15 +72,44 @@ impl BufferBudget {
         }
         usage.total_bytes = total_bytes;
         usage.tenant_bytes.insert(tenant.clone(), tenant_bytes);
-        Ok(Reservation {
+        Ok(Arc::new(ReservedBytes {
             usage: self.usage.clone(),
             tenant: tenant.clone(),
             byte_count,
-        })
+        }))
+    }
+
+    pub fn reserve_if_large(
+        &self,
+        tenant: &TenantName,
+        byte_count: usize,
+    ) -> Result<Option<Reservation>, ApiError> {
+        let reserve = || self.reserve(tenant, byte_count);
+        (byte_count > MAX_UNCOUNTED_BYTES).then(reserve).transpose()
     }
 }
 
-impl Drop for Reservation {
+/// Returns `bytes` in a buffer that holds `reservation` for as long as any part of it is in use.
+pub(crate) fn attach_reservation(bytes: Bytes, reservation: Option<Reservation>) -> Bytes {
+    struct ReservedBuffer {
+        bytes: Bytes,
+        _reservation: Reservation,
+    }
+    impl AsRef<[u8]> for ReservedBuffer {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    match reservation {
+        Some(_reservation) => Bytes::from_owner(ReservedBuffer {
+            bytes,
+            _reservation,
+        }),
+        None => bytes,
+    }
+}
+
+impl Drop for ReservedBytes {
     fn drop(&mut self) {
         let mut usage = self.usage.lock();
         usage.total_bytes -= self.byte_count;

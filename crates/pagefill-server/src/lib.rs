@@ -13,6 +13,7 @@ mod error;
 mod key;
 mod listener;
 mod middleware;
+mod request_body;
 mod sql;
 mod status_page;
 mod timestamp;
@@ -33,19 +34,20 @@ use tower_http::cors::{AllowHeaders, CorsLayer};
 pub use admin::build_admin_router;
 pub use auth::{Authenticator, Claims, Permission, get_bearer_token};
 pub use backend::Backend;
-pub use buffer_budget::BufferBudget;
 pub use error::ApiError;
 pub use key::{KeyFile, RootKey, ServerKeys};
 pub use listener::Listener;
 pub use pagefill_cluster::{ErrorKind, RequestError};
 pub use timestamp::TimeArgument;
 
+use crate::buffer_budget::BufferBudget;
+use crate::sql::BufferedBackend;
+
 /// The state shared by all connections.
 #[derive(Clone)]
 pub struct AppState {
-    pub backend: Arc<dyn Backend>,
+    backend: BufferedBackend,
     pub authenticator: Authenticator,
-    pub buffers: BufferBudget,
     /// Cancelled when connections must finish their current requests and close.
     pub shutdown: CancellationToken,
     /// The connections, WebSockets included, that shutdown waits for.
@@ -55,9 +57,11 @@ pub struct AppState {
 impl AppState {
     pub fn new(backend: Arc<dyn Backend>, authenticator: Authenticator) -> Self {
         Self {
-            backend,
+            backend: BufferedBackend {
+                backend,
+                buffers: BufferBudget::default(),
+            },
             authenticator,
-            buffers: BufferBudget::default(),
             shutdown: CancellationToken::new(),
             tasks: TaskTracker::new(),
         }

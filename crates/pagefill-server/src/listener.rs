@@ -30,7 +30,8 @@ use crate::client_socket::{ClientSocket, ReadLimit};
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeout of common clients and load balancers, so that they close first.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
+/// It also limits a client's pauses within a request or a response.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 /// How long an idle connection stays open after shutdown begins. A request that is already on its
 /// way then gets a response with `Connection: close` instead of a reset.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(250);
@@ -138,7 +139,7 @@ async fn serve_connection(
     }
 }
 
-async fn serve_http(
+pub(crate) async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
     shutdown: CancellationToken,

@@ -1,11 +1,11 @@
 //! Hrana over HTTP.
 
-use std::io::Cursor;
+use std::io;
 
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
-use axum::response::IntoResponse;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
@@ -20,17 +20,20 @@ use tokio_util::io::ReaderStream;
 
 use super::MAX_REQUEST_BYTES;
 use super::json::parse_json;
-use super::stream::{BackendStream, report_invalid_response};
+use super::stream::{BackendStream, Cursor, report_invalid_response};
 use super::tenant::Tenant;
-use crate::{ApiError, AppState, ErrorKind, get_bearer_token};
+use crate::buffer_budget::{Reservation, attach_reservation};
+use crate::request_body::read_body;
+use crate::{ApiError, AppState, get_bearer_token};
 
 const BODY_CHUNK_BYTES: usize = 64 << 10;
 
-/// A request whose token was checked before its body was read.
+/// A request whose token was checked before and after its body was read.
 pub(super) struct Authorized<T> {
     pub tenant: TenantName,
     pub grant: Grant,
     pub body: T,
+    _reservations: Vec<Reservation>,
 }
 
 impl<T: DeserializeOwned + Send + 'static> FromRequest<AppState> for Authorized<T> {
@@ -39,21 +42,25 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<AppState> for Authorized<
     async fn from_request(request: Request, state: &AppState) -> Result<Self, ApiError> {
         let (mut parts, body) = request.into_parts();
         let Tenant(tenant) = Tenant::from_request_parts(&mut parts, state).await?;
-        let grant = state
-            .authenticator
-            .authorize_tenant(get_bearer_token(&parts.headers), &tenant)?;
-        let json = Bytes::from_request(Request::from_parts(parts, body), state).await;
-        let json = json.map_err(|rejection| match rejection.status() {
-            status @ StatusCode::PAYLOAD_TOO_LARGE => {
-                let message = format!("the request body exceeds {MAX_REQUEST_BYTES} bytes");
-                ApiError::new(status, "REQUEST_TOO_LARGE", message)
+        let authorize =
+            || (state.authenticator).authorize_tenant(get_bearer_token(&parts.headers), &tenant);
+        authorize()?;
+        let (mut reservations, mut reserved_bytes) = (Vec::new(), 0);
+        let json = read_body(body, MAX_REQUEST_BYTES, |length| {
+            let buffers = &state.backend.buffers;
+            if let Some(reservation) = buffers.reserve_if_large(&tenant, length - reserved_bytes)? {
+                reservations.push(reservation);
+                reserved_bytes = length;
             }
-            _ => ApiError::invalid_request(rejection),
-        })?;
+            Ok(())
+        });
+        let body = parse_json(json.await?).await?;
+        let grant = authorize()?;
         Ok(Self {
             tenant,
             grant,
-            body: parse_json(json).await?,
+            body,
+            _reservations: reservations,
         })
     }
 }
@@ -64,6 +71,7 @@ pub(super) async fn serve_pipeline(
         tenant,
         grant,
         body,
+        _reservations,
     }: Authorized<PipelineRequest>,
 ) -> Result<impl IntoResponse, ApiError> {
     if let Some(index) = body.requests.iter().position(StreamRequest::is_internal) {
@@ -80,15 +88,15 @@ pub(super) async fn serve_pipeline(
         state.backend.execute(&tenant, body, grant).await,
         discarded_state,
     ) {
-        (Ok(json), None) => json,
-        (Ok(json), Some(state)) => {
+        (Ok((json, reservation)), None) => attach_reservation(json, reservation),
+        (Ok((json, reservation)), Some(state)) => {
             let mut response: PipelineResponse =
                 serde_json::from_slice(&json).map_err(report_invalid_response)?;
             response.results[state.request_index] = Err(state.error).into();
-            encode_response(&response)
+            attach_reservation(encode_response(&response), reservation)
         }
         (Err(error), _) => {
-            let answer = expired_answer.filter(|_| error.kind == ErrorKind::StreamExpired);
+            let answer = expired_answer.filter(|_| error.code == "STREAM_EXPIRED");
             encode_response(&answer.ok_or(error)?)
         }
     };
@@ -113,6 +121,7 @@ pub(super) async fn serve_cursor(
         tenant,
         grant,
         body,
+        _reservations,
     }: Authorized<CursorRequest>,
 ) -> Result<impl IntoResponse, ApiError> {
     let mut stream = BackendStream {
@@ -121,16 +130,15 @@ pub(super) async fn serve_cursor(
         baton: body.baton,
     };
     let request = StreamRequest::SpoolBatch { batch: body.batch };
-    let entries = stream.open_cursor(request, grant).await?.lines;
+    let cursor = stream.open_cursor(request, grant).await?;
     let first_line = format!(
         "{}\n",
         serde_json::json!({"baton": stream.baton, "base_url": null})
     );
-    let lines =
-        ReaderStream::with_capacity(Cursor::new(first_line).chain(entries), BODY_CHUNK_BYTES);
-    Ok((
-        [(header::CONTENT_TYPE, "application/x-ndjson")],
-        Body::from_stream(lines),
+    Ok(create_spooled_response(
+        "application/x-ndjson",
+        first_line,
+        cursor,
     ))
 }
 
@@ -145,12 +153,22 @@ pub(super) async fn serve_dump(
         tenant,
         baton: None,
     };
-    let text = stream
-        .open_cursor(StreamRequest::SpoolDump, grant)
-        .await?
-        .lines;
-    Ok((
-        [(header::CONTENT_TYPE, "text/plain; charset=utf-8")],
-        Body::from_stream(ReaderStream::with_capacity(text, BODY_CHUNK_BYTES)),
+    let cursor = stream.open_cursor(StreamRequest::SpoolDump, grant).await?;
+    Ok(create_spooled_response(
+        "text/plain; charset=utf-8",
+        String::new(),
+        cursor,
     ))
+}
+
+/// States the body's length, without which a proxy that speaks HTTP/1.0 takes a crash for its end.
+fn create_spooled_response(content_type: &str, prefix: String, cursor: Cursor) -> Response {
+    let length = prefix.len() as u64 + cursor.byte_count;
+    let headers = [
+        (header::CONTENT_TYPE, content_type.to_owned()),
+        (header::CONTENT_LENGTH, length.to_string()),
+    ];
+    let reader = io::Cursor::new(prefix).chain(cursor.lines);
+    let body = Body::from_stream(ReaderStream::with_capacity(reader, BODY_CHUNK_BYTES));
+    (headers, body).into_response()
 }

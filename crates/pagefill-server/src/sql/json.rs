@@ -2,14 +2,13 @@
 
 use axum::http::StatusCode;
 use bytes::Bytes;
+use pagefill_cluster::{MAX_INLINE_PARSE_BYTES, run_parser};
 use pagefill_storage::run_blocking;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::ApiError;
 
-/// Parsing more than this would delay the other tasks of an async worker thread.
-const MAX_INLINE_PARSE_BYTES: usize = 256 << 10;
 const ESCAPE_LENGTH: usize = br"\ufffd".len();
 /// `serde` buffers a tagged object as a tree, unknown fields included. These are its approximate
 /// sizes for an array or object, and for each further element.
@@ -19,17 +18,6 @@ const ELEMENT_BYTES: usize = 64;
 const MAX_TREE_BYTES: usize = 1 << 30;
 
 static TREE_PERMITS: Semaphore = Semaphore::const_new(MAX_TREE_BYTES);
-
-/// Runs `parse`, whose time is linear in `byte_count`, on a blocking thread unless that is small.
-pub(super) async fn run_parser<T: Send + 'static>(
-    byte_count: usize,
-    parse: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    match byte_count > MAX_INLINE_PARSE_BYTES {
-        true => run_blocking(parse).await,
-        false => parse(),
-    }
-}
 
 /// Parses a client's message, whatever its `Content-Type`: several clients send none.
 pub(super) async fn parse_json<T: DeserializeOwned + Send + 'static>(

@@ -1,5 +1,6 @@
 //! The Hrana endpoints, over HTTP and WebSocket.
 
+mod buffered_backend;
 mod cursor_file;
 mod http;
 mod http_v1;
@@ -10,14 +11,15 @@ mod tenant;
 mod tests;
 mod websocket;
 mod websocket_drain;
+mod websocket_flow;
 mod websocket_router;
 mod websocket_stream;
 
 use axum::Router;
-use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::routing::{any, get, post};
 
+pub(crate) use self::buffered_backend::BufferedBackend;
 use crate::{ApiError, AppState};
 
 /// The limit on an HTTP request body and on a WebSocket message.
@@ -47,7 +49,6 @@ pub(crate) fn build_router() -> Router<AppState> {
         .route("/t/v2/pipeline", post(tenant::reject_missing_slash))
         .route("/t/v3/pipeline", post(tenant::reject_missing_slash))
         .route("/t/v3/cursor", post(tenant::reject_missing_slash))
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
 }
 
 /// Clients that probe for Protobuf fall back to JSON on this status.

@@ -2,7 +2,6 @@
 
 use std::fmt::Display;
 use std::io;
-use std::sync::Arc;
 
 use axum::http::StatusCode;
 use pagefill_cluster::Grant;
@@ -12,14 +11,20 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::io::AsyncBufRead;
 
+use super::BufferedBackend;
 use super::cursor_file::CursorFile;
-use crate::{ApiError, Backend, ErrorKind, RequestError};
+use crate::buffer_budget::{Reservation, attach_reservation};
+use crate::{ApiError, ErrorKind, RequestError};
+
+/// A cursor that has committed nothing runs this often if its stream is lost between its chunks.
+const MAX_CURSOR_RUN_COUNT: usize = 3;
 
 /// A cursor's entries, one JSON object on each line.
 type CursorLines = Box<dyn AsyncBufRead + Send + Unpin>;
 
 pub(super) struct Cursor {
     pub lines: CursorLines,
+    pub byte_count: u64,
     pub commit_state: CommitState,
 }
 
@@ -28,6 +33,9 @@ pub(super) struct Cursor {
 pub(super) struct RawResult {
     response: Option<Box<RawValue>>,
     error: Option<Error>,
+    /// Covers the whole pipeline's response.
+    #[serde(skip)]
+    pub reservation: Option<Reservation>,
 }
 
 impl From<Error> for RawResult {
@@ -35,6 +43,7 @@ impl From<Error> for RawResult {
         Self {
             response: None,
             error: Some(error),
+            reservation: None,
         }
     }
 }
@@ -53,7 +62,7 @@ struct RawResponse {
 }
 
 pub(super) struct BackendStream {
-    pub backend: Arc<dyn Backend>,
+    pub backend: BufferedBackend,
     pub tenant: TenantName,
     pub baton: Option<String>,
 }
@@ -68,10 +77,13 @@ impl BackendStream {
             baton: self.baton.clone(),
             requests,
         };
-        let json = self.backend.execute(&self.tenant, request, grant).await?;
-        let response: RawResponse =
+        let (json, reservation) = self.backend.execute(&self.tenant, request, grant).await?;
+        let mut response: RawResponse =
             serde_json::from_slice(&json).map_err(report_invalid_response)?;
         self.baton = response.baton;
+        for result in &mut response.results {
+            result.reservation = reservation.clone();
+        }
         Ok(response.results)
     }
 
@@ -92,17 +104,25 @@ impl BackendStream {
         request: StreamRequest,
         grant: Grant,
     ) -> Result<Cursor, ApiError> {
-        let chunk = self.fetch_chunk(request, grant).await?;
-        let commit_state = chunk.commit_state;
-        match self.collect_chunks(chunk, grant).await {
-            Ok(lines) => Ok(Cursor {
-                lines,
-                commit_state,
-            }),
-            Err(lost) => {
-                // The client never gets the stream's new baton, so it could not end a transaction.
-                self.close(grant).await;
-                Err(convert_cursor_error(lost.into_error(commit_state)))
+        let (initial_baton, mut run_count) = (self.baton.clone(), 0);
+        loop {
+            let (chunk, reservation) = self.fetch_chunk(request.clone(), grant).await?;
+            let commit_state = chunk.commit_state;
+            let error = match self.collect_chunks(chunk, reservation, grant).await {
+                Ok(cursor) => return Ok(cursor),
+                Err(lost) => lost.into_error(commit_state),
+            };
+            // The client never gets the stream's new baton, so it could not end a transaction.
+            self.close(grant).await;
+            run_count += 1;
+            let is_stream_lost = matches!(&*error.code, "STREAM_EXPIRED" | "OUTCOME_UNKNOWN");
+            // A baton that names state on the owner is valid once, so such a stream stays expired.
+            self.baton = initial_baton.clone();
+            if !is_stream_lost
+                || commit_state == CommitState::Committed
+                || run_count == MAX_CURSOR_RUN_COUNT
+            {
+                return Err(convert_cursor_error(error));
             }
         }
     }
@@ -110,32 +130,47 @@ impl BackendStream {
     async fn collect_chunks(
         &mut self,
         mut chunk: CursorChunk,
+        reservation: Option<Reservation>,
         grant: Grant,
-    ) -> Result<CursorLines, LostResult> {
-        if chunk.is_last {
-            return Ok(Box::new(io::Cursor::new(chunk.lines)));
-        }
-        let file = CursorFile::create(&self.tenant).await;
-        let mut file = file.map_err(report_spool_error)?;
-        loop {
-            file.append(chunk.lines).await.map_err(report_spool_error)?;
-            if chunk.is_last {
-                return Ok(Box::new(file.into_reader()));
+    ) -> Result<Cursor, LostResult> {
+        let (commit_state, mut byte_count) = (chunk.commit_state, chunk.lines.len() as u64);
+        let lines: CursorLines = if chunk.is_last {
+            Box::new(io::Cursor::new(attach_reservation(
+                chunk.lines.into(),
+                reservation,
+            )))
+        } else {
+            drop(reservation);
+            let file = CursorFile::create(&self.tenant).await;
+            let mut file = file.map_err(report_spool_error)?;
+            loop {
+                file.append(chunk.lines).await.map_err(report_spool_error)?;
+                if chunk.is_last {
+                    break Box::new(file.into_reader());
+                }
+                let next_chunk = self.fetch_chunk(StreamRequest::ReadSpool, grant).await;
+                (chunk, _) = next_chunk.map_err(|error| LostResult::new(error.into()))?;
+                byte_count += chunk.lines.len() as u64;
             }
-            let next_chunk = self.fetch_chunk(StreamRequest::ReadSpool, grant).await;
-            chunk = next_chunk.map_err(|error| LostResult::new(error.into()))?;
-        }
+        };
+        Ok(Cursor {
+            lines,
+            byte_count,
+            commit_state,
+        })
     }
 
     async fn fetch_chunk(
         &mut self,
         request: StreamRequest,
         grant: Grant,
-    ) -> Result<CursorChunk, ApiError> {
+    ) -> Result<(CursorChunk, Option<Reservation>), ApiError> {
         let result = self.execute(vec![request], grant).await?.pop();
-        let result = result.ok_or_else(|| report_invalid_response("it has no result"))?;
+        let mut result = result.ok_or_else(|| report_invalid_response("it has no result"))?;
+        let reservation = result.reservation.take();
         let response = result.into_result().map_err(convert_cursor_error)?;
-        serde_json::from_str(response.get()).map_err(report_invalid_response)
+        let chunk = serde_json::from_str(response.get()).map_err(report_invalid_response)?;
+        Ok((chunk, reservation))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tests of the endpoints on a backend over plain SQLite.
 
+mod slow_clients;
 mod websocket_failures;
 
 use std::collections::HashMap;
@@ -21,8 +22,8 @@ use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
 use crate::{
-    AppState, Authenticator, Backend, Claims, ErrorKind, Listener, Permission, RequestError,
-    RootKey,
+    AppState, Authenticator, Backend, BufferBudget, Claims, ErrorKind, Listener, Permission,
+    RequestError, RootKey,
 };
 
 const LARGE_QUERY: &str =
@@ -35,6 +36,8 @@ struct SqliteBackend {
     baton_count: Mutex<u64>,
     /// Loses each stream after its request, as an owner that is shutting down does.
     is_losing_streams: AtomicBool,
+    /// Like `is_losing_streams`, for one request.
+    loses_next_stream: AtomicBool,
     /// The error of the next request, which leaves its stream intact.
     next_error: Mutex<Option<ErrorKind>>,
     /// Requests without a baton wait while a test holds this exclusively.
@@ -71,7 +74,9 @@ impl Backend for SqliteBackend {
         let results = session.execute(&request.requests, grant.access);
         *self.baton_count.lock() += 1;
         let baton = (!session.is_closed()).then(|| self.baton_count.lock().to_string());
-        let session = Some(session).filter(|_| !self.is_losing_streams.load(Relaxed));
+        let is_lost =
+            self.is_losing_streams.load(Relaxed) || self.loses_next_stream.swap(false, Relaxed);
+        let session = Some(session).filter(|_| !is_lost);
         sessions.extend(baton.clone().zip(session));
         Ok(serde_json::to_vec(&PipelineResponse {
             baton,
@@ -91,16 +96,22 @@ struct Server {
 
 impl Server {
     fn start(authenticator: Authenticator) -> Self {
+        Self::start_with_budget(authenticator, BufferBudget::default())
+    }
+
+    fn start_with_budget(authenticator: Authenticator, buffers: BufferBudget) -> Self {
         let directory = TempDir::new().unwrap();
         let backend = Arc::new(SqliteBackend {
             directory,
             sessions: Mutex::default(),
             baton_count: Mutex::default(),
             is_losing_streams: AtomicBool::new(false),
+            loses_next_stream: AtomicBool::new(false),
             next_error: Mutex::default(),
             new_stream_gate: Default::default(),
         });
-        let state = AppState::new(backend.clone(), authenticator);
+        let mut state = AppState::new(backend.clone(), authenticator);
+        state.backend.buffers = buffers;
         let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let url = listener.get_url().unwrap();
         tokio::spawn(listener.serve(
@@ -305,6 +316,44 @@ async fn cursor_that_loses_its_stream_says_whether_it_has_committed() {
         let body = json!({"batch": {"steps": steps}});
         let (_, lines) = server.post("/t/acme/v3/cursor", &[], body).await;
         assert_eq!(lines[0]["code"], expected_code);
+    }
+}
+
+#[tokio::test]
+async fn cursor_that_loses_its_stream_runs_again_unless_it_had_state() {
+    let server = Server::start(Authenticator::disabled());
+    let begin = json!({"requests": [{"type": "execute", "stmt": {"sql": "BEGIN"}}]});
+    let (_, lines) = server.post("/t/acme/v3/pipeline", &[], begin).await;
+    for (baton, expected) in [
+        (&Value::Null, (200, 50_003)),
+        (&lines[0]["baton"], (400, 1)),
+    ] {
+        server.backend.loses_next_stream.store(true, Relaxed);
+        let body = json!({"baton": baton, "batch": {"steps": [{"stmt": {"sql": LARGE_QUERY}}]}});
+        let (status, lines) = server.post("/t/acme/v3/cursor", &[], body).await;
+        assert_eq!((status, lines.len()), expected);
+    }
+}
+
+#[tokio::test]
+async fn dump_and_cursor_state_their_length() {
+    let server = Server::start(Authenticator::disabled());
+    let create = create_pipeline(&format!("CREATE TABLE t AS {LARGE_QUERY}"));
+    server.post("/t/acme/v3/pipeline", &[], create).await;
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let create_cursor = |sql| {
+        let request = client.post(format!("{}/t/acme/v3/cursor", server.url));
+        request.json(&json!({"batch": {"steps": [{"stmt": {"sql": sql}}]}}))
+    };
+    for (request, expected_last_line) in [
+        (client.get(format!("{}/t/acme/dump", server.url)), "COMMIT;"),
+        (create_cursor("SELECT 1"), "step_end"),
+        (create_cursor(LARGE_QUERY), "step_end"),
+    ] {
+        let response = request.send().await.unwrap();
+        let (length, text) = (response.content_length(), response.text().await.unwrap());
+        assert_eq!(length, Some(text.len() as u64));
+        assert!(text.ends_with('\n') && text.lines().last().unwrap().contains(expected_last_line));
     }
 }
 

@@ -1,7 +1,5 @@
 //! Hrana over WebSocket: the connection, with its authentication.
 
-mod flow;
-
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +10,7 @@ use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_
 use axum::response::Response;
 use futures::stream::SplitStream;
 use futures::{Sink, SinkExt, StreamExt};
-use pagefill_cluster::Grant;
+use pagefill_cluster::{Grant, run_parser};
 use pagefill_format::TenantName;
 use pagefill_hrana::Error;
 use parking_lot::Mutex;
@@ -21,13 +19,14 @@ use serde_json::json;
 use tokio::sync::mpsc::{self, error::SendError};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::flow::{Admission, FlowControl};
 use super::MAX_REQUEST_BYTES;
-use super::json::{parse_json, run_parser};
+use super::json::parse_json;
 use super::tenant::Tenant;
 use super::websocket_drain::{Drain, QUIET_INTERVAL};
+use super::websocket_flow::{Admission, FlowControl};
 use super::websocket_router::{Request, Route, Router};
 use super::websocket_stream::{Job, Operation};
+use crate::buffer_budget::Reservation;
 use crate::client_socket::ReadLimit;
 use crate::{ApiError, AppState};
 
@@ -49,8 +48,8 @@ enum ClientMessage {
     Request { request_id: i32, request: Request },
 }
 
-/// A message for the client, with the admission that is released once it has been sent.
-type Outgoing = (Message, Option<Admission>);
+/// A message for the client, with what is released once it has been sent.
+type Outgoing = (Message, Option<(Admission, Option<Reservation>)>);
 
 /// What a connection shares with the tasks of its streams.
 pub(super) struct SocketState {
@@ -100,6 +99,8 @@ impl Closure {
 pub(super) struct Responder {
     request_id: i32,
     admission: Option<Admission>,
+    /// Covers the response.
+    pub reservation: Option<Reservation>,
     outgoing: mpsc::Sender<Outgoing>,
 }
 
@@ -116,7 +117,8 @@ impl Responder {
                     .to_string()
             }
         };
-        let _is_disconnected = self.outgoing.send((text.into(), self.admission)).await;
+        let resources = (self.admission).map(|admission| (admission, self.reservation));
+        let _is_disconnected = self.outgoing.send((text.into(), resources)).await;
     }
 }
 
@@ -158,7 +160,7 @@ async fn serve_socket(
     let (mut sink, mut source) = socket.split();
     let socket = Arc::new(SocketState {
         drain: Drain::default(),
-        flow: FlowControl::new(state.buffers.clone(), tenant.clone()),
+        flow: FlowControl::new(state.backend.buffers.clone(), tenant.clone()),
         token: Mutex::default(),
         state,
         tenant,
@@ -175,7 +177,7 @@ async fn serve_socket(
     // The channel closes once reading has stopped and every accepted request has been answered.
     let write_messages = async {
         loop {
-            let (message, _admission) = match timeout(PING_INTERVAL, outgoing_receiver.recv()).await
+            let (message, _resources) = match timeout(PING_INTERVAL, outgoing_receiver.recv()).await
             {
                 Ok(Some(outgoing)) => outgoing,
                 Ok(None) => return Ok(()),
@@ -320,6 +322,7 @@ impl Connection {
         let mut responder = Responder {
             request_id,
             admission: None,
+            reservation: None,
             outgoing: self.outgoing.clone(),
         };
         let (stream, mut operation) = match self.router.route_request(request, &mut request_bytes) {
@@ -330,7 +333,7 @@ impl Connection {
             }
             Err(error) => return responder.send_result(Err(&error)).await,
         };
-        let arrived_at = Instant::now();
+        let (arrived_at, token_error) = (Instant::now(), self.socket.check_token().err());
         let (admission, refusal) = self.socket.flow.admit_request(request_bytes).await;
         responder.admission = Some(admission);
         if let Some(error) = refusal.filter(|_| !operation.is_close()) {
@@ -343,6 +346,7 @@ impl Connection {
             effects,
             grant,
             arrived_at,
+            token_error,
             responder,
         };
         if let Err(SendError(job)) = stream.send(job) {

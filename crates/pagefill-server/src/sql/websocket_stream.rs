@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 use super::stream::{BackendStream, Cursor, RawResult, report_spool_error};
 use super::websocket::{Responder, SocketState};
 use crate::ApiError;
+use crate::buffer_budget::Reservation;
 
 /// Shorter than the time after which the backend expires an idle stream.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
@@ -60,6 +61,8 @@ pub(super) struct Job {
     pub effects: StreamEffects,
     pub grant: Grant,
     pub arrived_at: Instant,
+    /// Why `grant` was not valid at `arrived_at`. A later `hello` does not restore it.
+    pub token_error: Option<ApiError>,
     pub responder: Responder,
 }
 
@@ -149,7 +152,7 @@ struct StreamTask {
 
 impl StreamTask {
     async fn run_jobs(&mut self, mut jobs: VecDeque<Job>) {
-        while let Some(job) = jobs.pop_front() {
+        while let Some(mut job) = jobs.pop_front() {
             if job.grant != self.grant {
                 (self.grant, self.grant_checked_at) = (job.grant, None);
             }
@@ -163,7 +166,12 @@ impl StreamTask {
                     }
                     Operation::OpenCursor(request) => self.open_cursor(request, job.effects).await,
                     Operation::FetchCursor { max_count } => {
-                        self.fetch_cursor(max_count, job.arrived_at).await
+                        let authorization = self.check_revocation(&job).await;
+                        let result = self.fetch_cursor(max_count, authorization).await;
+                        result.map(|(response, reservation)| {
+                            job.responder.reservation = reservation;
+                            response
+                        })
                     }
                     Operation::CloseCursor => {
                         self.cursor = None;
@@ -179,6 +187,11 @@ impl StreamTask {
         }
     }
 
+    /// Fails unless the connection's token was valid when `job` arrived, and is valid now.
+    fn check_token(&self, job: &Job) -> Result<(), ApiError> {
+        (job.token_error.clone()).map_or_else(|| self.socket.check_token(), Err)
+    }
+
     /// Returns the result of a job that cannot run because of the token or an earlier failure.
     async fn intercept_job(&mut self, job: &Job) -> Option<Result<String, Error>> {
         let (Operation::Pipeline(request) | Operation::OpenCursor(request)) = &job.operation else {
@@ -188,7 +201,7 @@ impl StreamTask {
             return self.failure.as_ref().map(|_| Ok(CLOSE_RESPONSE.to_owned()));
         }
         let effects = job.effects;
-        if let Err(error) = self.socket.check_token().map_err(Error::from) {
+        if let Err(error) = self.check_token(job).map_err(Error::from) {
             if effects.may_open_transaction
                 || effects.may_modify_connection
                 || (effects.statement_count > 0 && self.may_be_in_transaction)
@@ -246,8 +259,11 @@ impl StreamTask {
     async fn run_pipeline(&mut self, jobs: &mut VecDeque<Job>) {
         let (mut requests, mut effects, mut responders) = (Vec::new(), Vec::new(), Vec::new());
         let grant = self.grant;
-        let is_in_pipeline =
-            |job: &mut Job| job.grant == grant && matches!(job.operation, Operation::Pipeline(_));
+        let is_in_pipeline = |job: &mut Job| {
+            matches!(job.operation, Operation::Pipeline(_))
+                && job.grant == grant
+                && (job.token_error.is_none() || job.operation.is_close())
+        };
         while let Some(job) = jobs.pop_front_if(is_in_pipeline) {
             if let Operation::Pipeline(request) = job.operation {
                 requests.push(request);
@@ -276,7 +292,10 @@ impl StreamTask {
                     if let Some(state) = discarded_state {
                         results[state.request_index] = state.error.into();
                     }
-                    for ((responder, result), effects) in zip(zip(responders, results), effects) {
+                    for ((mut responder, mut result), effects) in
+                        zip(zip(responders, results), effects)
+                    {
+                        responder.reservation = result.reservation.take();
                         let result = result.into_result();
                         self.record_result(effects, result.as_ref().err());
                         let json = result.as_ref().map(|response| response.get());
@@ -367,10 +386,10 @@ impl StreamTask {
         Ok(r#"{"type":"open_cursor"}"#.to_owned())
     }
 
-    /// Fails if the token was no longer valid at `arrived_at`. Only the backend knows of revocations.
-    async fn check_grant(&mut self, arrived_at: Instant) -> Result<(), ApiError> {
-        self.socket.check_token()?;
-        if self.grant.issued_at_ms.is_some() && self.grant_checked_at < Some(arrived_at) {
+    /// Fails if the token was no longer valid when `job` arrived. Only the backend knows of revocations.
+    async fn check_revocation(&mut self, job: &Job) -> Result<(), ApiError> {
+        self.check_token(job)?;
+        if self.grant.issued_at_ms.is_some() && self.grant_checked_at < Some(job.arrived_at) {
             let started_at = Instant::now();
             let request = PipelineRequest {
                 baton: None,
@@ -389,9 +408,8 @@ impl StreamTask {
     async fn fetch_cursor(
         &mut self,
         max_count: usize,
-        arrived_at: Instant,
-    ) -> Result<String, Error> {
-        let authorization = self.check_grant(arrived_at).await;
+        authorization: Result<(), ApiError>,
+    ) -> Result<(String, Option<Reservation>), Error> {
         let Some(Cursor {
             lines: cursor,
             commit_state,
@@ -399,7 +417,7 @@ impl StreamTask {
         }) = &mut self.cursor
         else {
             authorization?;
-            return Err(Error::new("CURSOR_NOT_OPEN", "the cursor failed to open"));
+            return Err(Error::new("CURSOR_NOT_OPEN", "the cursor has failed"));
         };
         authorization.map_err(|error| LostResult::new(error.into()).into_error(*commit_state))?;
         let convert_io_error = |error| report_spool_error(error).into_error(*commit_state);
@@ -421,9 +439,15 @@ impl StreamTask {
             .await
             .map_err(convert_io_error)?
             .is_empty();
-        Ok(format!(
-            r#"{{"type":"fetch_cursor","entries":[{entries}],"done":{is_done}}}"#
-        ))
+        let buffers = &self.stream.backend.buffers;
+        let reservation = buffers.reserve_if_large(&self.stream.tenant, entries.len());
+        let reservation = reservation
+            .map_err(|error| LostResult::new(error.into()).into_error(*commit_state))
+            // A later fetch must not skip these entries.
+            .inspect_err(|_| self.cursor = None)?;
+        let response =
+            format!(r#"{{"type":"fetch_cursor","entries":[{entries}],"done":{is_done}}}"#);
+        Ok((response, reservation))
     }
 
     /// Makes later requests fail, because one that they may depend on has failed with `cause`.

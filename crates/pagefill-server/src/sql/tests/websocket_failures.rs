@@ -150,6 +150,23 @@ async fn transaction_with_a_statement_whose_token_was_refused_cannot_commit() {
 }
 
 #[tokio::test]
+async fn request_with_an_invalid_token_is_not_validated_by_a_later_hello() {
+    let (server, token) = start_authenticated_server();
+    let mut client = open_client(&server, Some(&token)).await;
+    let hello = json!({"type": "hello", "jwt": rotate_key(&server)});
+    let insert = create_execute(1, "INSERT INTO t VALUES (1)");
+    client.0.feed(insert.to_string().into()).await.unwrap();
+    let responses = [
+        client.exchange_message(hello).await,
+        client.receive_message().await,
+    ];
+    let mut outcomes = responses.each_ref().map(get_outcome);
+    outcomes.sort();
+    assert_eq!(outcomes, ["AUTH_JWT_INVALID", "ok"]);
+    assert_eq!(client.query_integer("SELECT count(*) FROM t").await, "0");
+}
+
+#[tokio::test]
 async fn invalid_token_can_close_but_cannot_fail_a_committed_cursor() {
     let (server, token) = start_authenticated_server();
     let mut client = open_client(&server, Some(&token)).await;

@@ -8,15 +8,15 @@ use std::sync::Arc;
 use pagefill_format::TenantName;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::buffer_budget::{MAX_UNCOUNTED_BYTES, Reservation};
-use crate::sql::MAX_REQUEST_BYTES;
+use super::MAX_REQUEST_BYTES;
+use crate::buffer_budget::Reservation;
 use crate::{ApiError, BufferBudget};
 
 const WINDOW_BYTES: usize = MAX_REQUEST_BYTES;
 /// A request counts as at least this large.
 const MIN_REQUEST_BYTES: usize = WINDOW_BYTES / 4096;
 
-pub(in crate::sql) struct FlowControl {
+pub(super) struct FlowControl {
     buffers: BufferBudget,
     tenant: TenantName,
     window: Arc<Semaphore>,
@@ -28,7 +28,7 @@ pub(in crate::sql) struct FlowControl {
 }
 
 /// Held until a request's response has been sent.
-pub(in crate::sql) struct Admission {
+pub(super) struct Admission {
     _request: Arc<()>,
     _permits: Option<OwnedSemaphorePermit>,
     _reservation: Option<Reservation>,
@@ -59,13 +59,11 @@ impl FlowControl {
 
     /// Waits until a request of `byte_count` bytes may be queued. With an error, only that may be.
     pub async fn admit_request(&self, byte_count: usize) -> (Admission, Option<ApiError>) {
-        let reserve = |byte_count| self.buffers.reserve(&self.tenant, byte_count);
-        let (mut reservation, refusal) = match byte_count > MAX_UNCOUNTED_BYTES {
-            true => {
-                reserve(byte_count).map_or_else(|error| (None, Some(error)), |ok| (Some(ok), None))
-            }
-            false => (None, None),
-        };
+        let (mut reservation, refusal) =
+            match self.buffers.reserve_if_large(&self.tenant, byte_count) {
+                Ok(reservation) => (reservation, None),
+                Err(error) => (None, Some(error)),
+            };
         let queued_bytes = match refusal {
             Some(_) => MIN_REQUEST_BYTES,
             None => byte_count.clamp(MIN_REQUEST_BYTES, WINDOW_BYTES),
@@ -74,7 +72,9 @@ impl FlowControl {
         let bypass_window = async {
             loop {
                 if Arc::strong_count(&self.idle_transactions) > 1 {
-                    reservation = reservation.take().or_else(|| reserve(queued_bytes).ok());
+                    reservation = reservation
+                        .take()
+                        .or_else(|| self.buffers.reserve(&self.tenant, queued_bytes).ok());
                     if reservation.is_some() {
                         return;
                     }

@@ -1,0 +1,43 @@
+//! Reads a request's body within limits on its size and on the client's pauses.
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use tokio::time::timeout;
+
+use crate::ApiError;
+use crate::listener::IDLE_TIMEOUT;
+
+/// Calls `check_length` with the length of the body so far, whenever that grows.
+///
+/// This takes as long as the client chooses, so the caller must check its token again afterwards.
+pub(crate) async fn read_body(
+    body: Body,
+    max_bytes: usize,
+    mut check_length: impl FnMut(usize) -> Result<(), ApiError>,
+) -> Result<Bytes, ApiError> {
+    let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
+    let report_timeout = |_| {
+        let message = format!("no part of the request body has arrived for {IDLE_TIMEOUT:?}");
+        ApiError::new(StatusCode::REQUEST_TIMEOUT, "REQUEST_TIMEOUT", message)
+    };
+    loop {
+        let chunk = timeout(IDLE_TIMEOUT, chunks.try_next()).await;
+        let chunk = chunk.map_err(report_timeout)?.map_err(|error| {
+            ApiError::invalid_request(format!("cannot read the request body: {error}"))
+        })?;
+        let Some(chunk) = chunk else {
+            return Ok(bytes.into());
+        };
+        if bytes.len() + chunk.len() > max_bytes {
+            return Err(ApiError::new(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                "REQUEST_TOO_LARGE",
+                format!("the request body exceeds {max_bytes} bytes"),
+            ));
+        }
+        check_length(bytes.len() + chunk.len())?;
+        bytes.extend_from_slice(&chunk);
+    }
+}

@@ -1,0 +1,107 @@
+//! Clients that send their requests, or read their responses, late or never.
+
+use std::convert::Infallible;
+
+use axum::body::Body;
+use axum::http::Request;
+use axum::response::Response;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tower::ServiceExt;
+
+use super::*;
+use crate::listener::{IDLE_TIMEOUT, serve_http};
+
+const LARGE_VALUE: &str = "hex(zeroblob(300000))";
+
+impl Server {
+    fn build_router(&self) -> axum::Router {
+        crate::build_router(self.state.clone(), axum::Router::new())
+    }
+
+    /// Returns a response whose body has not been read.
+    async fn call_router(&self, path: &str, token: &str, body: Body) -> Response {
+        let request = Request::post(path).header("authorization", format!("Bearer {token}"));
+        let response = self.build_router().oneshot(request.body(body).unwrap());
+        response.await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn unread_responses_count_toward_the_budget_of_their_tenant() {
+    let sql = format!("SELECT {LARGE_VALUE}");
+    for (path, body) in [
+        ("v3/pipeline", create_pipeline(&sql)),
+        (
+            "v3/cursor",
+            json!({"batch": {"steps": [{"stmt": {"sql": sql}}]}}),
+        ),
+    ] {
+        let server =
+            Server::start_with_budget(Authenticator::disabled(), BufferBudget::new(2 << 20));
+        let post = async |tenant: &str, path: &str, body: &Value| {
+            let path = format!("/t/{tenant}/{path}");
+            server.call_router(&path, "", body.to_string().into()).await
+        };
+        let unread_response = post("acme", path, &body).await;
+        assert_eq!(unread_response.status(), 200, "{path}");
+        assert_eq!(post("acme", path, &body).await.status(), 429, "{path}");
+        assert_eq!(post("other", path, &body).await.status(), 200, "{path}");
+        for (sql, expected_status) in [
+            ("CREATE TABLE t (a)".to_owned(), 200),
+            (
+                format!("INSERT INTO t VALUES (1) RETURNING {LARGE_VALUE}"),
+                500,
+            ),
+            (format!("SELECT length('{}')", "x".repeat(600_000)), 429),
+        ] {
+            let response = post("acme", "v3/pipeline", &create_pipeline(&sql)).await;
+            assert_eq!(response.status(), expected_status, "{path}");
+        }
+        let (mut client, _) = server.connect(None).await;
+        client.open_stream(1).await;
+        assert_eq!(client.run_sql(1, &sql).await["error"]["code"], "OVERLOADED");
+        drop(unread_response);
+        assert_eq!(post("acme", path, &body).await.status(), 200, "{path}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_is_closed_when_its_client_stalls() {
+    let server = Server::start(Authenticator::disabled());
+    let body = create_pipeline("SELECT hex(zeroblob(30000))").to_string();
+    for missing_byte_count in [0, 1] {
+        let (mut client, socket) = tokio::io::duplex(1024);
+        let length = body.len() + missing_byte_count;
+        let request =
+            format!("POST /t/acme/v3/pipeline HTTP/1.1\r\ncontent-length: {length}\r\n\r\n{body}");
+        client.write_all(request.as_bytes()).await.unwrap();
+        let connection = serve_http(socket, server.build_router(), Default::default());
+        let started_at = tokio::time::Instant::now();
+        _ = tokio::time::timeout(IDLE_TIMEOUT.mul_f64(1.1), connection)
+            .await
+            .unwrap();
+        assert!(started_at.elapsed() >= IDLE_TIMEOUT);
+        let mut response = String::new();
+        client.read_to_string(&mut response).await.unwrap();
+        let expected_status = ["200", "408"][missing_byte_count];
+        assert_eq!(response.split(' ').nth(1), Some(expected_status));
+    }
+}
+
+#[tokio::test]
+async fn token_is_checked_again_after_the_body() {
+    let key = RootKey::from_secret(b"first secret");
+    let server = Server::start(Authenticator::new(&key));
+    let claims = Claims {
+        tenant: Some("acme".into()),
+        ..Claims::default()
+    };
+    let authenticator = server.state.authenticator.clone();
+    let body = Body::from_stream(futures::stream::once(async move {
+        authenticator.replace_keys(&[]);
+        Ok::<_, Infallible>(create_pipeline("CREATE TABLE t (a)").to_string())
+    }));
+    let token = key.sign_token(&claims).unwrap();
+    let response = server.call_router("/t/acme/v3/pipeline", &token, body);
+    assert_eq!(response.await.status(), 401);
+}
