@@ -64,6 +64,8 @@ pub struct DiscardedState {
 /// otherwise go on to delete rows, in the belief that foreign keys are off or a transaction is open.
 pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState> {
     let mut discarded: Vec<(&str, usize, &str)> = Vec::new();
+    // Clients that ask for the state after a BEGIN do keep the stream, but not after a SAVEPOINT.
+    let keeps_transaction = requests.contains(&StreamRequest::GetAutocommit);
     for (index, request) in requests.iter().enumerate() {
         for statement in list_statements(request) {
             match classify_statement(statement) {
@@ -85,12 +87,12 @@ pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState
                     kind: PragmaKind::Ignored,
                     ..
                 } => {}
-                // Clients that ask for the state after a BEGIN do keep the stream, but not after a SAVEPOINT.
-                StatementKind::Begin | StatementKind::BeginWrite
-                    if starts_with_keywords(statement, &["SAVEPOINT"])
-                        || !requests.contains(&StreamRequest::GetAutocommit) =>
+                kind if kind == StatementKind::Savepoint
+                    || (kind.is_begin() && !keeps_transaction) =>
                 {
-                    discarded.push(("", index, statement));
+                    if discarded.iter().all(|(name, ..)| !name.is_empty()) {
+                        discarded.push(("", index, statement));
+                    }
                 }
                 _ => return None,
             }

@@ -1,6 +1,8 @@
 //! Holds a cursor's entries, in bounded memory, until they are read in chunks.
 
+use std::collections::VecDeque;
 use std::io::{self, BufRead, Read};
+use std::ops::Range;
 
 use bytesize::ByteSize;
 use pagefill_scratch::SpooledFile;
@@ -16,6 +18,8 @@ pub(crate) struct SpoolWriter {
     file: SpooledFile,
     line: Vec<u8>,
     written_bytes: u64,
+    /// Whole lines that the reader skips, in order.
+    discarded_ranges: VecDeque<Range<u64>>,
     space: TemporarySpace,
     max_size: ByteSize,
     /// The first failed write, after which the file is useless.
@@ -30,6 +34,7 @@ impl SpoolWriter {
             file: SpooledFile::new(CHUNK_BYTES),
             line: Vec::new(),
             written_bytes: 0,
+            discarded_ranges: VecDeque::new(),
             space: TemporarySpace::default(),
             max_size,
             failure: None,
@@ -71,6 +76,17 @@ impl SpoolWriter {
         Ok(())
     }
 
+    pub fn get_length(&self) -> u64 {
+        self.written_bytes
+    }
+
+    /// Withdraws the lines that were written since [`Self::get_length`] returned `offset`.
+    pub fn discard_from(&mut self, offset: u64) {
+        if offset < self.written_bytes {
+            self.discarded_ranges.push_back(offset..self.written_bytes);
+        }
+    }
+
     pub fn has_failed(&self) -> bool {
         self.failure.is_some()
     }
@@ -82,7 +98,9 @@ impl SpoolWriter {
         Ok(SpoolReader {
             file: file.map_err(|error| LostResult::new(error).into_error(commit_state))?,
             failure: None,
-            unread_bytes: self.written_bytes,
+            offset: 0,
+            length: self.written_bytes,
+            discarded_ranges: self.discarded_ranges,
             commit_state,
             _space: self.space,
         })
@@ -108,29 +126,42 @@ pub(crate) struct SpoolReader {
     file: Box<dyn BufRead + Send>,
     /// The first failed read, after which no later chunk may be returned.
     failure: Option<Error>,
-    unread_bytes: u64,
+    offset: u64,
+    length: u64,
+    discarded_ranges: VecDeque<Range<u64>>,
     commit_state: CommitState,
     _space: TemporarySpace,
 }
 
 impl SpoolReader {
+    fn read_lines(&mut self) -> io::Result<String> {
+        let mut bytes = Vec::new();
+        while self.offset < self.length && bytes.len() <= CHUNK_BYTES {
+            let offset = self.offset;
+            let byte_count =
+                match (self.discarded_ranges).pop_front_if(|range| range.start == offset) {
+                    Some(range) => io::copy(
+                        &mut (&mut self.file).take(range.end - offset),
+                        &mut io::sink(),
+                    )?,
+                    None => self.file.read_until(b'\n', &mut bytes)? as u64,
+                };
+            if byte_count == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.offset += byte_count;
+        }
+        String::from_utf8(bytes).map_err(io::Error::other)
+    }
+
     pub fn read_chunk(&mut self) -> Result<CursorChunk, Error> {
         self.failure.clone().map_or(Ok(()), Err)?;
-        let mut read_lines = || {
-            let mut bytes = Vec::new();
-            (&mut self.file)
-                .take(CHUNK_BYTES as u64)
-                .read_to_end(&mut bytes)?;
-            self.file.read_until(b'\n', &mut bytes)?;
-            String::from_utf8(bytes).map_err(io::Error::other)
-        };
-        let lines = read_lines()
+        let lines = (self.read_lines())
             .map_err(|error| LostResult::new(convert_error(error)).into_error(self.commit_state))
             .inspect_err(|error| self.failure = Some(error.clone()))?;
-        self.unread_bytes -= lines.len() as u64;
         Ok(CursorChunk {
             lines,
-            is_last: self.unread_bytes == 0,
+            is_last: self.offset == self.length,
             commit_state: self.commit_state,
         })
     }

@@ -35,6 +35,9 @@ const SQLITE_CODE_NAMES: [&str; 27] = [
     "NOTADB",
 ];
 
+/// SQLite quotes values in its messages, and a value can have max-value-size.
+const MAX_MESSAGE_BYTES: usize = 16 << 10;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Error {
     pub message: String,
@@ -47,6 +50,16 @@ impl Error {
             message: message.into(),
             code: code.into(),
         }
+        .truncate_message(MAX_MESSAGE_BYTES)
+    }
+
+    /// Replaces the part of the message after `max_bytes` with an ellipsis.
+    pub(crate) fn truncate_message(mut self, max_bytes: usize) -> Self {
+        if self.message.len() > max_bytes {
+            let end = self.message.floor_char_boundary(max_bytes);
+            self.message = format!("{}...", &self.message[..end]);
+        }
+        self
     }
 }
 
@@ -58,12 +71,20 @@ pub enum FileFailure {
     /// A write found that another transaction has committed since the snapshot began. The
     /// connection holds the write lock for the rest of the request.
     StaleSnapshot(String),
+    /// The write lock was not available in time.
+    LockTimeout(String),
+    /// A page could not be written because of a limit, so the transaction cannot commit.
+    Full(String),
     Other(String),
 }
 
 impl FileFailure {
     pub(crate) fn into_cause(self) -> String {
-        let (Self::Read(cause) | Self::StaleSnapshot(cause) | Self::Other(cause)) = self;
+        let (Self::Read(cause)
+        | Self::StaleSnapshot(cause)
+        | Self::LockTimeout(cause)
+        | Self::Full(cause)
+        | Self::Other(cause)) = self;
         cause
     }
 }

@@ -56,14 +56,14 @@ pub fn classify_requests(requests: &[StreamRequest]) -> Intent {
 /// Returns whether `requests`, on a new stream, may read a page after they have committed a write.
 pub fn may_read_after_commit(requests: &[StreamRequest]) -> bool {
     let (mut is_in_transaction, mut has_written, mut has_later_read) = (false, false, false);
-    let mut has_committed = false;
+    let (mut has_begin, mut has_committed) = (false, false);
     StoredSql::default().visit_statements(requests, |sql, _| {
         for kind in split_statements(sql).map(classify_statement) {
             match kind {
-                StatementKind::Begin | StatementKind::BeginReadOnly | StatementKind::BeginWrite => {
-                    is_in_transaction = true
-                }
-                StatementKind::End => is_in_transaction = false,
+                _ if kind.is_begin() => (is_in_transaction, has_begin) = (true, true),
+                StatementKind::Savepoint => is_in_transaction = true,
+                StatementKind::End => (is_in_transaction, has_begin) = (false, false),
+                StatementKind::Release => is_in_transaction = has_begin,
                 _ => has_later_read |= has_committed,
             }
             has_written |= kind.is_write();
@@ -110,14 +110,16 @@ impl Classifier {
                 kind if kind.is_write() || kind == StatementKind::BeginWrite => {
                     self.has_write = true
                 }
-                StatementKind::Begin | StatementKind::BeginReadOnly => {
+                StatementKind::Begin | StatementKind::BeginReadOnly | StatementKind::Savepoint => {
                     self.may_be_in_transaction = true
                 }
                 StatementKind::Pragma {
                     kind: PragmaKind::Setting,
                     ..
                 } => self.creates_state = true,
-                StatementKind::End => self.needs_state |= !self.may_be_in_transaction,
+                StatementKind::End | StatementKind::Release | StatementKind::RollbackTo => {
+                    self.needs_state |= !self.may_be_in_transaction
+                }
                 StatementKind::Other => self.needs_state = true,
                 _ => {}
             }

@@ -101,14 +101,19 @@ pub(crate) enum StatementKind<'a> {
     /// CREATE, DROP, ALTER, ANALYZE or REINDEX.
     SchemaWrite,
     Vacuum,
-    /// A deferred BEGIN, or SAVEPOINT.
+    /// A deferred BEGIN.
     Begin,
     /// libSQL's `BEGIN READONLY` or `BEGIN TRANSACTION READONLY`.
     BeginReadOnly,
     /// BEGIN IMMEDIATE or BEGIN EXCLUSIVE.
     BeginWrite,
-    /// COMMIT, END, ROLLBACK or RELEASE.
+    /// COMMIT, END, or a ROLLBACK of the whole transaction.
     End,
+    /// Opens a deferred transaction if none is open.
+    Savepoint,
+    /// Commits if its savepoint has opened the transaction.
+    Release,
+    RollbackTo,
     Pragma {
         name: &'a str,
         kind: PragmaKind,
@@ -117,6 +122,19 @@ pub(crate) enum StatementKind<'a> {
 }
 
 impl StatementKind<'_> {
+    /// Returns whether the statement is any form of BEGIN.
+    pub fn is_begin(self) -> bool {
+        matches!(self, Self::Begin | Self::BeginReadOnly | Self::BeginWrite)
+    }
+
+    pub fn is_transaction_control(self) -> bool {
+        self.is_begin()
+            || matches!(
+                self,
+                Self::End | Self::Savepoint | Self::Release | Self::RollbackTo
+            )
+    }
+
     /// Returns whether the statement can change the database.
     pub fn is_write(self) -> bool {
         matches!(
@@ -175,8 +193,11 @@ pub(crate) fn classify_statement(statement: &str) -> StatementKind<'_> {
         () if starts_with(&["BEGIN"]) && continues_with(&["IMMEDIATE", "EXCLUSIVE"]) => {
             StatementKind::BeginWrite
         }
-        () if starts_with(&["BEGIN", "SAVEPOINT"]) => StatementKind::Begin,
-        () if starts_with(&["COMMIT", "END", "ROLLBACK", "RELEASE"]) => StatementKind::End,
+        () if starts_with(&["BEGIN"]) => StatementKind::Begin,
+        () if starts_with(&["SAVEPOINT"]) => StatementKind::Savepoint,
+        () if starts_with(&["RELEASE"]) => StatementKind::Release,
+        () if starts_with(&["ROLLBACK"]) && continues_with(&["TO"]) => StatementKind::RollbackTo,
+        () if starts_with(&["COMMIT", "END", "ROLLBACK"]) => StatementKind::End,
         () if starts_with(&["CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX"]) => {
             StatementKind::SchemaWrite
         }
@@ -204,7 +225,7 @@ pub(crate) fn starts_with_keywords(statement: &str, keywords: &[&str]) -> bool {
 /// Returns whether `statement` rolls back a whole transaction, and not to a savepoint.
 pub(crate) fn is_full_rollback(statement: &str) -> bool {
     starts_with_keywords(statement, &["ROLLBACK"])
-        && !split_tokens(statement).any(|token| is_any_keyword(token, &["TO"]))
+        && classify_statement(statement) == StatementKind::End
 }
 
 /// Returns whether `statement` is an INSERT OR ROLLBACK or an UPDATE OR ROLLBACK.

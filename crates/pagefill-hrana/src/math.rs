@@ -78,7 +78,7 @@ fn get_float(context: &Context<'_>, index: usize) -> Option<f64> {
     }
 }
 
-pub(crate) fn register_math_functions(connection: &Connection) -> rusqlite::Result<()> {
+pub fn register_math_functions(connection: &Connection) -> rusqlite::Result<()> {
     let flags = FunctionFlags::SQLITE_UTF8
         | FunctionFlags::SQLITE_DETERMINISTIC
         | FunctionFlags::SQLITE_INNOCUOUS;

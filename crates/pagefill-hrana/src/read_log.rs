@@ -17,6 +17,8 @@ pub(crate) struct LoggedRead {
     pub stmt: Stmt,
     /// `None` if the client did not receive the result.
     pub result_hash: Option<u64>,
+    /// A failure reveals something of the snapshot too.
+    pub error: Option<Error>,
 }
 
 #[derive(Default)]
@@ -33,12 +35,14 @@ impl ReadLog {
         sql: &str,
         stmt: &Stmt,
         result: Option<&ResultHasher<'_, '_>>,
+        error: Option<&Error>,
         step_count: u64,
     ) -> Option<Self> {
         let named_values = stmt.named_args.iter().map(|argument| &argument.value);
         let values = stmt.args.iter().chain(named_values);
         self.byte_count += (size_of::<LoggedRead>() + sql.len()) as u64
             + values.map(Value::estimate_bytes).sum::<u64>()
+            + error.map_or(0, |error| error.message.len() as u64)
             + result.map_or(0, |result| result.byte_count);
         self.step_count += step_count;
         (self.byte_count <= MAX_BYTES && self.step_count <= MAX_STEP_COUNT).then(|| {
@@ -51,6 +55,7 @@ impl ReadLog {
                     want_rows: stmt.want_rows,
                 },
                 result_hash: result.map(ResultHasher::get_hash),
+                error: error.cloned(),
             });
             self
         })

@@ -31,6 +31,8 @@ pub(crate) enum Activity {
     Statement,
     Pragma,
     Vacuum,
+    /// BEGIN, COMMIT, ROLLBACK, SAVEPOINT or RELEASE.
+    TransactionControl,
     Describe,
     /// SQL written by the server.
     Internal,
@@ -52,6 +54,14 @@ pub(crate) struct Sandbox {
     pub depends_on_allocation: bool,
     /// How many commits the connection has begun.
     pub commit_count: u64,
+    /// Whether the running statement began inside a transaction.
+    pub was_in_transaction: bool,
+    /// Whether SQLite has rolled that transaction back during the statement.
+    pub has_rolled_back: bool,
+    /// Whether the running statement has begun to commit.
+    pub is_committing: bool,
+    /// Whether the running statement has inserted a row with rowid 0.
+    pub has_inserted_rowid_zero: bool,
 }
 
 impl Sandbox {
@@ -81,21 +91,34 @@ impl Sandbox {
         let shared = sandbox.clone();
         connection.commit_hook(Some(move || {
             let mut sandbox = shared.lock();
-            sandbox.commit_count += u64::from(!sandbox.is_commit_denied);
-            sandbox.is_commit_denied
+            sandbox.is_committing = !sandbox.is_commit_denied && !sandbox.has_rolled_back;
+            sandbox.commit_count += u64::from(sandbox.is_committing);
+            !sandbox.is_committing
+        }))?;
+        let shared = sandbox.clone();
+        connection.rollback_hook(Some(move || {
+            let mut sandbox = shared.lock();
+            sandbox.has_rolled_back |= sandbox.was_in_transaction;
         }))?;
         let argument = Arc::as_ptr(&sandbox).cast_mut().cast();
         // SAFETY: the handle is valid, and the hooks above hold the sandbox for as long as the
-        // connection can prepare a statement.
+        // connection can prepare or run a statement.
         unsafe {
-            ffi::sqlite3_set_authorizer(connection.handle(), Some(call_authorizer), argument)
-        };
+            ffi::sqlite3_set_authorizer(connection.handle(), Some(call_authorizer), argument);
+            ffi::sqlite3_update_hook(connection.handle(), Some(observe_change), argument);
+        }
         Ok(sandbox)
     }
 
+    /// SQLite asks once more after a statement has taken effect, and an interrupt would then turn
+    /// its result into an error without undoing it.
     fn should_interrupt(&mut self) -> bool {
         self.pacer.take_step();
-        self.activity != Activity::Internal
+        !self.is_committing
+            && !matches!(
+                self.activity,
+                Activity::Internal | Activity::TransactionControl
+            )
             && (self
                 .deadline
                 .is_some_and(|deadline| Instant::now() >= deadline)
@@ -125,8 +148,13 @@ impl Sandbox {
             ) => {
                 return self.deny(format!("function {name}() is not allowed"));
             }
-            (ffi::SQLITE_PRAGMA, [name, value, _]) => {
-                return self.authorize_pragma(name.unwrap_or_default(), value.is_some());
+            (ffi::SQLITE_PRAGMA, [name, value, database]) => {
+                let is_temporary = database == Some("temp");
+                return self.authorize_pragma(
+                    name.unwrap_or_default(),
+                    value.is_some(),
+                    is_temporary,
+                );
             }
             // Creating a temporary object inserts into the temporary schema table.
             (ffi::SQLITE_INSERT, [.., Some("temp")]) if self.activity != Activity::Describe => {
@@ -137,7 +165,7 @@ impl Sandbox {
         ffi::SQLITE_OK
     }
 
-    fn authorize_pragma(&mut self, name: &str, has_argument: bool) -> c_int {
+    fn authorize_pragma(&mut self, name: &str, has_argument: bool, is_temporary: bool) -> c_int {
         // No pragma is cached, not even that of a table-valued function, so this sees every run.
         self.depends_on_allocation |= reads_allocation(name);
         match (classify_pragma(name, has_argument), self.activity) {
@@ -152,7 +180,8 @@ impl Sandbox {
             }
             // The connection remembers the auto-vacuum mode until the next VACUUM.
             (PragmaKind::Write, Activity::Pragma) => {
-                self.is_connection_modified |= name.eq_ignore_ascii_case("auto_vacuum");
+                self.is_connection_modified |=
+                    is_temporary || name.eq_ignore_ascii_case("auto_vacuum");
             }
             _ => {
                 return self.deny(format!(
@@ -188,4 +217,19 @@ unsafe extern "C" fn call_authorizer(
     sandbox
         .lock()
         .authorize(action, names.each_ref().map(Option::as_deref))
+}
+
+/// Replaces the update hook of `rusqlite`, which decodes two names for each row.
+unsafe extern "C" fn observe_change(
+    sandbox: *mut c_void,
+    action: c_int,
+    _database_name: *const c_char,
+    _table_name: *const c_char,
+    rowid: i64,
+) {
+    if action == ffi::SQLITE_INSERT && rowid == 0 {
+        // SAFETY: `sandbox` is the pointer that `Sandbox::install` registered.
+        let sandbox = unsafe { &*sandbox.cast::<Mutex<Sandbox>>() };
+        sandbox.lock().has_inserted_rowid_zero = true;
+    }
 }

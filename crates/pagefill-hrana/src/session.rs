@@ -1,5 +1,7 @@
 //! One Hrana stream: a connection and the state that its requests share.
 
+mod close;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -7,14 +9,18 @@ use bytesize::ByteSize;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 
+use self::close::Position;
 use crate::cursor::{SpoolReader, SpoolWriter};
-use crate::lexer::{StatementKind, classify_statement, split_statements};
+use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_statements};
 use crate::statement::{Executor, RowCounts, RowSink, get_single_statement};
 use crate::{
     Access, Batch, BatchCond, BatchResult, Changes, Col, CommitState, Counters, CursorEntry, Error,
-    FileFailure, Limits, Stmt, StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult,
-    Value,
+    FileFailure, Limits, SqlSource, Stmt, StmtResult, StoredSql, StreamRequest, StreamResponse,
+    StreamResult, Value,
 };
+
+/// What remains of each error message once the response has reached its limit.
+const SHORT_MESSAGE_BYTES: usize = 128;
 
 pub struct Session {
     executor: Executor,
@@ -24,11 +30,15 @@ pub struct Session {
     initial_foreign_keys: bool,
     /// Estimated size of the current pipeline's response.
     response_bytes: u64,
+    /// Where the running statement is in the pipeline.
+    position: Position,
+    /// The pipeline's successful writes whose transaction has not ended.
+    uncommitted_writes: Vec<Position>,
 }
 
 impl Session {
     /// Wraps `connection` without reading any page, and replaces its authorizer, progress handler
-    /// and commit hook. `take_file_failure` returns and clears the file's last failure.
+    /// and transaction hooks. `take_file_failure` returns and clears the file's last failure.
     pub fn new(
         connection: Connection,
         limits: Limits,
@@ -41,6 +51,8 @@ impl Session {
             spool: None,
             is_closed: false,
             response_bytes: 0,
+            position: Position::default(),
+            uncommitted_writes: Vec::new(),
         })
     }
 
@@ -60,17 +72,7 @@ impl Session {
         }
         self.executor.enforce_transaction_timeout();
         self.response_bytes = 0;
-        let execute_request = |(index, request)| {
-            // The Python and Rust clients close the stream after any COMMIT, and remember this
-            // answer. In a transaction that no longer exists, their next write would autocommit.
-            if self.executor.request.has_failed_commit
-                && requests[index..] == [StreamRequest::GetAutocommit, StreamRequest::Close]
-            {
-                _ = self.executor.roll_back();
-            }
-            self.execute_request(request).into()
-        };
-        requests.iter().enumerate().map(execute_request).collect()
+        self.execute_pipeline(requests)
     }
 
     /// Runs the queries and writes of `requests` only to make SQLite read the pages that they
@@ -225,16 +227,18 @@ impl Session {
                 result: self.collect_batch_result(batch)?,
             },
             StreamRequest::Sequence(source) => {
-                for statement in split_statements(self.stored_sql.resolve(source)?) {
-                    self.executor
-                        .run_statement(statement, &Stmt::default(), None)?;
-                }
+                self.run_source(source, |session, sql| {
+                    split_statements(sql).try_for_each(|statement| {
+                        (session.run_statement(statement, &Stmt::default(), None)).map(drop)
+                    })
+                })?;
                 StreamResponse::Sequence
             }
             StreamRequest::Describe(source) => {
                 let statement = get_single_statement(self.stored_sql.resolve(source)?)?;
                 check_response_size(self.response_bytes, self.executor.limits.max_response_size)?;
-                let result = self.executor.describe_statement(statement)?;
+                let result = (self.executor)
+                    .run_in_transaction(|executor| executor.describe_statement(statement))?;
                 self.response_bytes +=
                     estimate_column_bytes(&result.cols) + 32 * result.params.len() as u64;
                 StreamResponse::Describe { result }
@@ -266,20 +270,79 @@ impl Session {
         })
     }
 
-    fn run_stmt(&mut self, stmt: &Stmt, sink: &mut dyn RowSink) -> Result<Changes, Error> {
-        let statement = get_single_statement(self.stored_sql.resolve(&stmt.source)?)?;
-        self.executor.run_statement(statement, stmt, Some(sink))
+    /// Calls `run` with the text of `source`.
+    fn run_source<T>(
+        &mut self,
+        source: &SqlSource,
+        run: impl FnOnce(&mut Self, &str) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let stored_sql = self.stored_sql.clone();
+        let sql = stored_sql.resolve(source);
+        let sql = sql.inspect_err(|error| self.executor.record_failure(None, error))?;
+        run(self, sql)
+    }
+
+    /// `space` is an error if earlier results have used up the limit, which they can do without any
+    /// row. Only a ROLLBACK still runs then.
+    fn run_stmt(
+        &mut self,
+        stmt: &Stmt,
+        sink: &mut dyn RowSink,
+        space: Result<(), Error>,
+    ) -> Result<Changes, Error> {
+        self.run_source(&stmt.source, |session, sql| {
+            let statement = match (get_single_statement(sql), space) {
+                (Ok(statement), Err(error)) if !is_full_rollback(statement) => Err(error),
+                (statement, _) => statement,
+            };
+            let statement = statement.inspect_err(|error| {
+                session
+                    .executor
+                    .record_failure(Some(get_first_kind(sql)), error)
+            })?;
+            session.run_statement(statement, stmt, Some(sink))
+        })
+    }
+
+    fn run_statement(
+        &mut self,
+        sql: &str,
+        stmt: &Stmt,
+        sink: Option<&mut dyn RowSink>,
+    ) -> Result<Changes, Error> {
+        let result = self.executor.run_statement(sql, stmt, sink);
+        if !self.is_in_transaction() {
+            self.uncommitted_writes.clear();
+            self.executor.request.has_left_transaction = true;
+            if let Err(error) = &result {
+                (self.executor).record_failure(Some(classify_statement(sql)), error);
+            }
+        } else if result.is_ok()
+            && self.uncommitted_writes.last() != Some(&self.position)
+            && classify_statement(sql).is_write()
+        {
+            self.uncommitted_writes.push(self.position);
+        }
+        result
+    }
+
+    /// Counts `error` toward max-response-size.
+    fn charge_error(&mut self, mut error: Error) -> Error {
+        if self.response_bytes > self.executor.limits.max_response_size.as_u64() {
+            error = error.truncate_message(SHORT_MESSAGE_BYTES);
+        }
+        self.response_bytes += error.message.len() as u64;
+        error
     }
 
     fn collect_result(&mut self, stmt: &Stmt) -> Result<StmtResult, Error> {
-        // Earlier statements can pass the limit with their column names alone.
-        check_response_size(self.response_bytes, self.executor.limits.max_response_size)?;
         let mut collector = RowCollector {
             result: StmtResult::default(),
             response_bytes: self.response_bytes,
             max_size: self.executor.limits.max_response_size,
         };
-        collector.result.changes = self.run_stmt(stmt, &mut collector)?;
+        let space = check_response_size(collector.response_bytes, collector.max_size);
+        collector.result.changes = self.run_stmt(stmt, &mut collector, space)?;
         self.response_bytes = collector.response_bytes;
         Ok(collector.result)
     }
@@ -302,6 +365,7 @@ impl Session {
                 .condition
                 .as_ref()
                 .is_none_or(|condition| self.evaluate_condition(condition, &outcomes));
+            self.position.1 = Some(index);
             outcomes.push(is_enabled.then(|| run_step(self, index, &step.stmt)));
         }
         Ok(())
@@ -328,7 +392,7 @@ impl Session {
         self.run_batch(batch, |session, index, stmt| {
             match session.collect_result(stmt) {
                 Ok(step_result) => result.step_results[index] = Some(step_result),
-                Err(error) => result.step_errors[index] = Some(error),
+                Err(error) => result.step_errors[index] = Some(session.charge_error(error)),
             }
             result.step_errors[index].is_none()
         })?;
@@ -343,9 +407,20 @@ impl Session {
                 return false;
             }
             writer.step = step;
-            let entry = match session.run_stmt(stmt, &mut writer) {
+            let (step_offset, space) = (writer.get_length(), writer.check_space(0));
+            let entry = match session.run_stmt(stmt, &mut writer, space) {
                 Ok(changes) => CursorEntry::StepEnd(changes),
-                Err(error) => CursorEntry::StepError { step, error },
+                Err(mut error) => {
+                    // A client that stops at the first RETURNING row would never see the error.
+                    let sql = session.stored_sql.resolve(&stmt.source);
+                    if sql.is_ok_and(|sql| get_first_kind(sql).is_write()) {
+                        writer.discard_from(step_offset);
+                    }
+                    if writer.check_space(error.message.len()).is_err() {
+                        error = error.truncate_message(SHORT_MESSAGE_BYTES);
+                    }
+                    CursorEntry::StepError { step, error }
+                }
             };
             writer.write_entry(&entry);
             matches!(entry, CursorEntry::StepEnd(_))
@@ -362,6 +437,10 @@ impl Session {
         self.spool = (!chunk.is_last).then_some(spool);
         Ok(StreamResponse::CursorChunk(chunk))
     }
+}
+
+fn get_first_kind(sql: &str) -> StatementKind<'_> {
+    classify_statement(split_statements(sql).next().unwrap_or_default())
 }
 
 /// Checks that `condition` refers only to steps before `step_index`.

@@ -16,10 +16,12 @@ use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
 use crate::lexer::{
-    StatementKind, classify_statement, is_delete, split_statements, starts_with_keywords,
+    StatementKind, classify_statement, is_delete, is_full_rollback, split_statements,
+    starts_with_keywords,
 };
 use crate::pragma::PragmaKind;
 use crate::sandbox::{Activity, Sandbox};
+use crate::schema_cache::has_integrity_check;
 use crate::temporary_file::take_temporary_file_error;
 use crate::transaction::{RequestState, TransactionState};
 use crate::{
@@ -116,8 +118,12 @@ impl Executor {
         self.start_activity(match kind {
             StatementKind::Pragma { .. } => Activity::Pragma,
             StatementKind::Vacuum => Activity::Vacuum,
+            _ if kind.is_transaction_control() => Activity::TransactionControl,
             _ => Activity::Statement,
         });
+        if kind == StatementKind::End && is_full_rollback(sql) {
+            self.sandbox.lock().was_in_transaction = false;
+        }
         if let StatementKind::Pragma {
             kind: PragmaKind::Write,
             ..
@@ -135,7 +141,7 @@ impl Executor {
         if suspends_foreign_keys {
             (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         }
-        let result = self.prepare_and_step(&rewrite_statement(sql, kind), kind, stmt, sink);
+        let result = self.run_on_current_schema(&rewrite_statement(sql, kind), kind, stmt, sink);
         if suspends_foreign_keys {
             // This sets a flag, and fails only for an unknown option.
             _ = (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true);
@@ -145,14 +151,7 @@ impl Executor {
             .err()
             .is_none_or(|error| error.code == "SQLITE_CONSTRAINT");
         self.counter_offsets.lock().has_row_write |= has_run && kind == StatementKind::RowWrite;
-        if let Err(error) = self.check_page_reads() {
-            // A write may have gone on without the page. The file has refused to commit it.
-            if kind.is_write() {
-                self.roll_back_connection()?;
-            }
-            return Err(error);
-        }
-        result.map_err(|error| self.add_error_cause(error))?;
+        self.finish_activity(result, kind.is_write())?;
         if let StatementKind::Pragma {
             name,
             kind: PragmaKind::Setting,
@@ -162,14 +161,45 @@ impl Executor {
         {
             self.counter_offsets.lock().record_foreign_keys_pragma();
         }
+        // Clients keep their own last id across streams, unless a result replaces it.
+        let rowid = self.connection.last_insert_rowid();
+        let has_rowid = rowid != 0 || self.sandbox.lock().has_inserted_rowid_zero;
         Ok(Changes {
             affected_row_count: if kind == StatementKind::RowWrite {
                 self.connection.changes()
             } else {
                 0
             },
-            last_insert_rowid: Some(self.connection.last_insert_rowid().to_string()),
+            last_insert_rowid: has_rowid.then(|| rowid.to_string()),
         })
+    }
+
+    fn run_on_current_schema(
+        &self,
+        sql: &str,
+        kind: StatementKind<'_>,
+        stmt: &Stmt,
+        sink: Option<&mut (dyn RowSink + '_)>,
+    ) -> Result<(), Error> {
+        // A refresh fixes the snapshot of a deferred transaction, which BEGIN and settings must not.
+        let needs_refresh = match kind {
+            _ if self.sandbox.lock().should_stop.is_some() => false,
+            StatementKind::Read | StatementKind::SchemaWrite => true,
+            StatementKind::Pragma { kind, .. } => {
+                matches!(kind, PragmaKind::Read | PragmaKind::Write)
+            }
+            // Its program checks the schema, unless it writes to a temporary table.
+            StatementKind::RowWrite => self.sandbox.lock().is_connection_modified,
+            _ => false,
+        };
+        if needs_refresh {
+            self.refresh_schema()?;
+        }
+        let run = || self.prepare_and_step(sql, kind, stmt, sink);
+        match needs_refresh && !kind.is_write() && has_integrity_check(sql) {
+            true => self.run_integrity_check(run),
+            false => run(),
+        }
     }
 
     fn prepare_and_step(
@@ -186,7 +216,11 @@ impl Executor {
             self.refresh_schema()?;
             let sql = format!("SELECT {} AS data_version", get_version());
             self.step_statement(&mut self.connection.prepare(&sql)?, &sql, stmt, sink)
-        } else if sql.len() > MAX_CACHED_SQL_BYTES || matches!(kind, StatementKind::Pragma { .. }) {
+        } else if sql.len() > MAX_CACHED_SQL_BYTES
+            // VACUUM commits without the commit hook. A new program of it is too short to reach a
+            // progress callback after that, but a cached one accumulates its steps.
+            || matches!(kind, StatementKind::Pragma { .. } | StatementKind::Vacuum)
+        {
             let mut statement = self.prepare_with_retry(|| self.connection.prepare(sql))?;
             self.step_statement(&mut statement, sql, stmt, sink)
         } else {
@@ -195,11 +229,11 @@ impl Executor {
         }
     }
 
-    /// Fails if the running statement could not read a page. Parts of SQLite go on after such an
-    /// error: `integrity_check` reports it as corruption, and virtual tables replace its code.
-    fn check_page_reads(&self) -> Result<(), Error> {
+    /// Fails if the running statement could not read or write a page. Parts of SQLite go on after such
+    /// an error: `integrity_check` reports it as corruption, and virtual tables replace its code.
+    fn check_file_failure(&self) -> Result<(), Error> {
         let failure = match self.file_failure.take() {
-            failure @ Some(FileFailure::Read(_)) => failure,
+            failure @ Some(FileFailure::Read(_) | FileFailure::Full(_)) => failure,
             failure => (self.take_file_failure)().or(failure),
         };
         let result = match &failure {
@@ -207,10 +241,23 @@ impl Executor {
                 "SQLITE_IOERR",
                 format!("disk I/O error: {cause}"),
             )),
+            Some(FileFailure::Full(cause)) => Err(Error::new(
+                "SQLITE_FULL",
+                format!("database or disk is full: {cause}"),
+            )),
             _ => Ok(()),
         };
         self.file_failure.set(failure);
         result
+    }
+
+    /// Fails if the running statement has gone on after one that is nested in it rolled back.
+    fn check_rollback(&self) -> Result<(), Error> {
+        let message = "a nested statement failed, and SQLite rolled back the transaction";
+        match self.sandbox.lock().has_rolled_back {
+            true => Err(Error::new("SQLITE_ABORT", message)),
+            false => Ok(()),
+        }
     }
 
     /// SQLite compiles against its cached schema, and checks it after some errors only. Others,
@@ -223,11 +270,6 @@ impl Executor {
             }
             result => result,
         }
-    }
-
-    fn refresh_schema(&self) -> rusqlite::Result<()> {
-        let sql = "SELECT 1 FROM main.sqlite_schema LIMIT 0";
-        self.connection.prepare_cached(sql)?.exists([]).map(drop)
     }
 
     fn step_statement(
@@ -275,7 +317,8 @@ impl Executor {
         while let Some(row) = rows.next()? {
             *returned_row_count += 1;
             let mut emit_row = || {
-                self.check_page_reads()?;
+                self.check_file_failure()?;
+                self.check_rollback()?;
                 if !std::mem::replace(&mut has_columns, true) {
                     sink.set_columns(get_columns(&self.connection, row.as_ref(), sql));
                 }
@@ -346,9 +389,31 @@ impl Executor {
         run: impl FnOnce() -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.start_activity(activity);
-        let result = run();
-        self.check_page_reads()?;
-        result.map_err(|error| self.add_error_cause(error))
+        self.finish_activity(run(), false)
+    }
+
+    /// Makes `result` agree with the state of the connection.
+    ///
+    /// Invariant: after an error, the statement has changed nothing that can still commit, unless its
+    /// conflict clause is FAIL. After an unrequested rollback, the result is an error and the
+    /// connection is in autocommit mode.
+    fn finish_activity<T>(&self, result: Result<T, Error>, is_write: bool) -> Result<T, Error> {
+        let file_result = self.check_file_failure();
+        let is_transaction_invalid = match (&file_result, &result) {
+            // A write may have gone on without a page. After a failed write, so may anything.
+            (Err(error), _) => is_write || error.code == "SQLITE_FULL",
+            // The interrupt may have come after the statement's last change.
+            (_, Err(error)) => is_write && error.code == "SQLITE_INTERRUPT",
+            _ => false,
+        };
+        let result = file_result
+            .and_then(|()| result.map_err(|error| self.add_error_cause(error)))
+            .and_then(|value| self.check_rollback().map(|()| value));
+        // If an outermost RELEASE cannot commit, SQLite rolls back but stays in the transaction.
+        if is_transaction_invalid || self.sandbox.lock().has_rolled_back {
+            self.roll_back_connection()?;
+        }
+        result
     }
 
     /// Runs SQL written by the server, outside the sandbox.
@@ -373,6 +438,9 @@ impl Executor {
         sandbox.activity = activity;
         sandbox.deadline = Instant::now().checked_add(self.limits.statement_timeout);
         sandbox.denial_reason = None;
+        sandbox.has_inserted_rowid_zero = false;
+        sandbox.was_in_transaction = !self.connection.is_autocommit();
+        (sandbox.has_rolled_back, sandbox.is_committing) = (false, false);
         sandbox.is_commit_denied = self.access == Access::ReadOnly
             || self.transaction.is_read_only
             || sandbox.should_stop.is_some();
@@ -401,6 +469,10 @@ impl Executor {
         let cause = match error.code.as_str() {
             "SQLITE_IOERR" | "SQLITE_FULL" | "SQLITE_BUSY" => {
                 let failure = self.file_failure.take();
+                // The file reports a lock timeout in a commit as an I/O error, to make SQLite roll back.
+                if let Some(FileFailure::LockTimeout(cause)) = failure {
+                    return Error::new("SQLITE_BUSY", format!("database is locked: {cause}"));
+                }
                 let is_stale = matches!(failure, Some(FileFailure::StaleSnapshot(_)));
                 self.is_snapshot_stale
                     .set(is_stale && error.code == "SQLITE_BUSY");
@@ -426,6 +498,13 @@ impl Executor {
             Some(cause) => Error::new(error.code, format!("{}: {cause}", error.message)),
             None => error,
         }
+    }
+}
+
+impl Drop for Executor {
+    /// Closing a connection frees the closures of its hooks first, and then rolls back.
+    fn drop(&mut self) {
+        _ = self.connection.rollback_hook(None::<fn()>);
     }
 }
 

@@ -6,6 +6,8 @@
 
 use std::time::Instant;
 
+use rusqlite::TransactionState as LockState;
+
 use crate::lexer::{StatementKind, classify_statement, has_rollback_clause, is_full_rollback};
 use crate::read_log::{ReadLog, ResultHasher};
 use crate::statement::{Executor, RowSink};
@@ -13,10 +15,14 @@ use crate::{Access, Changes, Error, Stmt};
 
 pub(crate) struct TransactionState {
     pub is_read_only: bool,
+    /// False if SAVEPOINT has opened the transaction.
+    pub has_begin: bool,
     /// When the last statement outside a transaction began, and so when an open transaction did.
     started_at: Instant,
     /// The error of every statement, once the transaction was rolled back.
     abort_error: Option<Error>,
+    /// Whether the cause was the client's own OR ROLLBACK, after which BEGIN serves as ROLLBACK does.
+    accepts_begin: bool,
     /// Present while a deferred transaction has only read.
     read_log: Option<ReadLog>,
 }
@@ -25,6 +31,8 @@ impl Default for TransactionState {
     fn default() -> Self {
         Self {
             is_read_only: false,
+            has_begin: false,
+            accepts_begin: false,
             started_at: Instant::now(),
             abort_error: None,
             read_log: None,
@@ -36,7 +44,10 @@ pub(crate) struct RequestState {
     started_at: Instant,
     /// The error of the writes that follow a failed BEGIN, sent before the client could see it fail.
     begin_error: Option<Error>,
-    pub has_failed_commit: bool,
+    /// Whether the request has tried to commit or roll back a transaction.
+    pub has_tried_to_end: bool,
+    /// Whether a statement of the request has ended with no transaction open.
+    pub has_left_transaction: bool,
 }
 
 impl Default for RequestState {
@@ -44,7 +55,8 @@ impl Default for RequestState {
         Self {
             started_at: Instant::now(),
             begin_error: None,
-            has_failed_commit: false,
+            has_tried_to_end: false,
+            has_left_transaction: false,
         }
     }
 }
@@ -63,57 +75,72 @@ impl Executor {
     ) -> Result<Changes, Error> {
         let kind = classify_statement(sql);
         self.enforce_transaction_timeout();
-        let result = match self.transaction.abort_error.clone() {
+        self.request.has_tried_to_end |= kind == StatementKind::End;
+        match self.transaction.abort_error.clone() {
             Some(_) if is_full_rollback(sql) => {
                 self.roll_back()?;
                 // A cursor's step must begin before it ends.
                 sink.into_iter()
                     .for_each(|sink| sink.set_columns(Vec::new()));
-                Ok(Changes::default())
+                return Ok(Changes::default());
             }
-            Some(error) => Err(error),
-            None => self.run_unless_refused(sql, kind, stmt, sink),
-        };
-        self.request.has_failed_commit = kind == StatementKind::End && result.is_err();
+            Some(_) if kind.is_begin() && self.transaction.accepts_begin => self.roll_back()?,
+            Some(error) => return Err(error),
+            None => {}
+        }
+        if self.connection.is_autocommit() {
+            self.check_request(kind)?;
+            let is_deferred = matches!(kind, StatementKind::Begin | StatementKind::Savepoint);
+            self.transaction = TransactionState {
+                has_begin: kind.is_begin(),
+                read_log: (is_deferred && self.access == Access::ReadWrite).then(ReadLog::default),
+                ..TransactionState::default()
+            };
+        }
+        let result =
+            self.run_in_transaction(|executor| match executor.transaction.read_log.take() {
+                Some(read_log) => executor.run_with_read_log(read_log, sql, kind, stmt, sink),
+                None => executor.execute_statement(sql, kind, stmt, sink),
+            });
+        match &result {
+            Ok(_) => self.transaction.is_read_only |= kind == StatementKind::BeginReadOnly,
+            Err(error) => {
+                self.transaction.accepts_begin = self.transaction.abort_error.is_some()
+                    && error.code == "SQLITE_CONSTRAINT"
+                    && has_rollback_clause(sql)
+            }
+        }
         result
     }
 
-    fn run_unless_refused(
+    /// Calls `run`, and aborts the client's transaction if that fails and SQLite's has ended. Every
+    /// use of the connection on behalf of a client that may be in a transaction goes through here.
+    pub fn run_in_transaction<T>(
         &mut self,
-        sql: &str,
-        kind: StatementKind<'_>,
-        stmt: &Stmt,
-        sink: Option<&mut (dyn RowSink + '_)>,
-    ) -> Result<Changes, Error> {
-        let was_autocommit = self.connection.is_autocommit();
-        if was_autocommit {
-            self.check_request(kind)?;
-            self.transaction = TransactionState::default();
-            if kind == StatementKind::Begin && self.access == Access::ReadWrite {
-                self.transaction.read_log = Some(ReadLog::default());
+        run: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let was_in_transaction = !self.connection.is_autocommit();
+        run(self).inspect_err(|error| {
+            if was_in_transaction && self.connection.is_autocommit() {
+                let message = format!(
+                    "the transaction was rolled back and cannot commit; send ROLLBACK. The cause: {error}"
+                );
+                self.transaction.abort_error = Some(Error::new("TRANSACTION_ABORTED", message));
             }
-        }
-        let result = match self.transaction.read_log.take() {
-            Some(read_log) => self.run_with_read_log(read_log, sql, kind, stmt, sink),
-            None => self.execute_statement(sql, kind, stmt, sink),
+        })
+    }
+
+    /// Refuses the request's later writes if a statement of `kind`, which failed with `error`, was to
+    /// open a transaction. `kind` is `None` if the text is unknown.
+    pub fn record_failure(&mut self, kind: Option<StatementKind<'_>>, error: &Error) {
+        let cause = match kind {
+            _ if self.is_in_transaction() || self.request.begin_error.is_some() => return,
+            Some(kind) if kind.is_begin() || kind == StatementKind::Savepoint => "BEGIN failed",
+            Some(_) => return,
+            None => "an earlier statement, which may have been BEGIN, failed",
         };
-        let Err(error) = &result else {
-            self.transaction.is_read_only |= kind == StatementKind::BeginReadOnly;
-            return result;
-        };
-        if was_autocommit && kind == StatementKind::BeginWrite {
-            let message = format!("the statement was not run, because BEGIN failed: {error}");
-            self.request.begin_error = Some(Error::new("TRANSACTION_ABORTED", message));
-        } else if !was_autocommit
-            && self.connection.is_autocommit()
-            && !(error.code == "SQLITE_CONSTRAINT" && has_rollback_clause(sql))
-        {
-            let message = format!(
-                "the transaction was rolled back and cannot commit; send ROLLBACK. The cause: {error}"
-            );
-            self.transaction.abort_error = Some(Error::new("TRANSACTION_ABORTED", message));
-        }
-        result
+        let message = format!("the statement was not run, because {cause}: {error}");
+        self.request.begin_error = Some(Error::new("TRANSACTION_ABORTED", message));
     }
 
     /// Checks that the request may start a statement of `kind` outside a transaction.
@@ -125,12 +152,15 @@ impl Executor {
             return Err(Error::new("TRANSACTION_TIMEOUT", message));
         }
         let request = &mut self.request;
-        match kind {
-            StatementKind::BeginWrite | StatementKind::End => request.begin_error = None,
-            _ if kind.is_write() => request.begin_error.clone().map_or(Ok(()), Err)?,
-            _ => {}
+        if kind.is_begin() || kind == StatementKind::End {
+            request.begin_error = None;
         }
-        Ok(())
+        match &request.begin_error {
+            Some(error) if kind.is_write() || kind == StatementKind::Savepoint => {
+                Err(error.clone())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Runs a statement of a deferred transaction that has not written. The first write moves the
@@ -143,25 +173,36 @@ impl Executor {
         stmt: &Stmt,
         mut sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
-        if kind.is_write() || kind == StatementKind::Other {
-            return match self.execute_statement(sql, kind, stmt, sink.as_deref_mut()) {
-                Err(error) if self.is_snapshot_stale.take() => {
-                    if let Err(cause) = self.repeat_reads(read_log, error) {
-                        self.roll_back_connection()?;
-                        return Err(cause);
-                    }
-                    self.execute_statement(sql, kind, stmt, sink)
-                }
-                result => result,
-            };
-        }
         let first_step = self.sandbox.lock().pacer.step_count;
-        let mut hasher = sink.map(ResultHasher::new);
-        let sink = hasher.as_mut().map(|hasher| hasher as &mut dyn RowSink);
-        let changes = self.execute_statement(sql, kind, stmt, sink)?;
+        let change_count = self.connection.total_changes();
+        let mut hasher = sink.as_deref_mut().map(ResultHasher::new);
+        let hashing_sink = hasher.as_mut().map(|hasher| hasher as &mut dyn RowSink);
+        let result = match self.execute_statement(sql, kind, stmt, hashing_sink) {
+            Err(error) if self.is_snapshot_stale.take() => {
+                if let Err(cause) = self.repeat_reads(read_log, error) {
+                    self.roll_back_connection()?;
+                    return Err(cause);
+                }
+                return self.execute_statement(sql, kind, stmt, sink);
+            }
+            result => result,
+        };
+        let has_written = self.connection.transaction_state(Some("main")) == Ok(LockState::Write)
+            || self.connection.total_changes() != change_count;
         let step_count = self.sandbox.lock().pacer.step_count - first_step;
-        self.transaction.read_log = read_log.append(sql, stmt, hasher.as_ref(), step_count);
-        Ok(changes)
+        self.transaction.read_log = match &result {
+            _ if has_written => None,
+            // A lock timeout reveals nothing of the snapshot.
+            Err(error) if error.code == "SQLITE_BUSY" => Some(read_log),
+            _ => read_log.append(
+                sql,
+                stmt,
+                hasher.as_ref(),
+                result.as_ref().err(),
+                step_count,
+            ),
+        };
+        result
     }
 
     /// Starts the transaction again, and returns `conflict` if a result differs. The failed write
@@ -171,13 +212,13 @@ impl Executor {
         for read in read_log.reads {
             let (kind, mut hasher) = (classify_statement(&read.sql), ResultHasher::default());
             let sink = read.result_hash.map(|_| &mut hasher as &mut dyn RowSink);
-            match self.execute_statement(&read.sql, kind, &read.stmt, sink) {
-                Err(error) if error.code == "SQLITE_IOERR" => return Err(error),
-                Ok(_)
-                    if read
-                        .result_hash
-                        .is_none_or(|hash| hash == hasher.get_hash()) => {}
-                _ => return Err(conflict),
+            let error = (self.execute_statement(&read.sql, kind, &read.stmt, sink)).err();
+            let is_same = error == read.error
+                && (read.result_hash).is_none_or(|hash| hash == hasher.get_hash())
+                && !self.connection.is_autocommit();
+            if !is_same {
+                let read_error = error.filter(|error| error.code == "SQLITE_IOERR");
+                return Err(read_error.unwrap_or(conflict));
             }
         }
         Ok(())

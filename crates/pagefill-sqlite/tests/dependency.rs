@@ -269,3 +269,37 @@ async fn data_version_is_the_same_on_every_connection_and_follows_commits() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_and_ineffective_statements_conflict_only_if_their_results_change() {
+    run_on_tenant(|tenant| {
+        let (connection, other) = (&mut tenant.connect(), &mut tenant.connect());
+        let unrelated = "UPDATE b SET value = value + 1 WHERE id = 1";
+        let overflow = "SELECT abs(value - 100 - 9223372036854775807 - 1) FROM a WHERE id = 2";
+        for (statement, other_script, expected_code) in [
+            ("SELECT json('{')", unrelated, "OK"),
+            ("CREATE TABLE IF NOT EXISTS a (id)", unrelated, "OK"),
+            ("CREATE TEMP TABLE scratch (id)", unrelated, "OK"),
+            ("INSERT INTO missing VALUES (1)", unrelated, "OK"),
+            (overflow, unrelated, "OK"),
+            (
+                overflow,
+                "UPDATE a SET value = 101 WHERE id = 2",
+                "SQLITE_BUSY",
+            ),
+            (
+                "DELETE FROM missing",
+                "CREATE TABLE missing (id)",
+                "SQLITE_BUSY",
+            ),
+        ] {
+            let script = format!("BEGIN; SELECT * FROM a WHERE id = 1; {statement}");
+            tenant.execute(connection, &script);
+            assert_eq!(tenant.execute(other, other_script).commit_count, 1);
+            let outcome = tenant.execute(connection, "DELETE FROM a WHERE id = 300");
+            assert_eq!(outcome.get_code(), expected_code, "{statement}");
+            assert_eq!(tenant.execute(connection, "ROLLBACK").get_code(), "OK");
+        }
+    })
+    .await;
+}

@@ -15,7 +15,7 @@ PROGRAM = """
 import Database from "libsql";
 const database = new Database(process.env.URL, { authToken: process.env.TOKEN });
 const results = {};
-for (const end of ["ROLLBACK", "COMMIT"]) {
+for (const [end, ignoresErrors] of [["ROLLBACK"], ["COMMIT"], ["ROLLBACK", true], ["COMMIT", true]]) {
   database.exec("DROP TABLE IF EXISTS items; CREATE TABLE items (id INTEGER PRIMARY KEY)");
   const prepareInsert = () => database.prepare("INSERT INTO items VALUES (?)");
   const earlyInsert = prepareInsert();
@@ -23,12 +23,20 @@ for (const end of ["ROLLBACK", "COMMIT"]) {
   const insert = process.env.IS_CONTROL ? prepareInsert() : earlyInsert;
   const errors = [];
   try {
-    for (const id of [1, 2, 3]) insert.run([id]);
+    for (const id of [1, 2, 3]) {
+      try {
+        insert.run([id]);
+      } catch (error) {
+        if (!ignoresErrors) throw error;
+        errors.push(error.message);
+      }
+    }
     database.exec(end);
   } catch (error) {
     errors.push(error.message);
+    if (database.inTransaction) database.exec("ROLLBACK");
   }
-  results[end] = { errors, ids: database.prepare("SELECT id FROM items").all([]).map((row) => row.id) };
+  results[end + (ignoresErrors ? " after ignored errors" : "")] = { errors, ids: database.prepare("SELECT id FROM items").all([]).map((row) => row.id) };
 }
 console.log(JSON.stringify(results));
 """
@@ -43,7 +51,8 @@ def run_insert_case(cluster: Cluster, is_control: bool) -> str:
         for url in (f"{cluster.directory}/local.db", f"{server.url}/t/acme/")
     )
     assert (local["ROLLBACK"]["ids"], local["COMMIT"]["ids"]) == ([], [1, 2, 3]), local
-    if remote["ROLLBACK"]["ids"] or remote["COMMIT"]["ids"] not in ([], [1, 2, 3]):
+    is_lost = any(not result["errors"] and result["ids"] != local[name]["ids"] for name, result in remote.items())
+    if is_lost or any(result["ids"] not in ([], local[name]["ids"]) for name, result in remote.items()):
         raise BugFound(f"expected no row after ROLLBACK and all or none after COMMIT, got {remote}")
     return str(remote)
 

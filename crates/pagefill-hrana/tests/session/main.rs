@@ -1,9 +1,12 @@
 mod alter_column;
+mod close;
 mod dump;
+mod failures;
 mod intent;
 mod protocol;
 mod row_counts;
 mod sandbox;
+mod schema_cache;
 mod speculation;
 mod transaction;
 
@@ -103,4 +106,26 @@ const ENDLESS_QUERY: &str =
 fn run_script(session: &mut Session, script: &str) {
     let request = StreamRequest::Sequence(script.into());
     send_request(session, request, Access::ReadWrite).expect(script);
+}
+
+/// Returns "OK" or the error's code for each request, and for a batch each step, that has run.
+fn list_request_codes(session: &mut Session, requests: &[StreamRequest]) -> Vec<String> {
+    let get_code = |error: Option<Error>| error.map_or("OK".to_owned(), |error| error.code);
+    let list_result_codes = |result| match result {
+        StreamResult::Ok {
+            response: StreamResponse::Batch { result },
+        } => (result.step_results.into_iter().zip(result.step_errors))
+            .filter(|(result, error)| result.is_some() || error.is_some())
+            .map(|(_, error)| get_code(error))
+            .collect(),
+        StreamResult::Ok { .. } => vec![get_code(None)],
+        StreamResult::Error { error } => vec![error.code],
+    };
+    let results = session.execute(requests, Access::ReadWrite);
+    results.into_iter().flat_map(list_result_codes).collect()
+}
+
+fn list_codes(session: &mut Session, statements: &[&str]) -> Vec<String> {
+    let requests: Vec<_> = statements.iter().map(|sql| create_request(sql)).collect();
+    list_request_codes(session, &requests)
 }

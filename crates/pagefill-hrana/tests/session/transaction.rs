@@ -4,16 +4,6 @@ use bytesize::ByteSize;
 
 use crate::*;
 
-fn list_codes(session: &mut Session, statements: &[&str]) -> Vec<String> {
-    let requests: Vec<_> = statements.iter().map(|sql| create_request(sql)).collect();
-    let get_code = |result| match result {
-        StreamResult::Ok { .. } => "OK".to_owned(),
-        StreamResult::Error { error } => error.code,
-    };
-    let results = session.execute(&requests, Access::ReadWrite);
-    results.into_iter().map(get_code).collect()
-}
-
 #[test]
 fn statements_fail_after_each_kind_of_unrequested_rollback() {
     for (sql, expected_code) in [
@@ -55,15 +45,21 @@ fn statements_fail_after_each_kind_of_unrequested_rollback() {
 }
 
 #[test]
-fn rollback_clause_ends_the_transaction_as_in_sqlite() {
-    let database = Database::new();
-    let statements = [
-        "BEGIN",
-        "INSERT OR ROLLBACK INTO t VALUES (1, 'a')",
-        "BEGIN",
-    ];
-    let codes = list_codes(&mut database.open_session(), &statements);
-    assert_eq!(codes, ["OK", "SQLITE_CONSTRAINT", "OK"]);
+fn rollback_clause_refuses_statements_until_begin_or_rollback() {
+    for end in ["BEGIN", "ROLLBACK"] {
+        let database = Database::new();
+        let statements = [
+            "BEGIN",
+            "INSERT OR ROLLBACK INTO t VALUES (1, 'a')",
+            "DELETE FROM t",
+            end,
+            "SELECT 1",
+        ];
+        let codes = list_codes(&mut database.open_session(), &statements);
+        let expected = ["OK", "SQLITE_CONSTRAINT", "TRANSACTION_ABORTED", "OK", "OK"];
+        assert_eq!(codes, expected);
+        assert_eq!(database.count_rows(), 2);
+    }
 }
 
 #[test]
@@ -75,33 +71,18 @@ fn writes_that_were_pipelined_after_a_failed_begin_are_refused() {
     let mut session = Session::new(connection, Limits::default(), Box::new(|| None)).unwrap();
     let codes = list_codes(&mut session, &["BEGIN IMMEDIATE", "DELETE FROM t"]);
     assert_eq!(codes, ["SQLITE_BUSY", "TRANSACTION_ABORTED"]);
+    let nested = ["SAVEPOINT a", "DELETE FROM t", "RELEASE a", "DELETE FROM t"];
+    let aborted = "TRANSACTION_ABORTED";
+    for (begin, code) in [
+        ("BEGIN IMMEDIATE", "SQLITE_BUSY"),
+        ("BEGIN; SELECT 1", "SQL_MANY_STATEMENTS"),
+        ("BEGIN WORK", "SQLITE_ERROR"),
+    ] {
+        let codes = list_codes(&mut session, &[&[begin], &nested[..]].concat());
+        assert_eq!(codes, [code, aborted, aborted, "SQLITE_ERROR", aborted]);
+    }
     drop(other);
     assert_eq!(list_codes(&mut session, &["DELETE FROM t"]), ["OK"]);
-}
-
-#[test]
-fn stream_that_closes_after_a_failed_commit_reports_autocommit() {
-    let database = Database::new();
-    let mut session = database.open_session();
-    let statements = [
-        "CREATE TABLE child (id REFERENCES t DEFERRABLE INITIALLY DEFERRED)",
-        "BEGIN",
-        "INSERT INTO child VALUES (7)",
-    ];
-    assert_eq!(list_codes(&mut session, &statements), ["OK"; 3]);
-    let requests = [
-        create_request("COMMIT"),
-        StreamRequest::GetAutocommit,
-        StreamRequest::Close,
-    ];
-    for (request_count, is_autocommit) in [(2, false), (3, true)] {
-        let results = session.execute(&requests[..request_count], Access::ReadWrite);
-        assert!(matches!(results[0], StreamResult::Error { .. }));
-        assert_eq!(
-            results[1],
-            Ok(StreamResponse::GetAutocommit { is_autocommit }).into()
-        );
-    }
 }
 
 #[test]
@@ -162,4 +143,23 @@ fn cursor_begins_the_step_that_rolls_back_an_aborted_transaction() {
         "{}",
         chunk.lines
     );
+}
+
+#[test]
+fn unconditional_batch_with_savepoints_is_made_atomic() {
+    let database = Database::new();
+    let mut batch = create_batch(&[
+        "BEGIN",
+        "DELETE FROM t",
+        "SAVEPOINT a",
+        "ROLLBACK TO a",
+        "INSERT INTO t VALUES (3, 'invalid')",
+        "RELEASE a",
+        "COMMIT",
+    ]);
+    assert!(make_transaction_atomic(&mut batch));
+    let requests = [StreamRequest::Batch { batch }, StreamRequest::Close];
+    let codes = list_request_codes(&mut database.open_session(), &requests);
+    assert_eq!(codes, ["OK", "OK", "OK", "OK", "SQLITE_CONSTRAINT", "OK"]);
+    assert_eq!(database.count_rows(), 2);
 }

@@ -4,7 +4,9 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use pagefill_hrana::{Batch, Error, Stmt, StreamRequest, make_transaction_atomic};
+use pagefill_hrana::{
+    Batch, Error, Stmt, StreamRequest, find_discarded_state, make_transaction_atomic,
+};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
@@ -47,7 +49,8 @@ pub(super) async fn serve_batch(
     Ok(create_response(result.await?.and_then(|result| {
         let mut errors = result["step_errors"].as_array().into_iter().flatten();
         let error = errors.find_map(|error| Error::deserialize(error).ok());
-        error.filter(|_| is_atomic).map_or(Ok(result), Err)
+        let is_fatal = |error: &Error| is_atomic || error.code == "STREAM_STATE_DISCARDED";
+        error.filter(is_fatal).map_or(Ok(result), Err)
     })))
 }
 
@@ -63,6 +66,7 @@ async fn run_request<T>(
         baton: None,
     };
     let requests = vec![convert_body(request.body), StreamRequest::Close];
+    let discarded_state = find_discarded_state(&requests[..1]);
     let result = stream
         .execute(requests, request.grant)
         .await?
@@ -72,6 +76,7 @@ async fn run_request<T>(
         .ok_or_else(|| report_invalid_response("it has no result"))?
         .into_result()
     {
+        Ok(_) if let Some(state) = discarded_state => Ok(Err(state.error)),
         Ok(json) => {
             let mut response: Value =
                 serde_json::from_str(json.get()).map_err(report_invalid_response)?;

@@ -1,0 +1,62 @@
+//! Keeps what a pooled connection has cached from outliving a change by another connection.
+//!
+//! SQLite checks its parsed schema only in programs that open a table. Schema pragmas that find
+//! nothing, EXPLAIN, and a view of constants open none.
+
+use rusqlite::StatementStatus;
+
+use crate::Error;
+use crate::lexer::{is_any_keyword, split_tokens};
+use crate::statement::Executor;
+use crate::table::quote_name;
+
+const CHECK_NAMES: [&str; 4] = [
+    "integrity_check",
+    "pragma_integrity_check",
+    "pragma_quick_check",
+    "quick_check",
+];
+
+pub(crate) fn has_integrity_check(sql: &str) -> bool {
+    let unquote = |token| str::trim_matches(token, ['"', '\'', '`', '[', ']']);
+    split_tokens(sql).any(|token| is_any_keyword(unquote(token), &CHECK_NAMES))
+}
+
+impl Executor {
+    /// Reads the schema again if it has changed, and then drops the cached statements.
+    pub fn refresh_schema(&self) -> rusqlite::Result<()> {
+        let sql = "SELECT 1 FROM main.sqlite_schema LIMIT 0";
+        let mut probe = self.connection.prepare_cached(sql)?;
+        let is_new = probe.get_status(StatementStatus::Run) == 0;
+        let result = probe.exists([]);
+        // A new probe cannot tell from which schema the other statements were compiled.
+        if probe.reset_status(StatementStatus::RePrepare) > 0 || is_new {
+            self.connection.flush_prepared_statement_cache();
+        }
+        result.map(drop)
+    }
+
+    /// Calls `check` on a snapshot on which every FTS5 table has validated its cached structure.
+    /// FTS5 does that when a cursor opens, but not in an integrity check.
+    pub fn run_integrity_check(
+        &self,
+        check: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        // The statement holds the snapshot while it stays on its last row.
+        let sql = "SELECT 1, name FROM main.sqlite_schema
+                   WHERE type = 'table' AND rootpage = 0 AND instr(lower(sql), 'fts5')
+                   UNION ALL SELECT 0, NULL";
+        let mut tables = self.connection.prepare(sql)?;
+        let mut rows = tables.raw_query();
+        while let Some(row) = rows.next()?
+            && row.get(0)?
+        {
+            // The check itself reports a table that cannot be read.
+            _ = row.get(1).and_then(|name: String| {
+                let sql = format!("SELECT 1 FROM main.{} WHERE rowid = 0", quote_name(&name));
+                self.connection.prepare(&sql)?.exists([])
+            });
+        }
+        check()
+    }
+}

@@ -1,0 +1,117 @@
+//! Closes a stream so that its client cannot mistake a discarded transaction for an applied one.
+//!
+//! The Python and Rust clients end a pipeline with `get_autocommit` and `close` wherever they expect
+//! no transaction to remain. They remember that answer for their next stream, and keep their baton
+//! only if a request of the pipeline fails.
+
+use super::Session;
+use crate::lexer::{StatementKind, classify_statement, split_statements};
+use crate::{Error, StreamRequest, StreamResponse, StreamResult};
+
+/// The index of a request, and for a batch that of the step.
+pub(super) type Position = (usize, Option<usize>);
+
+fn create_error(message: &str) -> Error {
+    Error::new("STREAM_STATE_DISCARDED", message)
+}
+
+fn find_error(result: &StreamResult) -> Option<&Error> {
+    match result {
+        StreamResult::Error { error } => Some(error),
+        StreamResult::Ok {
+            response: StreamResponse::Batch { result },
+        } => result.step_errors.iter().flatten().next(),
+        StreamResult::Ok { .. } => None,
+    }
+}
+
+impl Session {
+    /// Executes `requests`, and handles each `close` among them.
+    pub(super) fn execute_pipeline(&mut self, requests: &[StreamRequest]) -> Vec<StreamResult> {
+        use StreamRequest::{Close, GetAutocommit};
+        let must_end_transaction = matches!(requests, [_, .., GetAutocommit, Close])
+            && self.is_in_transaction()
+            && self.executor.transaction.has_begin;
+        // Stored SQL does not outlive the close.
+        let [is_first_end, is_last_end] = match requests.contains(&Close) {
+            true => self.check_boundaries(requests),
+            false => [false; 2],
+        };
+        if must_end_transaction && !is_first_end {
+            let error = create_error(
+                "the statements were not run, because the client would close its stream after them \
+                 and so discard the open transaction; inside a transaction, prepare statements after \
+                 BEGIN and start no other transaction",
+            );
+            return vec![Err(error).into(); requests.len()];
+        }
+        let mut results: Vec<StreamResult> = Vec::with_capacity(requests.len());
+        self.uncommitted_writes.clear();
+        for (index, request) in requests.iter().enumerate() {
+            let remainder = &requests[index..];
+            if remainder == [GetAutocommit, Close] && self.is_in_transaction() {
+                let (request, connection) = (&self.executor.request, &self.executor.connection);
+                let is_abort_reported = request.has_tried_to_end && connection.is_autocommit();
+                if must_end_transaction && !request.has_left_transaction && !is_abort_reported {
+                    // The COMMIT has failed or was skipped. As in SQLite, the transaction stays open.
+                    let error =
+                        (results.iter().find_map(find_error).cloned()).unwrap_or_else(|| {
+                            create_error(
+                                "the stream was not closed, because its transaction is open",
+                            )
+                        });
+                    results.resize(requests.len(), Err(error).into());
+                    break;
+                }
+                _ = self.executor.roll_back();
+            }
+            // A client that has sent COMMIT or ROLLBACK expects no more than their results say.
+            if *request == Close && !is_last_end {
+                self.fail_uncommitted_writes(&mut results);
+            }
+            self.position = (index, None);
+            let result = self.execute_request(request);
+            results.push(result.map_err(|error| self.charge_error(error)).into());
+        }
+        results
+    }
+
+    /// Returns whether the first and the last statement that begins or ends a transaction in
+    /// `requests` ends one.
+    fn check_boundaries(&self, requests: &[StreamRequest]) -> [bool; 2] {
+        let (mut first, mut last) = (None, None);
+        self.stored_sql.visit_statements(requests, |sql, _| {
+            for kind in split_statements(sql).map(classify_statement) {
+                match kind {
+                    StatementKind::End => last = Some(true),
+                    _ if kind.is_begin() => last = Some(false),
+                    StatementKind::Savepoint if last.is_some() => last = Some(false),
+                    _ => {}
+                }
+                first = first.or(last);
+            }
+        });
+        [first, last].map(|is_end| is_end == Some(true))
+    }
+
+    fn fail_uncommitted_writes(&mut self, results: &mut [StreamResult]) {
+        let error = create_error(
+            "the write was rolled back, because its stream was closed before a COMMIT",
+        );
+        for (index, step) in self.uncommitted_writes.drain(..) {
+            match (&mut results[index], step) {
+                (
+                    StreamResult::Ok {
+                        response: StreamResponse::Batch { result },
+                    },
+                    Some(step),
+                ) => {
+                    result.step_results[step] = None;
+                    result.step_errors[step] = Some(error.clone());
+                }
+                (StreamResult::Error { .. }, _) => {}
+                (result, _) => *result = Err(error.clone()).into(),
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! A client must learn of every transaction that its `close` discards.
+
+use StreamRequest::{Close, GetAutocommit};
+
+use crate::*;
+
+const DISCARDED: &str = "STREAM_STATE_DISCARDED";
+const INSERT: &str = "INSERT INTO t (name) VALUES ('c')";
+const FAILING_INSERT: &str = "INSERT INTO t (name) VALUES ('invalid')";
+
+/// Returns a script as the Python and Rust clients send it: each step depends on the previous one.
+fn create_script(statements: &[&str]) -> StreamRequest {
+    let mut batch = create_batch(statements);
+    for (index, step) in batch.steps[1..].iter_mut().enumerate() {
+        step.condition = Some(BatchCond::Ok { step: index });
+    }
+    StreamRequest::Batch { batch }
+}
+
+#[test]
+fn stream_that_closes_after_a_failed_script_reports_autocommit() {
+    let database = Database::new();
+    let script = create_script(&["BEGIN", INSERT, FAILING_INSERT, "COMMIT"]);
+    let requests = [script, GetAutocommit, Close];
+    let results = database
+        .open_session()
+        .execute(&requests, Access::ReadWrite);
+    let is_autocommit = true;
+    let expected = Ok(StreamResponse::GetAutocommit { is_autocommit }).into();
+    assert_eq!(results[1], expected);
+    // The failed step's error is the only one, so that the client reports the cause.
+    let codes = list_request_codes(&mut database.open_session(), &requests);
+    assert_eq!(codes, ["OK", "OK", "SQLITE_CONSTRAINT", "OK", "OK"]);
+}
+
+#[test]
+fn pipeline_that_would_discard_an_earlier_transaction_leaves_it_open() {
+    for (statements, expected_code) in [
+        (&[INSERT][..], DISCARDED),
+        (&["SELECT 1"], DISCARDED),
+        (&["BEGIN", INSERT, "COMMIT", "ROLLBACK"], DISCARDED),
+        (&[FAILING_INSERT, "COMMIT"], "SQLITE_CONSTRAINT"),
+    ] {
+        let database = Database::new();
+        let mut session = database.open_session();
+        assert_eq!(list_codes(&mut session, &["BEGIN", INSERT]), ["OK"; 2]);
+        let requests = [create_script(statements), GetAutocommit, Close];
+        let codes = list_request_codes(&mut session, &requests);
+        assert_eq!(codes, [expected_code; 3], "{statements:?}");
+        let requests = [create_script(&[INSERT, "COMMIT"]), GetAutocommit, Close];
+        assert_eq!(list_request_codes(&mut session, &requests), ["OK"; 4]);
+        assert_eq!(database.count_rows(), 4, "{statements:?}");
+    }
+}
+
+#[test]
+fn writes_that_a_close_rolls_back_fail() {
+    for (statements, expected_codes, row_count) in [
+        (&["BEGIN", INSERT][..], &["OK", DISCARDED][..], 2),
+        (&["SAVEPOINT a", INSERT], &["OK", DISCARDED], 2),
+        (&["SAVEPOINT a", INSERT, "RELEASE a"], &["OK"; 3], 3),
+        (&["BEGIN", INSERT, "ROLLBACK"], &["OK"; 3], 2),
+        (&["BEGIN", "SELECT 1"], &["OK"; 2], 2),
+        (
+            &["BEGIN", "SAVEPOINT a", INSERT, "RELEASE a"],
+            &["OK", "OK", DISCARDED, "OK"],
+            2,
+        ),
+        (
+            &["BEGIN", INSERT, "COMMIT", "SAVEPOINT a", INSERT],
+            &["OK", "OK", "OK", "OK", DISCARDED],
+            3,
+        ),
+    ] {
+        let single_requests = statements.iter().map(|sql| create_request(sql)).collect();
+        for mut requests in [vec![create_script(statements)], single_requests] {
+            requests.push(Close);
+            let database = Database::new();
+            let codes = list_request_codes(&mut database.open_session(), &requests);
+            assert_eq!(codes, [expected_codes, &["OK"]].concat(), "{statements:?}");
+            assert_eq!(database.count_rows(), row_count, "{statements:?}");
+        }
+    }
+}
+
+#[test]
+fn stream_closes_after_a_failed_commit_only_if_the_transaction_cannot_go_on() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    let script = "CREATE TABLE child (id REFERENCES t DEFERRABLE INITIALLY DEFERRED);
+                  BEGIN; INSERT INTO child VALUES (3)";
+    run_script(&mut session, script);
+    let commit = [create_request("COMMIT"), GetAutocommit, Close];
+    let codes = list_request_codes(&mut session, &commit);
+    assert_eq!(codes, ["SQLITE_CONSTRAINT"; 3]);
+    assert!(session.is_in_transaction());
+    run_script(&mut session, INSERT);
+    assert_eq!(list_request_codes(&mut session, &commit), ["OK"; 3]);
+
+    let mut session = database.open_session();
+    assert_eq!(query_text(&mut session, "SELECT id FROM child"), "3");
+    list_codes(
+        &mut session,
+        &["BEGIN", "DELETE FROM child RETURNING 1e999"],
+    );
+    let results = session.execute(&commit, Access::ReadWrite);
+    assert!(matches!(results[0], StreamResult::Error { .. }));
+    let is_autocommit = true;
+    let expected = Ok(StreamResponse::GetAutocommit { is_autocommit }).into();
+    assert_eq!(results[1], expected);
+    assert!(session.is_closed());
+}
+
+#[test]
+fn new_stream_reports_a_rowid_only_if_it_has_inserted_one() {
+    let database = Database::new();
+    for (sql, expected) in [
+        ("CREATE TABLE tags (name PRIMARY KEY) WITHOUT ROWID", None),
+        ("INSERT INTO tags VALUES ('a')", None),
+        ("UPDATE t SET name = 'c'", None),
+        (INSERT, Some("3")),
+        ("INSERT INTO t VALUES (0, 'c')", Some("0")),
+    ] {
+        let changes = run_sql(&mut database.open_session(), sql).unwrap().changes;
+        assert_eq!(changes.last_insert_rowid.as_deref(), expected, "{sql}");
+    }
+}
+
+#[test]
+fn session_that_has_changed_a_temporary_header_is_not_reused() {
+    let database = Database::new();
+    for (schema, is_reusable) in [("main", true), ("TEMP", false)] {
+        let mut session = database.open_session();
+        run_script(&mut session, &format!("PRAGMA {schema}.user_version = 4"));
+        assert_eq!(session.reset(), is_reusable, "{schema}");
+    }
+}
