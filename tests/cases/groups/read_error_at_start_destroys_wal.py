@@ -58,7 +58,9 @@ def run_restarts(cluster: Cluster, is_control: bool) -> str:
     if is_control:
         shutil.rmtree(wal_directory)
         unmounted_directory.rename(wal_directory)
-    cluster.start_server(survivor.node_id)
+    # One log decides only once the other members have answered.
+    for server in (survivor, *lost):
+        cluster.start_server(server.node_id)
 
     def count_rows() -> int:
         return cluster.execute_sql("app", "SELECT count(*) FROM t")[0][0]

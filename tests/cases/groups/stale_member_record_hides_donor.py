@@ -65,7 +65,9 @@ def run_restarts(cluster: Cluster, is_control: bool) -> str:
         survivor.stop_process()
     else:
         raise RuntimeError(f"no stale record sorted first in {MAX_ATTEMPT_COUNT} attempts")
-    cluster.start_server(owner.node_id)
+    # One log decides only once the other members have answered.
+    for server in (owner, standby):
+        cluster.start_server(server.node_id)
 
     def count_rows() -> int:
         return cluster.execute_sql("app", "SELECT count(*) FROM t", via=owner)[0][0]
