@@ -48,10 +48,18 @@ impl Volume {
         Ok(())
     }
 
-    /// Fails once the volume is closed, and marks a file with holes as incomplete. The caller holds the file lock.
+    /// Fails unless the directory is this volume's, and marks a file with holes as incomplete. The caller holds the file lock.
     fn prepare_file(&self) -> Result<(), VolumeError> {
         if self.closing.is_cancelled() {
             return Err(VolumeError::Closed);
+        }
+        if !self
+            .earlier_closures
+            .iter()
+            .all(|closure| closure.is_cancelled())
+        {
+            let message = "a write of the tenant's earlier volume has stalled";
+            self.record_disk_result::<()>(Err(io::Error::new(io::ErrorKind::TimedOut, message)))?;
         }
         if self.count_missing_pages() > 0 {
             self.is_filled.store(false, Relaxed);

@@ -1,13 +1,15 @@
 //! What all volumes of a server share: memory, descriptors, disk space, threads and reads.
 
 use std::{
-    path::Path,
+    collections::BTreeMap,
+    path::{Path, PathBuf},
     sync::{Arc, Weak},
 };
 
 use pagefill_storage::StorageError;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Volume, VolumeError, descent::MAX_DESCENT_BYTES_IN_FLIGHT, file_cache::FileCache,
@@ -53,6 +55,9 @@ pub struct BackgroundLimits {
     /// Bytes of cold descents in flight.
     pub(crate) descent_bytes: Arc<Semaphore>,
     disk_eviction_lock: Mutex<()>,
+    /// For each directory, the closures that have outlasted their timeout. A token is cancelled
+    /// once its volume changes the directory no more.
+    stalled_closures: Mutex<BTreeMap<PathBuf, Vec<CancellationToken>>>,
 }
 
 impl Default for BackgroundLimits {
@@ -84,6 +89,7 @@ impl BackgroundLimits {
             syncs: Semaphore::new(DISK_THREAD_COUNT),
             descent_bytes: Semaphore::new(MAX_DESCENT_BYTES_IN_FLIGHT).into(),
             disk_eviction_lock: Mutex::default(),
+            stalled_closures: Mutex::default(),
         }
     }
 
@@ -100,6 +106,24 @@ impl BackgroundLimits {
             volumes.reserve(live_count);
         }
         volumes.push(Arc::downgrade(volume));
+    }
+
+    pub(crate) fn add_stalled_closure(&self, directory: PathBuf, finished: CancellationToken) {
+        let mut closures = self.stalled_closures.lock();
+        closures.retain(|_, tokens| {
+            tokens.retain(|token| !token.is_cancelled());
+            !tokens.is_empty()
+        });
+        closures.entry(directory).or_default().push(finished);
+    }
+
+    pub(crate) fn list_stalled_closures(&self, directory: &Path) -> Vec<CancellationToken> {
+        let closures = self.stalled_closures.lock();
+        let tokens = closures.get(directory).into_iter().flatten();
+        tokens
+            .filter(|token| !token.is_cancelled())
+            .cloned()
+            .collect()
     }
 
     /// Returns the volumes in descending order of `measure`, without those for which it is zero.

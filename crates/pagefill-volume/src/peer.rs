@@ -2,7 +2,7 @@
 //!
 //! Whatever the other server lacks, or cannot prove to be the same version, comes from the bucket.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
@@ -16,6 +16,8 @@ use crate::{Volume, VolumeError};
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 const PAGE_READ_BYTES: usize = 256 << 10;
 const PAGE_READ_CONCURRENCY: usize = 4;
+/// A batch that waits this long for a write has no contents, which then come from the bucket.
+const FILE_LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Another server that has the tenant open.
 pub trait WorkingSetPeer: BlockSource {
@@ -71,14 +73,15 @@ impl Volume {
     pub fn read_page_batch(&self, mut page_numbers: Vec<PageNumber>) -> PageBatch {
         page_numbers.truncate(MAX_BATCH_BYTES / self.page_size.get());
         // The lock keeps checkpoints out, so every page is read at the same base.
-        let _file = self.file_lock.lock();
+        let file = self.file_lock.try_lock_for(FILE_LOCK_TIMEOUT);
         let (base, base_revision) = {
             let state = self.state.read();
             (state.base.clone(), state.base_revision)
         };
         let read_page = |page_number: PageNumber| {
             let (mut page, state) = (vec![0; self.page_size.get()], self.state.read());
-            let is_exact = state.base_revision == base_revision
+            let is_exact = file.is_some()
+                && state.base_revision == base_revision
                 && state.find_version(page_number, Txid::MAX).is_none();
             let is_read = is_exact
                 && matches!(

@@ -4,6 +4,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -26,6 +27,8 @@ use crate::{
 };
 
 const PRESENCE_MAP_LENGTH: u64 = 128;
+/// A closure that waits this long for the disk goes on in the background.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Lock order: the log head, `sync_lock`, `file_lock`, `state`.
 pub struct Volume {
@@ -54,6 +57,8 @@ pub struct Volume {
     pub(crate) is_filled: AtomicBool,
     pub(crate) disk_error: Mutex<Option<String>>,
     pub(crate) closing: CancellationToken,
+    /// Earlier volumes may change the directory until all of these are cancelled.
+    pub(crate) earlier_closures: Vec<CancellationToken>,
 }
 
 #[derive(Clone, Debug)]
@@ -78,9 +83,10 @@ impl Volume {
         log: Arc<Log>,
         limits: Arc<BackgroundLimits>,
     ) -> Result<Arc<Self>, VolumeError> {
+        let earlier_closures = limits.list_stalled_closures(&directory);
         let presence = run_blocking({
-            let directory = directory.clone();
-            move || Presence::read(&directory)
+            let (directory, is_released) = (directory.clone(), earlier_closures.is_empty());
+            move || is_released.then(|| Presence::read(&directory)).flatten()
         });
         let tenant = log.bucket.tenant.clone();
         let presence = presence.await.filter(|presence| presence.tenant == tenant);
@@ -126,6 +132,7 @@ impl Volume {
             is_filled: false.into(),
             disk_error: Mutex::default(),
             closing: CancellationToken::new(),
+            earlier_closures,
         });
         volume.limits.register_volume(&volume);
         volume.resize_hot_set();
@@ -147,16 +154,19 @@ impl Volume {
         self.state.read().present.len()
     }
 
-    /// Stops all work on the files, and deletes them unless `keeps_files` is set.
+    /// Stops all work on the files, and deletes them unless `keeps_files` is set. On a stalled disk
+    /// it returns first, and a later volume of the directory writes nothing until it has finished.
     pub async fn close(self: &Arc<Self>, keeps_files: bool) {
         if keeps_files && let Err(error) = self.checkpoint_and_sync().await {
             tracing::warn!(tenant = %self.log.bucket.tenant, %error, "closing without a sync");
         }
-        let volume = self.clone();
-        run_blocking(move || {
+        let (volume, was_open) = (self.clone(), !self.closing.is_cancelled());
+        self.closing.cancel();
+        let finished = CancellationToken::new();
+        let finished_guard = finished.clone().drop_guard();
+        let closure = tokio::spawn(run_blocking(move || {
+            let _finished = finished_guard;
             let _locks = (volume.sync_lock.lock(), volume.file_lock.lock());
-            let was_open = !volume.closing.is_cancelled();
-            volume.closing.cancel();
             volume.file.forbid_reopening();
             if was_open
                 && !keeps_files
@@ -165,8 +175,11 @@ impl Volume {
                 let directory = volume.file.directory.display();
                 tracing::warn!(%directory, %error, "cannot delete a volume");
             }
-        })
-        .await;
+        }));
+        if tokio::time::timeout(CLOSE_TIMEOUT, closure).await.is_err() {
+            tracing::warn!(tenant = %self.get_tenant(), "closing a volume on a stalled disk");
+            (self.limits).add_stalled_closure(self.file.directory.clone(), finished);
+        }
     }
 
     /// Drops the commits that are not known to be durable, this server's and announced ones.

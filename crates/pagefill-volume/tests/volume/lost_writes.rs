@@ -148,6 +148,42 @@ async fn stalled_rename_blocks_no_read() {
     assert_eq!(eviction.await.unwrap(), 1);
 }
 
+#[tokio::test]
+async fn stalled_write_blocks_no_peer_and_no_later_volume_of_the_directory() {
+    let (mut owner, limits) = (create_owner(1000).await, Arc::default());
+    let mut server = start_filled_follower(&owner, &limits).await;
+    let fault = inject_fault(&server.directory, DiskFault::Stall);
+    owner.commit(&generate_overwrite(&owner), 1).await;
+    server.log.catch_up(4, PRIORITY).await.unwrap();
+    timeout(TIMEOUT, fault.wait_for_stalled_call())
+        .await
+        .unwrap();
+    let volume = server.volume.clone();
+    let read = tokio::task::spawn_blocking(move || volume.read_page_batch(vec![2]));
+    assert_eq!(
+        timeout(TIMEOUT, read).await.unwrap().unwrap().count_bytes(),
+        0
+    );
+
+    timeout(TIMEOUT, server.volume.close(false)).await.unwrap();
+    owner.commit(&generate_overwrite(&owner), 1).await;
+    server.log = open_log(&owner.store, &owner.name).await.unwrap().into();
+    let reopen = Volume::open(server.directory.clone(), server.log.clone(), limits);
+    server.volume = reopen.await.unwrap();
+    let snapshot = server.volume.begin_snapshot();
+    let page = server.read_page(&snapshot, 50).await.unwrap();
+    assert!(page == owner.get_pages().0[49]);
+    assert!(server.volume.checkpoint_and_sync().await.is_err());
+    drop(fault);
+    let wait_for_directory = async {
+        while server.volume.checkpoint_and_sync().await.is_err() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(TIMEOUT, wait_for_directory).await.unwrap();
+    server.check_filled_file(&owner).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn files_that_cannot_be_opened_are_discarded() {
     let owner = create_owner(1000).await;
