@@ -7,7 +7,15 @@
 //! Only a sync writes the file, with the checksums of the state that it records. So after a restart,
 //! a page that a later commit has overwritten fails its checksum.
 
-use std::{collections::BTreeMap, fs::File, io, ops::RangeInclusive, os::unix::fs::FileExt};
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    fs::File,
+    io,
+    ops::RangeInclusive,
+    os::unix::fs::FileExt,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use pagefill_format::{PageNumber, compute_checksum};
 use parking_lot::RwLock;
@@ -21,6 +29,16 @@ const NO_DIGEST: u32 = 0;
 
 type Block = [[u8; 4]; ENTRIES_PER_BLOCK as usize];
 const EMPTY_BLOCK: Block = [NO_ENTRY; ENTRIES_PER_BLOCK as usize];
+
+/// The id of a `Checksums`, the index of one of its blocks, and that block's digest.
+type BlockKey = (u64, u32, u32);
+
+static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    /// The block that this thread verified last. A scan reads it for many pages.
+    static LAST_BLOCK: RefCell<Option<(BlockKey, Block)>> = const { RefCell::new(None) };
+}
 
 /// Returns the checksum of a page or the digest of a block. Neither is ever 0.
 pub(crate) fn compute_nonzero_checksum(bytes: &[u8]) -> u32 {
@@ -70,22 +88,27 @@ impl Tables {
     }
 }
 
-/// Its lock is never held during I/O.
-#[derive(Default)]
-pub(crate) struct Checksums(RwLock<Tables>);
+pub(crate) struct Checksums {
+    id: u64,
+    /// Never locked during I/O.
+    tables: RwLock<Tables>,
+}
 
 impl Checksums {
-    /// `digests` are a result of `store_blocks`.
+    /// `digests` are empty, or a result of `store_blocks`.
     pub fn new(digests: Vec<u32>) -> Self {
-        Self(RwLock::new(Tables {
-            digests,
-            ..Tables::default()
-        }))
+        Self {
+            id: NEXT_ID.fetch_add(1, Relaxed),
+            tables: RwLock::new(Tables {
+                digests,
+                ..Tables::default()
+            }),
+        }
     }
 
     /// A concurrent `store_blocks` can make one call fail, but not the next.
     pub fn find_checksum(&self, file: &File, page_number: PageNumber) -> Option<u32> {
-        let ((block_index, entry_index), tables) = (locate_entry(page_number), self.0.read());
+        let ((block_index, entry_index), tables) = (locate_entry(page_number), self.tables.read());
         let get_entry = |block: &Block| {
             (block[entry_index] != NO_ENTRY).then(|| u32::from_le_bytes(block[entry_index]))
         };
@@ -93,7 +116,18 @@ impl Checksums {
             .find_map(|blocks| get_entry(blocks.get(&block_index)?));
         let digest = tables.get_digest(block_index);
         drop(tables);
-        checksum.or_else(|| get_entry(&read_block(file, block_index, digest)?))
+        let read_entry = |last_block: &mut Option<(BlockKey, Block)>| {
+            let key = (self.id, block_index, digest);
+            match last_block {
+                Some((last_key, block)) if *last_key == key => get_entry(block),
+                _ => get_entry(
+                    &last_block
+                        .insert((key, read_block(file, block_index, digest)?))
+                        .1,
+                ),
+            }
+        };
+        checksum.or_else(|| LAST_BLOCK.with_borrow_mut(read_entry))
     }
 
     /// Returns the pages of the block of `page_number`, if that block is stored and damaged.
@@ -103,21 +137,22 @@ impl Checksums {
         page_number: PageNumber,
     ) -> Option<RangeInclusive<PageNumber>> {
         let (block_index, _) = locate_entry(page_number);
-        let digest = self.0.read().get_digest(block_index);
+        let digest = self.tables.read().get_digest(block_index);
         let first_page_number = block_index * ENTRIES_PER_BLOCK;
         (digest != NO_DIGEST && read_block(file, block_index, digest).is_none())
             .then(|| first_page_number..=first_page_number + (ENTRIES_PER_BLOCK - 1))
     }
 
     pub fn set_checksum(&self, page_number: PageNumber, checksum: u32) {
-        let ((block_index, entry_index), mut tables) = (locate_entry(page_number), self.0.write());
+        let ((block_index, entry_index), mut tables) =
+            (locate_entry(page_number), self.tables.write());
         let block = (tables.unsynced.entry(block_index)).or_insert_with(|| EMPTY_BLOCK.into());
         block[entry_index] = checksum.to_le_bytes();
     }
 
     /// Fixes the checksums that the next `store_blocks` stores. No page may be written meanwhile.
     pub fn begin_sync(&self) {
-        let mut tables = self.0.write();
+        let mut tables = self.tables.write();
         for (block_index, mut block) in std::mem::take(&mut tables.unsynced) {
             if let Some(older) = tables.syncing.get(&block_index) {
                 add_older_entries(&mut block, older);
@@ -129,7 +164,7 @@ impl Checksums {
     /// Durably stores the checksums as of `begin_sync`, and returns the digests of all blocks.
     /// After an error they stay in memory. It must not run concurrently with itself or `begin_sync`.
     pub fn store_blocks(&self, file: &File) -> io::Result<Vec<u32>> {
-        let tables = self.0.read();
+        let tables = self.tables.read();
         let (block_indexes, mut digests) = (
             Vec::from_iter(tables.syncing.keys().copied()),
             tables.digests.clone(),
@@ -140,7 +175,7 @@ impl Checksums {
             let digest = &mut digests[block_index as usize];
             let stored_block = read_block(file, block_index, *digest).unwrap_or(EMPTY_BLOCK);
             // Readers find every entry in memory while the stored block changes.
-            let mut tables = self.0.write();
+            let mut tables = self.tables.write();
             let block = tables
                 .syncing
                 .get_mut(&block_index)
@@ -154,7 +189,7 @@ impl Checksums {
         if !block_indexes.is_empty() {
             file.sync_data()?;
         }
-        let mut tables = self.0.write();
+        let mut tables = self.tables.write();
         tables.digests.clone_from(&digests);
         let stored_blocks = std::mem::take(&mut tables.syncing);
         drop((tables, stored_blocks));

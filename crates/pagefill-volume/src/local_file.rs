@@ -129,7 +129,7 @@ impl LocalFile {
             page_size,
             cache,
             slot: Arc::default(),
-            checksums: Checksums::default(),
+            checksums: Checksums::new(Vec::new()),
             has_files: false.into(),
             length: 0.into(),
             is_named_complete: false.into(),
