@@ -12,6 +12,7 @@ mod tests;
 mod websocket;
 mod websocket_drain;
 mod websocket_flow;
+mod websocket_output;
 mod websocket_router;
 mod websocket_stream;
 

@@ -2,6 +2,7 @@
 
 mod slow_clients;
 mod websocket_failures;
+mod websocket_shutdown;
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -9,7 +9,7 @@ use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
 use axum::response::Response;
 use futures::stream::SplitStream;
-use futures::{Sink, SinkExt, StreamExt};
+use futures::{SinkExt, StreamExt};
 use pagefill_cluster::{Grant, run_parser};
 use pagefill_format::TenantName;
 use pagefill_hrana::Error;
@@ -23,19 +23,16 @@ use super::MAX_REQUEST_BYTES;
 use super::json::parse_json;
 use super::tenant::Tenant;
 use super::websocket_drain::{Drain, QUIET_INTERVAL};
-use super::websocket_flow::{Admission, FlowControl};
+use super::websocket_flow::FlowControl;
+use super::websocket_output::{Outgoing, Responder, SEND_TIMEOUT, write_message, write_messages};
 use super::websocket_router::{Request, Route, Router};
 use super::websocket_stream::{Job, Operation};
-use crate::buffer_budget::Reservation;
 use crate::client_socket::ReadLimit;
 use crate::{ApiError, AppState};
 
 /// The limit on the bytes that are read before `hello` has succeeded.
 const MAX_HELLO_BYTES: usize = 128 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
-/// Pings keep proxies from closing an idle connection, and make TCP notice a dead client.
-const PING_INTERVAL: Duration = Duration::from_secs(30);
-const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_PING: &str = "drain";
 /// The limit of RFC 6455.
@@ -47,9 +44,6 @@ enum ClientMessage {
     Hello { jwt: Option<String> },
     Request { request_id: i32, request: Request },
 }
-
-/// A message for the client, with what is released once it has been sent.
-type Outgoing = (Message, Option<(Admission, Option<Reservation>)>);
 
 /// What a connection shares with the tasks of its streams.
 pub(super) struct SocketState {
@@ -92,33 +86,6 @@ impl Closure {
             reason: error.message.clone(),
             hello_error: Some(error),
         }
-    }
-}
-
-/// Sends the response to one request.
-pub(super) struct Responder {
-    request_id: i32,
-    admission: Option<Admission>,
-    /// Covers the response.
-    pub reservation: Option<Reservation>,
-    outgoing: mpsc::Sender<Outgoing>,
-}
-
-impl Responder {
-    /// Sends a JSON response or an error. Waits while the client is not reading.
-    pub async fn send_result(self, result: Result<&str, &Error>) {
-        let request_id = self.request_id;
-        let text = match result {
-            Ok(json) => {
-                format!(r#"{{"type":"response_ok","request_id":{request_id},"response":{json}}}"#)
-            }
-            Err(error) => {
-                json!({"type": "response_error", "request_id": request_id, "error": error})
-                    .to_string()
-            }
-        };
-        let resources = (self.admission).map(|admission| (admission, self.reservation));
-        let _is_disconnected = self.outgoing.send((text.into(), resources)).await;
     }
 }
 
@@ -166,7 +133,7 @@ async fn serve_socket(
         tenant,
     });
     let drain = &socket.drain;
-    let (outgoing, mut outgoing_receiver) = mpsc::channel(16);
+    let (outgoing, outgoing_receiver) = mpsc::channel(16);
     let connection = Connection {
         router: Router::new(socket.clone()),
         socket: socket.clone(),
@@ -175,18 +142,7 @@ async fn serve_socket(
         outgoing,
     };
     // The channel closes once reading has stopped and every accepted request has been answered.
-    let write_messages = async {
-        loop {
-            let (message, _resources) = match timeout(PING_INTERVAL, outgoing_receiver.recv()).await
-            {
-                Ok(Some(outgoing)) => outgoing,
-                Ok(None) => return Ok(()),
-                Err(_) => (Message::Ping(Default::default()), None),
-            };
-            let should_flush = !drain.holds_responses() || matches!(message, Message::Ping(_));
-            write_message(&mut sink, message, should_flush).await?;
-        }
-    };
+    let write_messages = write_messages(&mut sink, outgoing_receiver, drain);
     let read_messages = async { Ok::<_, ()>(connection.read_messages(&mut source, drain).await) };
     let Ok((closure, ())) = tokio::try_join!(read_messages, write_messages) else {
         return;
@@ -203,23 +159,6 @@ async fn serve_socket(
     // Closing a socket with unread input resets it, which can destroy the last responses.
     let wait_for_close = async { while let Some(Ok(_)) = source.next().await {} };
     _ = timeout(CLOSE_TIMEOUT, wait_for_close).await;
-}
-
-async fn write_message(
-    sink: &mut (impl Sink<Message> + Unpin),
-    message: Message,
-    should_flush: bool,
-) -> Result<(), ()> {
-    let write = async {
-        match should_flush {
-            true => sink.send(message).await,
-            false => sink.feed(message).await,
-        }
-    };
-    timeout(SEND_TIMEOUT, write)
-        .await
-        .map_err(drop)?
-        .map_err(drop)
 }
 
 struct Connection {
@@ -245,13 +184,17 @@ impl Connection {
                 () = self.socket.state.shutdown.cancelled(), if !drain.is_started() => {
                     drain.start();
                     // A slow client answers this only after it has seen every earlier response.
-                    _ = self.outgoing.send((Message::Ping(DRAIN_PING.into()), None)).await;
+                    _ = self.outgoing.send(Outgoing::Control(Message::Ping(DRAIN_PING.into()))).await;
                     continue;
                 }
                 message = source.next() => message,
                 () = async { sleep(QUIET_INTERVAL).await }, if has_seen_drain => {
-                    if !self.socket.flow.has_unanswered_request() && drain.holds_responses() {
+                    if !drain.waits_for_transactions() && !self.socket.flow.has_unanswered_request() {
                         break;
+                    }
+                    // A silent transaction may be waiting for a response of another stream.
+                    if self.socket.flow.has_idle_transaction() && drain.waits_for_transactions() {
+                        _ = self.outgoing.send(Outgoing::ReleaseHeld).await;
                     }
                     continue;
                 }
@@ -308,7 +251,7 @@ impl Connection {
         *self.socket.token.lock() = token;
         self.read_limit.remove();
         let response = json!({"type": "hello_ok"}).to_string();
-        let _is_disconnected = self.outgoing.send((response.into(), None)).await;
+        let _is_disconnected = self.outgoing.send(Outgoing::Control(response.into())).await;
         Ok(())
     }
 
@@ -319,12 +262,7 @@ impl Connection {
         mut request_bytes: usize,
         grant: Grant,
     ) {
-        let mut responder = Responder {
-            request_id,
-            admission: None,
-            reservation: None,
-            outgoing: self.outgoing.clone(),
-        };
+        let mut responder = Responder::new(request_id, self.outgoing.clone());
         let (stream, mut operation) = match self.router.route_request(request, &mut request_bytes) {
             Ok(Route::Stream(stream, operation)) => (stream, operation),
             Ok(Route::Response(response_type)) => {

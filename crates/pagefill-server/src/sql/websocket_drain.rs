@@ -2,6 +2,7 @@
 //!
 //! Hrana has no message that asks a client to stop sending. So the server holds its responses back
 //! until the client is waiting for all of them, and then sends them in one write with the closure.
+//! Responses within a transaction are not held, so each task of the client stops after its COMMIT.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,7 +19,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(7);
 #[derive(Default)]
 pub(super) struct Drain {
     started_at: OnceLock<Instant>,
-    /// Each stream with an open transaction holds a strong reference.
+    /// Each stream with an open transaction or an unfinished cursor holds a strong reference.
     transactions: Arc<()>,
 }
 
@@ -36,13 +37,20 @@ impl Drain {
         self.started_at.get().is_some()
     }
 
-    pub fn holds_responses(&self) -> bool {
-        self.started_at.get().is_some_and(|started_at| {
-            Arc::strong_count(&self.transactions) == 1 || started_at.elapsed() > TRANSACTION_TIMEOUT
-        })
+    /// Returns whether to hold a response, after which its stream may have a transaction open.
+    pub fn holds_response(&self, is_in_transaction: bool) -> bool {
+        self.is_started() && (!is_in_transaction || self.has_lasted(TRANSACTION_TIMEOUT))
+    }
+
+    pub fn waits_for_transactions(&self) -> bool {
+        Arc::strong_count(&self.transactions) > 1 && !self.has_lasted(TRANSACTION_TIMEOUT)
     }
 
     pub fn is_timed_out(&self) -> bool {
-        (self.started_at.get()).is_some_and(|started_at| started_at.elapsed() > DRAIN_TIMEOUT)
+        self.has_lasted(DRAIN_TIMEOUT)
+    }
+
+    fn has_lasted(&self, duration: Duration) -> bool {
+        (self.started_at.get()).is_some_and(|started_at| started_at.elapsed() > duration)
     }
 }

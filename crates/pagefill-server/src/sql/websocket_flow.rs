@@ -50,6 +50,10 @@ impl FlowControl {
         Arc::strong_count(&self.requests) > 1
     }
 
+    pub fn has_idle_transaction(&self) -> bool {
+        Arc::strong_count(&self.idle_transactions) > 1
+    }
+
     /// A transaction counts as idle until the result is dropped.
     pub fn track_idle_transaction(&self) -> Arc<()> {
         let reference = self.idle_transactions.clone();
@@ -71,7 +75,7 @@ impl FlowControl {
         // Outside the window, small requests count toward the budget too.
         let bypass_window = async {
             loop {
-                if Arc::strong_count(&self.idle_transactions) > 1 {
+                if self.has_idle_transaction() {
                     reservation = reservation
                         .take()
                         .or_else(|| self.buffers.reserve(&self.tenant, queued_bytes).ok());

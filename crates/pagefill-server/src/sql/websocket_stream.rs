@@ -15,7 +15,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use super::stream::{BackendStream, Cursor, RawResult, report_spool_error};
-use super::websocket::{Responder, SocketState};
+use super::websocket::SocketState;
+use super::websocket_output::Responder;
 use crate::ApiError;
 use crate::buffer_budget::Reservation;
 
@@ -78,6 +79,7 @@ pub(super) async fn serve_stream(
         grant: Access::ReadOnly.into(),
         grant_checked_at: None,
         cursor: None,
+        unfinished_cursor: None,
         transaction: None,
         may_be_in_transaction: false,
         is_connection_modified: false,
@@ -142,7 +144,9 @@ struct StreamTask {
     /// When the latest backend call began that has accepted `grant` for `cursor`.
     grant_checked_at: Option<Instant>,
     cursor: Option<Cursor>,
-    /// Present while a transaction is known to be open.
+    /// Makes a shutdown wait for the rest of `cursor`, as for a transaction.
+    unfinished_cursor: Option<Arc<()>>,
+    /// Present while a transaction is believed to be open.
     transaction: Option<Arc<()>>,
     may_be_in_transaction: bool,
     /// Whether the stream cannot continue on a new connection.
@@ -174,7 +178,7 @@ impl StreamTask {
                         })
                     }
                     Operation::CloseCursor => {
-                        self.cursor = None;
+                        (self.cursor, self.unfinished_cursor) = (None, None);
                         Ok(r#"{"type":"close_cursor"}"#.to_owned())
                     }
                     Operation::Refuse(error) => {
@@ -183,6 +187,8 @@ impl StreamTask {
                     }
                 },
             };
+            job.responder.is_in_transaction =
+                self.transaction.is_some() || self.unfinished_cursor.is_some();
             job.responder.send_result(result.as_deref()).await;
         }
     }
@@ -295,6 +301,7 @@ impl StreamTask {
                     for ((mut responder, mut result), effects) in
                         zip(zip(responders, results), effects)
                     {
+                        responder.is_in_transaction = self.transaction.is_some();
                         responder.reservation = result.reservation.take();
                         let result = result.into_result();
                         self.record_result(effects, result.as_ref().err());
@@ -380,9 +387,12 @@ impl StreamTask {
         self.cursor = Some(result.inspect_err(|error| self.record_failure(error.clone()))?);
         self.grant_checked_at = Some(started_at);
         self.is_connection_modified |= effects.may_modify_connection;
-        // The batch may have ended a transaction. The next keepalive finds out.
-        self.transaction = None;
-        self.may_be_in_transaction |= effects.may_open_transaction;
+        self.unfinished_cursor = Some(self.socket.drain.track_transaction());
+        if effects.may_open_transaction {
+            self.set_autocommit(false);
+        }
+        // The next keepalive finds out whether the batch has ended the transaction.
+        self.transaction.take_if(|_| effects.may_end_transaction);
         Ok(r#"{"type":"open_cursor"}"#.to_owned())
     }
 
@@ -439,6 +449,7 @@ impl StreamTask {
             .await
             .map_err(convert_io_error)?
             .is_empty();
+        self.unfinished_cursor.take_if(|_| is_done);
         let buffers = &self.stream.backend.buffers;
         let reservation = buffers.reserve_if_large(&self.stream.tenant, entries.len());
         let reservation = reservation

@@ -1,0 +1,16 @@
+# A graceful restart failed requests on a WebSocket
+
+- **Found by:** a model-run check of the clients.
+- **Cases:** `tests/cases/clients/websocket_requests_fail_in_graceful_restart.py` (also `--transactions`).
+- **Symptom:** during a rolling restart, `@libsql/client` failed reads of 20 kB, and short transactions,
+  with `HRANA_PROTO_ERROR`. None of them had run.
+- **Cause:** the drain held responses in the WebSocket library's buffer, which writes itself at 128 KiB. And
+  it held nothing while any transaction was open, so overlapping transactions never ended.
+- **Fix:** `write_messages` holds responses in a list of its own, and decides for each: one after which its
+  stream is in a transaction is sent, and any other is held. Each task of the client so stops after its
+  COMMIT. If a transaction stays silent, the held responses are released, as it may be waiting for one.
+- **Not fixed:** held responses that exceed one read of the client's socket reach it in parts. A task that
+  sends again between two parts fails with the same error, unrun. Hrana has no message that stops a
+  client without failing its pending requests, and WebSocket messages cannot be interleaved.
+- **Tests:** `sql::tests::websocket_shutdown`.
+- **Cost:** up to 32 MiB of held responses for each WebSocket during a shutdown.

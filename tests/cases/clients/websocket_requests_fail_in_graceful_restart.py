@@ -1,0 +1,71 @@
+"""A graceful shutdown fails plain `@libsql/client` reads on a WebSocket with `HRANA_PROTO_ERROR`.
+
+Ten workers read 20 kB rows through nginx while one server after another gets SIGTERM and starts again. The server
+must hold its responses until it closes the socket, but its write buffer releases them. `--control` reads 20 bytes.
+`--transactions` runs short write transactions in place of the reads.
+"""
+
+import json
+import signal
+import sys
+import time
+
+from clients_common import build_node_command, create_tenant, start_cluster, start_nginx
+from harness import BugFound, Cluster, run_case
+
+CLIENT_SOURCE = """
+import { createClient } from "@libsql/client";
+
+const client = createClient({ url: process.env.URL, authToken: process.env.TOKEN });
+const counts = {};
+let isStopping = false;
+process.on("SIGTERM", () => (isStopping = true));
+
+async function runOperation() {
+  if (process.env.USES_TRANSACTIONS !== "True") return client.execute("SELECT body FROM documents WHERE id = 1");
+  const transaction = await client.transaction("write");
+  try {
+    await transaction.execute("INSERT INTO documents (body) VALUES ('new')");
+    await transaction.commit();
+  } finally {
+    transaction.close();
+  }
+}
+
+async function runWorker() {
+  while (!isStopping) {
+    const outcome = await runOperation().then(() => "ok", (error) => error.message);
+    counts[outcome] = (counts[outcome] ?? 0) + 1;
+    await new Promise((resolve) => setTimeout(resolve, 20));
+  }
+}
+await Promise.all(Array.from({ length: 10 }, runWorker));
+console.log(JSON.stringify(counts));
+client.close();
+"""
+
+
+def check_rolling_restart(cluster: Cluster, is_control: bool) -> str:
+    servers = start_cluster(cluster)
+    token = create_tenant(cluster, "acme")
+    insert = f"INSERT INTO documents VALUES (1, printf('%.*c', {20 if is_control else 20_000}, 'x'))"
+    cluster.execute_sql("acme", "CREATE TABLE documents (id INTEGER PRIMARY KEY, body TEXT)", insert, token=token)
+    variables = {
+        "URL": f"ws://{start_nginx(cluster)}/t/acme/",
+        "TOKEN": token,
+        "USES_TRANSACTIONS": str("--transactions" in sys.argv and not is_control),
+    }
+    client = cluster.start_process("client", build_node_command(cluster, CLIENT_SOURCE), variables)
+    for server in servers:
+        time.sleep(2)
+        server.stop_process(signal.SIGTERM)
+        cluster.start_server(server.node_id)
+    client.terminate()
+    client.wait(60)
+    counts = json.loads((cluster.directory / "client.log").read_text().splitlines()[-1])
+    if set(counts) != {"ok"}:
+        raise BugFound(f"expected no failed request in a rolling restart, got {counts}")
+    return str(counts)
+
+
+run_case(check_rolling_restart)
