@@ -17,8 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin_settings::build_settings_route;
 use crate::admin_usage::deserialize_size_quota;
+use crate::request_body::read_body;
 use crate::{ApiError, Authenticator, Permission, get_bearer_token};
 
+const MAX_BODY_BYTES: usize = 2 << 20;
 const OPERATIONS: [(&str, Operation); 6] = [
     ("checkpoint", Operation::Checkpoint),
     ("compact", Operation::Compact),
@@ -80,8 +82,12 @@ async fn require_admin_token(
     } else {
         Permission::ReadWrite
     };
-    authenticator.authorize_admin(get_bearer_token(request.headers()), required)?;
-    Ok(next.run(request).await)
+    let (parts, body) = request.into_parts();
+    let authorize = || authenticator.authorize_admin(get_bearer_token(&parts.headers), required);
+    authorize()?;
+    let body = read_body(body, MAX_BODY_BYTES, |_| Ok(())).await?;
+    authorize()?;
+    Ok(next.run(Request::from_parts(parts, body.into())).await)
 }
 
 /// The validated `{tenant}` segment of a path.
@@ -207,4 +213,41 @@ async fn check_health(State(node): NodeState) -> Result<&'static str, StatusCode
     node.is_ready()
         .then_some("ok\n")
         .ok_or(StatusCode::SERVICE_UNAVAILABLE)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use axum::body::Body;
+    use tower::ServiceExt;
+
+    use super::*;
+    use crate::{Claims, RootKey};
+
+    #[tokio::test]
+    async fn admin_token_is_checked_again_after_the_body() {
+        let key = RootKey::from_secret(b"test secret");
+        let authenticator = Authenticator::new(&key);
+        let router = Router::new()
+            .route("/", post(async |body: Bytes| body))
+            .route_layer(from_fn_with_state(
+                authenticator.clone(),
+                require_admin_token,
+            ));
+        let claims = Claims {
+            admin_permission: Some(Permission::ReadWrite),
+            ..Claims::default()
+        };
+        let authorization = format!("Bearer {}", key.sign_token(&claims).unwrap());
+        let late_body = Body::from_stream(futures::stream::once(async move {
+            authenticator.replace_keys(&[]);
+            Ok::<_, Infallible>("{}")
+        }));
+        for (body, expected_status) in [("{}".into(), 200), (late_body, 401)] {
+            let request = Request::post("/").header("authorization", &authorization);
+            let response = router.clone().oneshot(request.body(body).unwrap()).await;
+            assert_eq!(response.unwrap().status(), expected_status);
+        }
+    }
 }

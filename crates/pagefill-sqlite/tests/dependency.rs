@@ -1,9 +1,12 @@
 //! A request depends on exactly the commits that it could tell were missing. None becomes durable here.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use pagefill_hrana::{Access, Limits, Stmt, StreamRequest, classify_requests};
-use pagefill_sqlite::{Connection, Database, DatabaseOptions, Workload, WriteAccess};
+use pagefill_sqlite::{
+    Connection, Database, DatabaseOptions, FileError, Workload, WriteAccess, WriteAdmission,
+    WriteStage,
+};
 use pagefill_storage::{Log, TenantBucket, import_database, run_blocking};
 use pagefill_store::{Priority, Store};
 use pagefill_volume::Volume;
@@ -254,7 +257,38 @@ async fn commits_of_one_request_share_the_transaction_size_limit() {
     .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// Has a quota of 1 byte from its first commit on.
+#[derive(Default)]
+struct LateQuota(OnceLock<u64>);
+
+impl WriteAdmission for LateQuota {
+    fn admit_write(&self, stage: WriteStage) -> Result<(), FileError> {
+        if stage == WriteStage::Commit {
+            self.0.get_or_init(|| 1);
+        }
+        Ok(())
+    }
+
+    fn get_size_quota(&self) -> Option<u64> {
+        self.0.get().copied()
+    }
+}
+
+#[tokio::test]
+async fn quota_that_is_set_during_a_request_applies_to_its_later_writes() {
+    run_on_tenant(|mut tenant| {
+        tenant.write_access = (tenant.write_access).with_admission(Arc::new(LateQuota::default()));
+        let insert = "INSERT INTO a (value) VALUES (zeroblob(2000))";
+        let outcome = tenant.execute(&mut tenant.connect(), &[insert; 2].join(";"));
+        assert_eq!(
+            (outcome.commit_count, outcome.get_code()),
+            (1, "SQLITE_FULL")
+        );
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn data_version_is_the_same_on_every_connection_and_follows_commits() {
     run_on_tenant(|tenant| {
         let get_version = || {
