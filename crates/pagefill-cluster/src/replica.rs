@@ -221,7 +221,9 @@ impl Node {
         if let Some(replica) = self.find_replica(tenant) {
             return Ok(replica);
         }
-        let log = Arc::new(Log::open(TenantBucket::new(&self.store, tenant), priority).await?);
+        let log = Arc::new(
+            Log::open_for_serving(TenantBucket::new(&self.store, tenant), priority).await?,
+        );
         let volume = Volume::open(
             self.get_tenant_directory(tenant),
             log.clone(),
