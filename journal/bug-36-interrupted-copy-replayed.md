@@ -17,7 +17,7 @@ A round first writes a tombstone in the epoch of the copy's coming floor, so a n
 
 ## Tests
 
-`crates/pagefill-storage/tests/storage/copy_faults.rs`: `late_round_never_changes_the_tenants_of_a_recovered_cluster`.
+`crates/pagefill-storage/tests/storage/copy_faults.rs`: `late_round_never_changes_the_tenants_of_a_recovered_cluster`. Records are now copied after layers, so the case stalls a record's write to stop the round at the same point. It fails on `2c31e40` as before.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 """After a disaster during a round, the recovered cluster can never create the tenant that was being copied.
 
-Trigger: `copy` ends (SIGTERM) while it uploads the layers of a tenant that is new to the copy. It has copied
-the tenant's log records, and not its manifest. A cluster starts on the copy. The tenant is absent, which is
+Trigger: `copy` ends (SIGTERM) while the store stalls some records of a tenant that is new to the copy. It has
+copied the first log record, and not the tenant. A cluster starts on the copy. The tenant is absent, which is
 allowed, so the operator creates it again.
 
 Expected (docs/disaster-recovery.md): "You can stop it at any moment", and a tenant is copied "in one atomic
@@ -18,7 +18,7 @@ from harness import BugFound, Cluster, RequestError, run_case, wait_until
 
 
 def run_interrupted_copy_case(cluster: Cluster, is_control: bool) -> str:
-    # The link cap makes the copy of a 20 MB tenant take seconds. No fault is injected.
+    # The link cap makes the copy of a 20 MB tenant take seconds.
     cluster.start_store("--no-fsync", "--client-mb-per-s", "10")
     server = cluster.start_server("s1")
     cluster.call_admin("PUT", "tenants/other")
@@ -29,14 +29,17 @@ def run_interrupted_copy_case(cluster: Cluster, is_control: bool) -> str:
                         "(SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200) SELECT i FROM n)")  # fmt: skip
     cluster.call_admin("POST", "tenants/acme/compact")
     if not is_control:
+        cluster.set_store_faults(
+            {"kind": "stall", "client": "copier", "method": "PUT", "key_contains": "/acme/log/00000001-"}
+        )
         copier = start_copy(cluster, "copier", "--interval", "1m")
         wait_until(lambda: list_keys(COPY_BUCKET, "/acme/log/00000000-000000000000"), "the first copied record")
         copier.send_signal(signal.SIGTERM)
         assert copier.wait(10) == 0
     server.stop_process()
-    assert not list_keys(COPY_BUCKET, "/acme/manifest")
 
     recovered_server = start_server_on_bucket(cluster, "r1", COPY_BUCKET)
+    assert [tenant["name"] for tenant in cluster.call_admin("GET", "tenants", via=recovered_server)] == ["other"]
     errors = []
     for method, path in [("PUT", "acme"), ("DELETE", "acme"), ("POST", "acme/purge"), ("PUT", "acme")]:
         try:

@@ -1,7 +1,7 @@
 """In a recovered cluster, a newly imported tenant replays log records that an interrupted `copy` left.
 
-Trigger: the tenant `acme` and its fork are both new to the copy. `copy` ends (SIGTERM) while it uploads their
-layers. It has copied the log of `acme`, and written an empty tombstone for the fork's pin. A cluster starts on
+Trigger: the tenant `acme` and its fork are both new to the copy. `copy` ends (SIGTERM) while the store stalls the
+first record of `acme`. It has copied the later ones, and written a tombstone for the fork's pin. A cluster starts on
 the copy, where `acme` does not exist. The operator imports another database under that name.
 
 Expected: the tenant has the contents of the imported file (B14, L1).
@@ -32,7 +32,7 @@ def create_database(cluster: Cluster, name: str, owner: str, blob_count: int) ->
 
 
 def run_interrupted_copy_case(cluster: Cluster, is_control: bool) -> str:
-    # The link cap makes the copy of a 20 MB tenant take seconds. No fault is injected.
+    # The link cap makes the copy of a 20 MB tenant take seconds.
     cluster.start_store("--no-fsync", "--client-mb-per-s", "10")
     server = cluster.start_server("s1")
     cluster.call_admin("PUT", "tenants/other")
@@ -41,6 +41,9 @@ def run_interrupted_copy_case(cluster: Cluster, is_control: bool) -> str:
     cluster.execute_sql("acme", "UPDATE accounts SET balance = 7")
     cluster.run_cli("fork", "acme", "acme-staging", *cluster.store_flags)
     if not is_control:
+        cluster.set_store_faults(
+            {"kind": "stall", "client": "copier", "method": "PUT", "key_contains": "/acme/log/00000000-"}
+        )
         copier = start_copy(cluster, "copier", "--interval", "1m")
         wait_until(lambda: list_keys(COPY_BUCKET, "deleted/acme"), "the pin of the fork")
         wait_until(lambda: list_keys(COPY_BUCKET, "/acme/log/00000001-"), "the copied commit")
