@@ -19,6 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A busy tenant is compacted sooner, as an open must read its whole tail.
 const MAX_RECORDS_PER_ROUND: u64 = 48;
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(15);
+const MAX_SNAPSHOT_RETRY_DELAY: Duration = Duration::from_secs(600);
 const STREAM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// After a takeover, the fill leaves the links to the first requests for this long.
 const FILL_DELAY: Duration = Duration::from_millis(300);
@@ -231,12 +232,49 @@ impl Owner {
         Ok(())
     }
 
+    fn plan_job(
+        &self,
+        node: &Node,
+        replica: &Replica,
+        goal: CompactionGoal,
+    ) -> Option<CompactionJob> {
+        self.compactor
+            .plan(goal)
+            .filter(|job| job.get_scratch_bytes() == 0 || !replica.volume.has_disk_error())
+            .filter(|job| Self::check_scratch_space(node, job).is_ok())
+    }
+
+    /// The interval counts from the snapshot's time in the bucket, so no change of owner restarts it.
+    async fn run_periodic_snapshots(&self, node: &Node, replica: &Replica) {
+        let interval = node.options.snapshot_interval;
+        let retry_delay = (interval / 4).clamp(POLL_INTERVAL, MAX_SNAPSHOT_RETRY_DELAY);
+        loop {
+            // Jitter spreads the snapshots of the tenants of a lost rack.
+            sleep(retry_delay.mul_f64(0.5 + fastrand::f64())).await;
+            let Ok(Some(age)) = self.compactor.read_snapshot_age().await else {
+                continue;
+            };
+            if age < interval {
+                sleep((interval - age).saturating_sub(retry_delay.mul_f64(1.5))).await;
+                continue;
+            }
+            // The merges of a busy tenant leave only short gaps.
+            let deadline = Instant::now() + retry_delay;
+            while Instant::now() < deadline {
+                if let Some(job) = self.plan_job(node, replica, CompactionGoal::Snapshot) {
+                    _ = self.run_job(node, replica, job).await;
+                    break;
+                }
+                sleep(POLL_INTERVAL.mul_f64(fastrand::f64())).await;
+            }
+        }
+    }
+
     async fn run_compaction(self: &Arc<Self>, node: &Arc<Node>, replica: &Arc<Replica>) {
         // Jitter spreads the compactions of the tenants of a lost rack.
         let mut next_round = Instant::now() + POLL_INTERVAL.mul_f64(0.5 + fastrand::f64());
         let mut round_position = replica.log.get_position();
         let mut last_commit = (replica.log.get_position(), Instant::now());
-        let mut snapshot_due_at = Instant::now() + node.options.snapshot_interval;
         loop {
             _ = timeout_at(
                 next_round,
@@ -250,21 +288,9 @@ impl Owner {
             if replica.log.get_position() != last_commit.0 {
                 last_commit = (replica.log.get_position(), Instant::now());
             }
-            let plan = |goal| {
-                self.compactor
-                    .plan(goal)
-                    .filter(|job| job.get_scratch_bytes() == 0 || !replica.volume.has_disk_error())
-                    .filter(|job| Self::check_scratch_space(node, job).is_ok())
-            };
-            let snapshot = (Instant::now() >= snapshot_due_at)
-                .then(|| plan(CompactionGoal::Snapshot))
-                .flatten();
-            if snapshot.is_some() {
-                snapshot_due_at = Instant::now() + node.options.snapshot_interval;
-            }
-            if let Some(job) = snapshot
-                .or_else(|| plan(CompactionGoal::DueLayers))
-                .or_else(|| plan(CompactionGoal::DueChangeFiles))
+            let plan = |goal| self.plan_job(node, replica, goal);
+            if let Some(job) =
+                plan(CompactionGoal::DueLayers).or_else(|| plan(CompactionGoal::DueChangeFiles))
             {
                 let (owner, node, replica) = (self.clone(), node.clone(), replica.clone());
                 self.spawn(async move { _ = owner.run_job(&node, &replica, job).await });
@@ -301,6 +327,7 @@ impl Owner {
             biased;
             self.run_fill(&node, &replica),
             self.run_compaction(&node, &replica),
+            self.run_periodic_snapshots(&node, &replica),
             self.run_collection(&node, &replica),
             self.run_stream_expiry(),
         );

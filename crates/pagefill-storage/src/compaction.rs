@@ -2,20 +2,22 @@
 //!
 //! A merge reads from the bucket whatever is not local, so it also runs on an incomplete database.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
+use futures::TryStreamExt;
 use pagefill_format::{
     BootPack, Divisions, Epoch, LayerDescriptor, LayerId, LayerKind, LogState, Manifest,
     TenantLifecycle, Txid, envelope::Envelope,
 };
-use pagefill_store::Priority;
+use pagefill_store::{ListEntry, Priority};
 use parking_lot::Mutex;
 use roaring::MultiOps;
 
 use crate::{
-    Layer, LayerStack, LeaseStart, LocalPages, Log, StorageError,
+    Layer, LayerStack, LeaseStart, LocalPages, Log, StorageError, TenantBucket,
     image::{Image, MAX_MEMORY_IMAGE_BYTES},
     retention::add_restore_point,
+    task::to_unix_time_ms,
 };
 
 /// The tail of a tenant that was idle, or has a new owner, is due at this length.
@@ -191,6 +193,29 @@ impl Compactor {
 
     pub fn is_idle(&self) -> bool {
         self.running_jobs.lock().is_empty()
+    }
+
+    /// Returns how long ago the snapshot was stored, if change files follow it.
+    pub async fn read_snapshot_age(&self) -> Result<Option<Duration>, StorageError> {
+        let (store, manifest) = (
+            &self.log.bucket.store,
+            self.log.lock_head().manifest.clone(),
+        );
+        let [snapshot, _, ..] = &manifest.layers[..] else {
+            return Ok(None);
+        };
+        let origin = snapshot.origin.as_ref().unwrap_or(&self.log.bucket.tenant);
+        let origin = TenantBucket::new(store, origin);
+        let (prefix, key) = (
+            origin.format_key("layers/"),
+            origin.format_segment_key(snapshot.id, 0),
+        );
+        let mut pages = store.list_pages(&prefix, key.strip_suffix('0'), Priority::Maintenance);
+        let entry = (pages.try_next().await?.into_iter().flatten()).find(|entry| entry.key == key);
+        let compute_age_ms = |entry: ListEntry| {
+            (store.get_unix_time_ms()).saturating_sub(to_unix_time_ms(entry.modified))
+        };
+        Ok(entry.map(compute_age_ms).map(Duration::from_millis))
     }
 
     /// Claims the input of a job. Returns `None` when there is nothing to do, or when running jobs hold it.

@@ -1,4 +1,6 @@
-//! The retention, which belongs to the cluster and not to a server.
+//! The retention and the time of a snapshot, which belong to the cluster and not to a server.
+
+use std::time::Duration;
 
 use pagefill_testkit::{HranaClient, Server};
 
@@ -42,4 +44,29 @@ async fn server_with_a_short_retention_keeps_the_clusters_restore_points() {
     .await;
     second.admin().run_action("acme", "gc").await.unwrap();
     expect_failure(restore("expired.db"), "no restore point at txid 1").await;
+}
+
+#[tokio::test]
+async fn snapshot_interval_continues_through_restarts() {
+    let fixture = Fixture::new().await;
+    let mut cluster = fixture
+        .start_cluster(1, &["--snapshot-interval", "4s"])
+        .await;
+    let server = &mut cluster.servers[0];
+    server.admin().create_tenant("acme").await.unwrap();
+    for _ in 0..15 {
+        let client = HranaClient::new(&server.url(), TIMEOUT);
+        let sql = "CREATE TABLE IF NOT EXISTS items (id)";
+        client.execute("acme", sql).await.unwrap();
+        server.admin().run_action("acme", "compact").await.unwrap();
+        // No ownership lasts as long as the interval.
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        let metrics = server.admin().get_metrics().await.unwrap();
+        if metrics.contains(r#"pagefill_compaction_bytes_total{kind="snapshot"}"#) {
+            return;
+        }
+        server.terminate().await.unwrap();
+        server.start().await.unwrap();
+    }
+    panic!("expected a snapshot after 4 s, and found none after 15 restarts");
 }
