@@ -3,6 +3,7 @@
 //! The crate is synchronous and knows nothing about transports, batons or storage: a [`Session`]
 //! wraps any [`rusqlite::Connection`].
 
+mod allocation_guard;
 mod alter_column;
 mod arguments;
 mod client_patterns;
@@ -25,11 +26,13 @@ mod session;
 mod statement;
 mod stored_sql;
 mod stream_effects;
+mod string_functions;
 mod table;
 mod temporary_file;
 mod transaction;
 mod value;
 
+pub use allocation_guard::{SQL_THREAD_STACK_BYTES, admit_allocation};
 pub use client_patterns::{
     DiscardedState, answer_expired_stream, answer_rollback, find_discarded_state,
     make_transaction_atomic,

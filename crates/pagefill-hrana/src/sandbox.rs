@@ -11,12 +11,17 @@ use rusqlite::{Connection, ffi};
 use serde::{Deserialize, Serialize};
 
 use crate::Limits;
+use crate::allocation_guard::clear_deadline;
 use crate::columns::decode_text;
 use crate::pacing::Pacer;
 use crate::pragma::{PragmaKind, classify_pragma, reads_allocation};
+use crate::string_functions::register_string_functions;
 
 /// Virtual machine instructions between two checks for a timeout or a stop request.
 const PROGRESS_INTERVAL: i32 = 250;
+/// A match takes the product of both lengths and cannot be interrupted. Replacing the function would
+/// keep SQLite from using an index for a prefix.
+pub(crate) const MAX_LIKE_PATTERN_BYTES: i32 = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Access {
@@ -76,6 +81,10 @@ impl Sandbox {
             to_limit(limits.max_sql_size),
         )?;
         connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, to_limit(limits.max_value_size))?;
+        connection.set_limit(
+            Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH,
+            MAX_LIKE_PATTERN_BYTES,
+        )?;
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
         let heap_bytes = i64::try_from(limits.max_sqlite_heap_size.as_u64()).unwrap_or(i64::MAX);
@@ -92,6 +101,7 @@ impl Sandbox {
         connection.commit_hook(Some(move || {
             let mut sandbox = shared.lock();
             sandbox.is_committing = !sandbox.is_commit_denied && !sandbox.has_rolled_back;
+            clear_deadline();
             sandbox.commit_count += u64::from(sandbox.is_committing);
             !sandbox.is_committing
         }))?;
@@ -106,13 +116,14 @@ impl Sandbox {
         unsafe {
             ffi::sqlite3_set_authorizer(connection.handle(), Some(call_authorizer), argument);
             ffi::sqlite3_update_hook(connection.handle(), Some(observe_change), argument);
+            register_string_functions(connection, Arc::as_ptr(&sandbox))?;
         }
         Ok(sandbox)
     }
 
     /// SQLite asks once more after a statement has taken effect, and an interrupt would then turn
     /// its result into an error without undoing it.
-    fn should_interrupt(&mut self) -> bool {
+    pub fn should_interrupt(&mut self) -> bool {
         self.pacer.take_step();
         !self.is_committing
             && !matches!(

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_DEFENSIVE, SQLITE_DBCONFIG_ENABLE_FKEY};
 use rusqlite::{Connection, Row, Statement, StatementStatus};
 
+use crate::allocation_guard::{Refusal, guard_allocations};
 use crate::alter_column::AlterColumn;
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
@@ -20,7 +21,7 @@ use crate::lexer::{
     starts_with_keywords,
 };
 use crate::pragma::PragmaKind;
-use crate::sandbox::{Activity, Sandbox};
+use crate::sandbox::{Activity, MAX_LIKE_PATTERN_BYTES, Sandbox};
 use crate::schema_cache::has_integrity_check;
 use crate::temporary_file::take_temporary_file_error;
 use crate::transaction::{RequestState, TransactionState};
@@ -31,6 +32,8 @@ use crate::{
 const STATEMENT_CACHE_CAPACITY: usize = 64;
 /// Longer statements are rarely repeated, and their programs are large.
 const MAX_CACHED_SQL_BYTES: usize = 16 << 10;
+/// A short statement can have a large program too, which would hold the shared heap.
+const MAX_CACHED_PROGRAM_BYTES: i32 = 128 << 10;
 
 /// Receives a statement's columns and then its rows. `set_columns` cannot fail, because a write
 /// that returns no rows has already committed when its columns are set.
@@ -141,7 +144,14 @@ impl Executor {
         if suspends_foreign_keys {
             (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         }
-        let result = self.run_on_current_schema(&rewrite_statement(sql, kind), kind, stmt, sink);
+        let was_modified = self.sandbox.lock().is_connection_modified;
+        let result = self.run_guarded(|| {
+            self.run_on_current_schema(&rewrite_statement(sql, kind), kind, stmt, sink)
+        });
+        // EXPLAIN of a temporary object's definition creates nothing.
+        if kind == StatementKind::Read {
+            self.sandbox.lock().is_connection_modified = was_modified;
+        }
         if suspends_foreign_keys {
             // This sets a flag, and fails only for an unknown option.
             _ = (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true);
@@ -225,7 +235,14 @@ impl Executor {
             self.step_statement(&mut statement, sql, stmt, sink)
         } else {
             let mut statement = self.prepare_with_retry(|| self.connection.prepare_cached(sql))?;
-            self.step_statement(&mut statement, sql, stmt, sink)
+            let is_new = statement.get_status(StatementStatus::Run) == 0;
+            let result = self.step_statement(&mut statement, sql, stmt, sink);
+            if (statement.reset_status(StatementStatus::RePrepare) > 0 || is_new)
+                && statement.get_status(StatementStatus::MemUsed) > MAX_CACHED_PROGRAM_BYTES
+            {
+                statement.discard();
+            }
+            result
         }
     }
 
@@ -389,7 +406,28 @@ impl Executor {
         run: impl FnOnce() -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.start_activity(activity);
-        self.finish_activity(run(), false)
+        self.finish_activity(self.run_guarded(run), false)
+    }
+
+    /// Calls `run` under the limits that SQLite's allocator enforces.
+    fn run_guarded<T>(&self, run: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        let sandbox = self.sandbox.lock();
+        // VACUUM commits without the commit hook, and the others are never interrupted.
+        let may_fail_late = !matches!(
+            sandbox.activity,
+            Activity::Vacuum | Activity::TransactionControl
+        );
+        let deadline = sandbox.deadline.filter(|_| may_fail_late);
+        drop(sandbox);
+        let (result, refusal) = guard_allocations(deadline, run);
+        result.map_err(|error| match refusal {
+            Some(Refusal::Timeout) => Error::new("SQLITE_INTERRUPT", "interrupted"),
+            Some(Refusal::Stack) => Error::new(
+                "SQLITE_ERROR",
+                "the statement, with the views and triggers that it uses, is nested too deeply",
+            ),
+            None => error,
+        })
     }
 
     /// Makes `result` agree with the state of the connection.
@@ -484,6 +522,9 @@ impl Executor {
                 "statement-timeout is {:?}",
                 limits.statement_timeout
             )),
+            "SQLITE_ERROR" if error.message == "LIKE or GLOB pattern too complex" => {
+                Some(format!("the limit is {MAX_LIKE_PATTERN_BYTES} bytes"))
+            }
             "SQLITE_NOMEM" => Some(format!(
                 "max-sqlite-heap-size is {}",
                 limits.max_sqlite_heap_size

@@ -15,6 +15,7 @@ use tokio::{sync::OwnedMutexGuard, time::Instant};
 use crate::{
     FileError, MissStatistics, Workload,
     auto_vacuum::observe_vacuums,
+    heap::has_room_for_caches,
     live_file::{LOCK_TIMEOUT, LiveFile, LockState},
     miss::MissResolver,
     run_ahead::RunAhead,
@@ -213,7 +214,7 @@ impl Database {
 
     /// Rolls back, and keeps the connection for another request if it holds nothing of this one.
     pub fn release_connection(&self, mut connection: Connection) {
-        let is_reusable = connection.session.reset();
+        let is_reusable = connection.session.reset() && has_room_for_caches();
         let is_expired = {
             let mut file = connection.file.lock();
             (file.write_access, file.write_guard) = (None, None);

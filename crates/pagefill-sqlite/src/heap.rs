@@ -10,6 +10,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use pagefill_hrana::admit_allocation;
 use rusqlite::ffi;
 
 /// Each allocation starts with its size. SQLite requires this alignment.
@@ -53,13 +54,18 @@ pub fn set_heap_limit(max_bytes: u64) {
     MAX_BYTES.store(max_bytes, Relaxed);
 }
 
+/// Returns whether an idle connection may keep its caches. They never get over half of the heap.
+pub(crate) fn has_room_for_caches() -> bool {
+    USED_BYTES.load(Relaxed) <= MAX_BYTES.load(Relaxed) / 2
+}
+
 fn get_layout(size: c_int) -> Layout {
     Layout::from_size_align(HEADER_BYTES + size as usize, HEADER_BYTES)
         .expect("SQLite requests a positive size below 2 GiB")
 }
 
 /// Charges the growth from `old_size` to `size`, and stores `size` in the block that `get_block`
-/// returns. Returns null if the limit is exceeded or the block is null.
+/// returns. Returns null if a limit is exceeded or the block is null.
 ///
 /// # Safety
 /// `get_block` must return null or a block of `get_layout(size)`.
@@ -67,7 +73,8 @@ unsafe fn resize(old_size: c_int, size: c_int, get_block: impl FnOnce() -> *mut 
     // A negative growth wraps around, and so subtracts.
     let growth = i64::from(size - old_size) as u64;
     let used_bytes = USED_BYTES.fetch_add(growth, Relaxed).wrapping_add(growth);
-    let block = match size <= old_size || used_bytes <= MAX_BYTES.load(Relaxed) {
+    let is_admitted = || used_bytes <= MAX_BYTES.load(Relaxed) && admit_allocation(growth as usize);
+    let block = match size <= old_size || is_admitted() {
         true => get_block(),
         false => ptr::null_mut(),
     };

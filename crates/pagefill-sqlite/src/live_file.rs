@@ -119,6 +119,8 @@ impl LiveFile {
         let create_failure = match error {
             _ if std::mem::take(&mut self.has_failed_read) => FileFailure::Read,
             FileError::StaleSnapshot => FileFailure::StaleSnapshot,
+            FileError::LockTimeout(_) => FileFailure::LockTimeout,
+            FileError::QuotaExceeded(_) | FileError::TransactionTooLarge(_) => FileFailure::Full,
             _ => FileFailure::Other,
         };
         Some(create_failure(error.to_string()))

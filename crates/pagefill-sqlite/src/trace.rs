@@ -26,6 +26,8 @@ const SUBTREE_BUDGET_COST: usize = 3;
 /// Each edge may cause the read of a part.
 const MAX_EDGE_COUNT: usize = 64;
 const MAX_LEAF_MISS_COUNT: usize = 64;
+/// A pass ends this long after its latest miss, as a placeholder can make a recursive query endless.
+const MAX_STEP_COUNT_AFTER_MISS: usize = Budget::INITIAL.step_count;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
@@ -141,6 +143,8 @@ impl Run {
 pub(crate) struct Trace {
     remaining_cost: usize,
     remaining_step_count: usize,
+    /// The steps since the latest new miss, if there was one.
+    step_count_after_miss: Option<usize>,
     is_write: bool,
     /// Whether a table's placeholder repeats a true row. That passes most conditions and so fires
     /// the triggers, but makes the pass fetch the index leaves of the wrong row too.
@@ -168,7 +172,9 @@ impl Trace {
     /// Counts one step, and returns whether the speculation is to end.
     pub fn take_step(&mut self) -> bool {
         self.remaining_step_count = self.remaining_step_count.saturating_sub(1);
-        self.misses.is_over_step_budget = self.remaining_step_count == 0;
+        self.step_count_after_miss = self.step_count_after_miss.map(|count| count + 1);
+        self.misses.is_over_step_budget |= self.remaining_step_count == 0
+            || self.step_count_after_miss > Some(MAX_STEP_COUNT_AFTER_MISS);
         self.misses.is_over_step_budget
             || self.misses.is_over_miss_budget
             || self.misses.scan.is_some()
@@ -222,6 +228,7 @@ impl Trace {
 
     fn record_miss(&mut self, page_number: PageNumber, is_tree_page: bool, cost: usize) {
         if self.missed_pages.insert(page_number) {
+            self.step_count_after_miss = Some(0);
             match is_tree_page {
                 true => self.misses.tree_pages.push(page_number),
                 false => {
@@ -354,5 +361,24 @@ impl Trace {
             None => write_overflow_placeholder(page, page_number),
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pass_ends_soon_after_its_latest_new_miss() {
+        let mut trace = Trace::new(Budget::MAXIMUM, Intent::Write);
+        // The part before the first miss has only the budget.
+        assert!((0..2 * MAX_STEP_COUNT_AFTER_MISS).all(|_| !trace.take_step()));
+        for page_number in [7, 8] {
+            trace.record_miss(page_number, true, 1);
+            assert!((0..MAX_STEP_COUNT_AFTER_MISS).all(|_| !trace.take_step()));
+        }
+        trace.record_miss(8, true, 1);
+        assert!(trace.take_step());
+        assert!(!trace.misses.is_complete());
     }
 }

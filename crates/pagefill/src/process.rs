@@ -83,6 +83,7 @@ impl ProcessOptions {
                     .map_or(default_worker_count, NonZeroUsize::get),
             )
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .thread_stack_size(pagefill_hrana::SQL_THREAD_STACK_BYTES)
             .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
             .enable_all()
             .build()?;

@@ -1,3 +1,5 @@
+mod string_functions;
+
 use std::time::Duration;
 
 use bytesize::ByteSize;

@@ -137,3 +137,53 @@ async fn unread_cursors_count_toward_the_limit_on_temporary_files() {
     let is_refused = |index: usize| texts[index].contains("max-temporary-size");
     assert_eq!([0, 4, 5].map(is_refused), [false, true, false]);
 }
+
+/// Returns a query of `count` tables, each of which applies `expression` to the column `x` of the last.
+fn format_chained_query(count: usize, expression: &str) -> String {
+    let format_table = |index| {
+        format!(
+            ", t{} AS (SELECT {expression} AS x FROM t{index})",
+            index + 1
+        )
+    };
+    let tables: String = (0..count).map(format_table).collect();
+    format!("WITH t0 AS (SELECT rootpage AS x FROM sqlite_schema){tables} SELECT x FROM t{count}")
+}
+
+#[tokio::test]
+async fn statement_that_is_nested_too_deeply_fails_and_the_server_goes_on() {
+    let fixture = Fixture::new().await;
+    let (_cluster, client) = start_server_with_tenant(&fixture, &[]).await;
+    let expression = format!("x{}", "+1".repeat(900));
+    let sql = format_chained_query(150, &expression);
+    let error = client.execute("acme", sql.as_str()).await.unwrap_err();
+    assert!(error.to_string().contains("nested too deeply"), "{error}");
+    let sql = format_chained_query(8, &expression);
+    client.execute("acme", sql.as_str()).await.unwrap();
+}
+
+#[tokio::test]
+async fn statement_without_a_loop_is_interrupted() {
+    let fixture = Fixture::new().await;
+    let (_cluster, client) =
+        start_server_with_tenant(&fixture, &["--statement-timeout=100ms"]).await;
+    // This would take about an hour, with no progress callback.
+    let sum = ["length(hex(randomblob(8000000)))"; 500].join("+");
+    let sql = format!("SELECT {}", [sum.as_str(); 200].join(","));
+    let error = client.execute("acme", sql.as_str()).await.unwrap_err();
+    assert_eq!(error.get_code().unwrap(), "SQLITE_INTERRUPT");
+}
+
+#[tokio::test]
+async fn finished_statements_do_not_hold_the_heap() {
+    let fixture = Fixture::new().await;
+    let (_cluster, client) =
+        start_server_with_tenant(&fixture, &["--max-sqlite-heap-size=32MB"]).await;
+    for number in 0..60 {
+        // The program takes over 1 MB.
+        let sql = format!("{} WHERE {number} < 99", format_chained_query(14, "x + x"));
+        client.execute("acme", sql.as_str()).await.unwrap();
+    }
+    let sql = "SELECT length(randomblob(15000000)), length(randomblob(10000000))";
+    client.execute("acme", sql).await.unwrap();
+}

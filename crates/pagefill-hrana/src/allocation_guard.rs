@@ -1,0 +1,101 @@
+//! Stops a statement through SQLite's allocator, in the work that has no progress callbacks.
+//!
+//! SQLite calls back only in loops of its virtual machine, and bounds no recursion by the stack that
+//! it uses. But compiling, and nearly every long function, allocates as it goes.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+/// The stack of every thread that may use a connection. Its pages are not touched until needed.
+///
+/// SQLite builds a deep structure by a recursion that allocates, and so stops at
+/// [`MAX_ALLOCATING_STACK_BYTES`]. The rest is for larger frames that walk it without allocating.
+pub const SQL_THREAD_STACK_BYTES: usize = 64 << 20;
+/// The usual stack of a program's main thread, for which SQLite's own limits are made.
+const MAX_ALLOCATING_STACK_BYTES: usize = 8 << 20;
+/// The progress handler gets this long to end the statement, which spares a read's transaction.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// After a refusal SQLite may allocate for this long, to roll back.
+const REFUSAL_INTERVAL: Duration = Duration::from_millis(100);
+/// The clock is read each time that this much was allocated.
+const BYTES_PER_CLOCK_CHECK: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    Stack,
+    Timeout,
+}
+
+#[derive(Clone, Copy)]
+struct State {
+    /// The highest stack address of an allocation. Stacks grow down on every supported platform.
+    stack_base: usize,
+    unchecked_bytes: usize,
+    deadline: Option<Instant>,
+    refusal: Option<Refusal>,
+}
+
+thread_local! {
+    static STATE: Cell<State> = const {
+        Cell::new(State { stack_base: 0, unchecked_bytes: 0, deadline: None, refusal: None })
+    };
+}
+
+fn update_state<T>(update: impl FnOnce(&mut State) -> T) -> T {
+    let mut state = STATE.get();
+    let result = update(&mut state);
+    STATE.set(state);
+    result
+}
+
+/// Returns whether SQLite's allocator may give this thread `byte_count` bytes.
+pub fn admit_allocation(byte_count: usize) -> bool {
+    let stack_address = (&raw const byte_count).addr();
+    update_state(|state| {
+        state.stack_base = state.stack_base.max(stack_address);
+        if state.stack_base - stack_address > MAX_ALLOCATING_STACK_BYTES {
+            state.refusal = Some(Refusal::Stack);
+            return false;
+        }
+        state.unchecked_bytes += byte_count;
+        if state.unchecked_bytes >= BYTES_PER_CLOCK_CHECK {
+            state.unchecked_bytes = 0;
+            if state
+                .deadline
+                .is_some_and(|deadline| Instant::now() >= deadline)
+            {
+                state.deadline = Some(Instant::now() + REFUSAL_INTERVAL);
+                state.refusal = Some(Refusal::Timeout);
+                return false;
+            }
+        }
+        true
+    })
+}
+
+/// Lets the running statement finish, because it has begun to commit.
+pub(crate) fn clear_deadline() {
+    update_state(|state| state.deadline = None);
+}
+
+/// Calls `run`, in which allocations fail some time after `deadline`. Also returns why one has failed.
+pub(crate) fn guard_allocations<T>(
+    deadline: Option<Instant>,
+    run: impl FnOnce() -> T,
+) -> (T, Option<Refusal>) {
+    /// Run-ahead runs statements inside another one.
+    struct OuterState(State);
+
+    impl Drop for OuterState {
+        fn drop(&mut self) {
+            update_state(|state| {
+                (state.deadline, state.refusal) = (self.0.deadline, self.0.refusal)
+            });
+        }
+    }
+
+    let _outer = OuterState(STATE.get());
+    let deadline = deadline.and_then(|deadline| deadline.checked_add(GRACE_PERIOD));
+    update_state(|state| (state.deadline, state.refusal) = (deadline, None));
+    (run(), STATE.get().refusal)
+}

@@ -1,0 +1,14 @@
+# Bug 58: one read-only tenant kept the shared SQLite heap full
+
+- **Found by:** model-run checks of leads and under stress.
+- **Cases:** `tests/cases/leads/read_only_streams_bypass_stream_limit.py`,
+  `tests/cases/stress/statement_cache_holds_whole_sqlite_heap.py`.
+- **Symptom:** other tenants got `SQLITE_NOMEM` on an idle server.
+- **Cause:** the statement cache was bounded by the length of the SQL and not by its program. `EXPLAIN CREATE
+  TEMP TABLE` marked its connection as modified, so a read kept a stream that no limit counted.
+- **Fix:** a program over 128 KiB is not cached, and no connection returns to the pool while the heap is over
+  half full. A read never marks its connection.
+- **Tests:** `limits::finished_statements_do_not_hold_the_heap`,
+  `schema_cache::explained_temporary_table_leaves_no_stream_state`.
+- **Cost:** a statement with a larger program is compiled at each run. Running statements still share the heap
+  with no limit for each tenant.
