@@ -12,13 +12,15 @@ use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    ErrorKind, Node, NodeState, NodeStatus, Operation, RequestError, TenantState, TenantStatus,
+    CallError, ErrorKind, Node, NodeState, NodeStatus, Operation, RequestError, TenantState,
+    TenantStatus,
     message::{Attempt, Reply, Request, Route, TenantRequest},
     owner::{DURABILITY_TIMEOUT, Owner, SteppedDown},
     peers::FAILURE_TIMEOUT,
     placement::GroupPeers,
     replica::Replica,
     replication::StandbyState,
+    request_lease::{LeaseGrantor, RequestLease},
     wire::{Message, Response},
 };
 
@@ -34,10 +36,7 @@ impl Node {
     }
 
     pub async fn delete_tenant(&self, tenant: &TenantName) -> Result<(), RequestError> {
-        match self
-            .route_to_owner(tenant, None, TenantRequest::Delete)
-            .await
-        {
+        match self.route_to_owner(tenant, TenantRequest::Delete).await {
             // An attempt whose reply was lost has succeeded if the tenant is gone.
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
                 match self.get_tenant_status(tenant).await {
@@ -54,7 +53,7 @@ impl Node {
         tenant: &TenantName,
         operation: Operation,
     ) -> Result<(), RequestError> {
-        self.route_to_owner(tenant, None, |_| TenantRequest::Operate(operation))
+        self.route_to_owner(tenant, |_| TenantRequest::Operate(operation))
             .await
             .map(drop)
     }
@@ -195,7 +194,20 @@ impl Node {
                 "no other server is up to take the tenants of {node_id}"
             )));
         }
-        self.peers.call_live(member, Request::Drain).await.map(drop)
+        let grantor = LeaseGrantor::new(&self.peers);
+        let reply = tokio::select! {
+            biased;
+            reply = grantor.call(member, Request::Drain) => reply,
+            () = self.peers.wait_for_failure(member, 2 * FAILURE_TIMEOUT) => Err(CallError::Lost),
+        };
+        grantor.wait_for_expiry().await;
+        match reply {
+            Ok(Reply::Done) => Ok(()),
+            Ok(Reply::Failed(error)) => Err(error),
+            _ => Err(ErrorKind::Unavailable.with_message(format!(
+                "server {node_id} does not answer; its status shows whether it has begun to drain"
+            ))),
+        }
     }
 
     /// Returns whether a server besides `member` is up and not draining. Silent ones are asked again
@@ -313,6 +325,7 @@ impl Node {
         self: &Arc<Self>,
         tenant: &TenantName,
         operation: Operation,
+        lease: &RequestLease,
     ) -> Result<Reply, RequestError> {
         let Some((replica, owner)) = self.find_owner(tenant) else {
             return Ok(Reply::Refused);
@@ -324,6 +337,9 @@ impl Node {
                 Ok(Err(SteppedDown)) => return Ok(Reply::Refused),
                 Err(_) => return Err(ErrorKind::Unavailable.with_message(format!("the object store has not taken the last commits of tenant {tenant} in {DURABILITY_TIMEOUT:?}"))),
             }
+            if !lease.is_valid() {
+                return Ok(Reply::Refused);
+            }
             let compact = |goal| owner.compact(self, &replica, goal);
             match operation {
                 Operation::Checkpoint => replica.volume.checkpoint_fully(READER_TIMEOUT).await?,
@@ -333,7 +349,7 @@ impl Node {
                 Operation::PauseFill => owner.pause_fill().await,
                 Operation::ResumeFill => _ = owner.is_fill_paused.send_replace(false),
                 Operation::SetDurability(level) => {
-                    return Ok(owner.set_durability(self, &replica, level).await);
+                    return Ok(owner.set_durability(self, &replica, level, lease).await);
                 }
             }
             Ok(Reply::Done)
@@ -365,6 +381,7 @@ impl Node {
         self: &Arc<Self>,
         tenant: &TenantName,
         attempt: Attempt,
+        lease: &RequestLease,
     ) -> Result<Reply, RequestError> {
         let (replica, owner) = match self.find_owner_of_epoch(tenant, attempt.epoch) {
             Ok(found) => found,
@@ -384,6 +401,9 @@ impl Node {
             Err(_) if attempt.retry.is_some() => return Ok(Reply::Interrupted),
             result => result?,
         };
+        if !lease.is_valid() {
+            return Ok(Reply::Refused);
+        }
         let reply = owner
             .write_final_seal(&replica, Seal::new(Successor::Deleted), None)
             .await;

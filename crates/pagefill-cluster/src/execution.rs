@@ -17,6 +17,7 @@ use crate::{
     message::{Pipeline, Reply},
     owner::{DURABILITY_TIMEOUT, Owner, SteppedDown},
     replica::Replica,
+    request_lease::RequestLease,
     request_log::log_slow_request,
     streams::{Baton, report_expired_stream},
     workload::{self, may_read_after_commit},
@@ -68,6 +69,7 @@ async fn create_owner_job(
     owner: &Arc<Owner>,
     pipeline: &Pipeline,
     request_id: RequestId,
+    lease: Option<&Arc<RequestLease>>,
 ) -> Result<Job, RequestError> {
     let connection = owner.streams.resume(&pipeline.baton)?;
     let stored_sql = (connection.as_ref()).map(|connection| connection.session.get_stored_sql());
@@ -83,6 +85,7 @@ async fn create_owner_job(
     Ok(Job {
         replica: replica.clone(),
         owner: Some((owner.clone(), request_id)),
+        lease: lease.cloned(),
         workload,
         baton: pipeline.baton,
         grant: pipeline.grant,
@@ -192,17 +195,19 @@ impl Node {
         })
     }
 
-    /// Returns `None` if nothing was executed because `owner` has stepped down.
+    /// Returns `None` if nothing was executed because `owner` has stepped down or `lease` has ended.
     pub(crate) async fn execute_as_owner(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         owner: &Arc<Owner>,
         pipeline: &Pipeline,
         request_id: RequestId,
+        lease: Option<&Arc<RequestLease>>,
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RequestError> {
         self.check_grant(replica, pipeline.grant)?;
-        let job = create_owner_job(replica, owner, pipeline, request_id).await?;
+        owner.wait_for_abandoned_writer().await?;
+        let job = create_owner_job(replica, owner, pipeline, request_id, lease).await?;
         if job.needs_write_lock() {
             // `WriteChecks` decides. This lets a predicted write wait without the lock.
             let wait = owner.wait_until_writable(replica);
@@ -218,6 +223,12 @@ impl Node {
         let (confirmation, (outcome, executed_at)) = tokio::join!(biased; confirm_early, run);
         let outcome = match outcome {
             Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
+            Err(error)
+                if error.kind == ErrorKind::Unavailable
+                    && lease.is_some_and(|lease| !lease.is_valid()) =>
+            {
+                return Ok(None);
+            }
             outcome => outcome?,
         };
         let has_committed = outcome.has_committed;
@@ -237,7 +248,9 @@ impl Node {
             Err(GateError::SteppedDown) => return Ok(has_committed.then_some(Reply::Interrupted)),
             Err(GateError::Failed(error)) => return Err(error),
         }
-        if let Some((stream_id, connection)) = outcome.stream {
+        // Nobody gets the baton of a cancelled request, and its stream may hold the write lock.
+        let is_cancelled = lease.is_some_and(|lease| lease.is_cancelled());
+        if let Some((stream_id, connection)) = outcome.stream.filter(|_| !is_cancelled) {
             let timeout = self.options.transaction_idle_timeout;
             owner
                 .streams
@@ -266,6 +279,7 @@ impl Node {
         let job = Job {
             replica: replica.clone(),
             owner: None,
+            lease: None,
             workload,
             baton: pipeline.baton,
             grant: pipeline.grant,

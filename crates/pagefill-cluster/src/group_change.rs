@@ -19,6 +19,7 @@ use crate::{
     placement::GroupPeers,
     replica::Replica,
     replication::{HEARTBEAT_INTERVAL, PlannedMove},
+    request_lease::RequestLease,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -169,6 +170,7 @@ impl Owner {
         node: &Node,
         replica: &Replica,
         durability: Durability,
+        lease: &RequestLease,
     ) -> Reply {
         let change = async {
             if self
@@ -178,7 +180,10 @@ impl Owner {
             {
                 return Reply::Refused;
             }
-            while replica.log.lock_head().state.durability != durability {
+            // An undecided seal may be that of an earlier request for another level.
+            while replica.driver.get_status().is_sealing
+                || replica.log.lock_head().state.durability != durability
+            {
                 if self.stepped_down.is_cancelled() {
                     return Reply::Interrupted;
                 }
@@ -188,6 +193,9 @@ impl Owner {
                     .find_better_group(tenant, size, &current)
                     .await
                     .unwrap_or(current);
+                if !lease.is_valid() {
+                    return Reply::Interrupted;
+                }
                 if !self
                     .change_group(
                         replica,

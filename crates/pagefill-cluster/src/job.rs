@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use pagefill_format::{ExecutionCost, Receipt, RequestId, Txid};
 use pagefill_hrana::{Access, Intent, PipelineResponse, StreamRequest};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
@@ -12,7 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     ErrorKind, Grant, Node, RequestError, metering::read_thread_cpu_time, owner::Owner,
-    replica::Replica, streams::Baton, write_admission::WriteChecks,
+    replica::Replica, request_lease::RequestLease, streams::Baton, write_admission::WriteChecks,
 };
 
 pub(crate) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
@@ -26,6 +27,8 @@ pub(crate) struct Job {
     pub replica: Arc<Replica>,
     /// Absent on a follower, which cannot write or keep a stream.
     pub owner: Option<(Arc<Owner>, RequestId)>,
+    /// Absent for a read that any server may answer.
+    pub lease: Option<Arc<RequestLease>>,
     pub workload: Arc<Workload>,
     pub baton: Baton,
     pub grant: Grant,
@@ -60,6 +63,7 @@ impl Job {
         Self {
             replica: self.replica.clone(),
             owner: self.owner.clone(),
+            lease: self.lease.clone(),
             workload: self.workload.clone(),
             connection: None,
             may_abort: true,
@@ -87,6 +91,7 @@ impl Job {
                     self.replica.clone(),
                     owner.clone(),
                     self.grant,
+                    self.lease.clone(),
                 ));
                 (owner.write_access.with_admission(checks.clone()), checks)
             })
@@ -130,7 +135,9 @@ impl Job {
         };
         let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
         // After a commit, only the refused statements fail: the request's error would deny that commit.
-        let refusal = write_checks.and_then(|checks| checks.get_refusal());
+        let refusal = write_checks
+            .as_ref()
+            .and_then(|checks| checks.get_refusal());
         let refusal = refusal.or_else(|| self.grant.check_revocation(&self.replica).err());
         if let Some(error) = refusal.filter(|_| !has_committed) {
             database.release_connection(connection);
@@ -208,7 +215,7 @@ impl WriterQueue {
 impl Owner {
     /// Runs `job` with the write lock. After an error it has not committed.
     pub async fn run_write_job(self: &Arc<Self>, job: Job) -> Result<Outcome, RequestError> {
-        let (sender, mut outcome) = oneshot::channel();
+        let ((sender, mut outcome), lease) = (oneshot::channel(), job.lease.clone());
         let writer = Arc::new(Mutex::new(Some((job, sender))));
         self.writers.0.lock().push_back(writer.clone());
         let report_panic = |_| {
@@ -221,6 +228,7 @@ impl Owner {
                 () = self.stepped_down.cancelled() => {
                     ErrorKind::Unavailable.with_message("the owner has stepped down")
                 }
+                Some(error) = OptionFuture::from(lease.as_ref().map(|lease| lease.wait_for_expiry())) => error,
                 write_guard = self.write_access.lock() => match write_guard {
                     Ok(write_guard) => {
                         let owner = self.clone();

@@ -38,6 +38,7 @@ mod registry;
 mod replica;
 mod replication;
 mod request_handlers;
+mod request_lease;
 mod request_log;
 mod router;
 mod routes;

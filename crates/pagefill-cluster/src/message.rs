@@ -88,7 +88,7 @@ pub(crate) struct Attempt {
 /// The earlier attempts of a request that may have been executed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Retry {
-    /// How many there are, which orders the attempts.
+    /// How many attempts were sent since the first of them, which orders the attempts.
     pub attempt_count: u32,
     /// The epoch and a durable txid of the route that the first one took.
     pub first_epoch: Epoch,
@@ -147,7 +147,7 @@ pub(crate) enum TenantRequest {
     TakeOver {
         epoch: Epoch,
     },
-    /// Like `Acquire`, and gives up the commits that no member of a replicated epoch supplies.
+    /// Sent only by servers of version 2, and always refused.
     AcceptDataLoss,
     Group(MemberId, GroupRequest),
     /// Asks for the entries that `member`, an earlier process of the receiver, logged in `epoch`.
@@ -187,6 +187,22 @@ pub(crate) enum Request {
     ListRoutes,
     /// Asks whether the store promptly answers a GET of the receiver.
     ProbeRead,
+}
+
+impl Request {
+    /// Returns whether a late or abandoned delivery could undo what clients or operators did since.
+    pub fn needs_lease(&self) -> bool {
+        use TenantRequest::{Delete, Execute, Operate, Restore};
+        match self {
+            Self::Tenant(_, request) => {
+                matches!(
+                    **request,
+                    Execute { .. } | Operate(_) | Restore(..) | Delete(_)
+                )
+            }
+            _ => matches!(self, Self::Drain),
+        }
+    }
 }
 
 impl TenantRequest {

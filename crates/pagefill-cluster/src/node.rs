@@ -36,6 +36,7 @@ use crate::{
     rebalancing::IncomingTenants,
     registry::Registry,
     replica::Replica,
+    request_lease::{LeaseGrantor, RequestLease},
     routes::RouteTable,
     takeover::TakeoverCause,
     tcp::{TcpTransport, bind_listener},
@@ -347,10 +348,14 @@ impl Node {
     }
 
     /// A handler is a task of its own, so that no caller can cancel it halfway.
-    pub(crate) fn spawn_handler(self: Arc<Self>, request: Request) -> JoinHandle<Reply> {
+    pub(crate) fn spawn_handler(
+        self: Arc<Self>,
+        request: Request,
+        lease: Arc<RequestLease>,
+    ) -> JoinHandle<Reply> {
         tokio::spawn(async move {
             // A panic is final for the request: a retry in a new epoch would only panic again.
-            let result = AssertUnwindSafe(self.handle_request(request))
+            let result = AssertUnwindSafe(self.handle_request(request, lease))
                 .catch_unwind()
                 .await;
             let report_panic = |_| {
@@ -363,12 +368,20 @@ impl Node {
         })
     }
 
-    async fn handle_request(self: &Arc<Self>, request: Request) -> Result<Reply, RequestError> {
+    async fn handle_request(
+        self: &Arc<Self>,
+        request: Request,
+        lease: Arc<RequestLease>,
+    ) -> Result<Reply, RequestError> {
+        if request.needs_lease() && !lease.wait_until_valid().await {
+            return Ok(Reply::Refused);
+        }
         match request {
             Request::Drain => self.drain().await?,
             Request::ReplacePeer(peer) => self.replace_peer(&peer).await,
             Request::Relay(peer, tenant, request) => {
-                return Ok(self.peers.relay(&peer, request.address(&tenant)).await);
+                let grantor = LeaseGrantor::for_relay(&self.peers, lease);
+                return Ok(grantor.relay(&peer, request.address(&tenant)).await);
             }
             Request::DescribeNode => {
                 let (failover_count, recent) = self.failovers.lock().clone();
@@ -389,7 +402,7 @@ impl Node {
                 ));
             }
             Request::Tenant(tenant, request) => {
-                return Box::pin(self.handle_tenant_request(&tenant, *request)).await;
+                return Box::pin(self.handle_tenant_request(&tenant, *request, &lease)).await;
             }
         }
         Ok(Reply::Done)
@@ -399,6 +412,7 @@ impl Node {
         self: &Arc<Self>,
         tenant: &TenantName,
         request: TenantRequest,
+        lease: &Arc<RequestLease>,
     ) -> Result<Reply, RequestError> {
         let arrived_at = Instant::now();
         Ok(match request {
@@ -410,7 +424,7 @@ impl Node {
                 self.record_request(tenant, arrived_at, read.await)?
             }
             TenantRequest::Execute { pipeline, attempt } => {
-                let result = self.handle_execute(tenant, pipeline, attempt).await;
+                let result = self.handle_execute(tenant, pipeline, attempt, lease).await;
                 self.record_request(tenant, arrived_at, result)?
             }
             TenantRequest::Acquire {
@@ -420,9 +434,7 @@ impl Node {
                 self.run_with_store(self.handle_acquire(tenant, prefetch, known_route))
                     .await?
             }
-            TenantRequest::TakeOver { .. } | TenantRequest::AcceptDataLoss if !self.is_ready() => {
-                Reply::Refused
-            }
+            TenantRequest::TakeOver { .. } if !self.is_ready() => Reply::Refused,
             TenantRequest::TakeOver { epoch } => {
                 let replica = self.open_replica(tenant, Priority::Urgent).await?;
                 Reply::Route(
@@ -430,10 +442,8 @@ impl Node {
                         .await?,
                 )
             }
-            TenantRequest::AcceptDataLoss => {
-                let replica = self.open_replica(tenant, Priority::Urgent).await?;
-                Reply::Route(self.acquire_with_loss(&replica).await?)
-            }
+            // It names no outage and may be late. Its sender's last candidate is the sender itself.
+            TenantRequest::AcceptDataLoss => Reply::Refused,
             TenantRequest::Group(sender, request) => Reply::Group(
                 self.get_driver(tenant)
                     .answer_request(sender, request)
@@ -467,11 +477,13 @@ impl Node {
                 }
                 None => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
             },
-            TenantRequest::Operate(operation) => self.perform_operation(tenant, operation).await?,
-            TenantRequest::Restore(attempt, target) => {
-                self.perform_restore(tenant, attempt, target).await?
+            TenantRequest::Operate(operation) => {
+                self.perform_operation(tenant, operation, lease).await?
             }
-            TenantRequest::Delete(attempt) => self.perform_deletion(tenant, attempt).await?,
+            TenantRequest::Restore(attempt, target) => {
+                self.perform_restore(tenant, attempt, target, lease).await?
+            }
+            TenantRequest::Delete(attempt) => self.perform_deletion(tenant, attempt, lease).await?,
         })
     }
 }

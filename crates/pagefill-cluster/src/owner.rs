@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     ErrorKind, Node, RequestError, commit::CommitQueue, idempotency::RequestTable,
     job::WriterQueue, maintenance::FillState, replica::Replica, replication::Replication,
-    streams::Streams,
+    request_lease::RequestLease, streams::Streams,
 };
 
 pub(crate) const DURABILITY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -42,6 +42,8 @@ pub(crate) struct Owner {
     pub predecessor: Option<NodeIdentity>,
     pub write_access: WriteAccess,
     pub writers: WriterQueue,
+    /// The lease of the running request that has begun to commit.
+    pub committing_lease: watch::Sender<Option<Arc<RequestLease>>>,
     pub stepped_down: CancellationToken,
     pub durable_txid: watch::Sender<Txid>,
     /// The epoch and txid of the log head.
@@ -83,6 +85,7 @@ impl Node {
             predecessor: predecessor.filter(|owner| owner.id != self.identity.id),
             write_access: WriteAccess::new(&replica.volume),
             writers: Default::default(),
+            committing_lease: Default::default(),
             stepped_down: replica.closing.child_token(),
             durable_txid: watch::Sender::new(durable_txid),
             stored: watch::Sender::new(stored),
@@ -177,6 +180,19 @@ impl Owner {
         timeout(DURABILITY_TIMEOUT, wait).await.map(drop).map_err(|_| {
             ErrorKind::Unavailable.with_message(format!(
                 "the write was refused: the tenant's previous servers were not fenced in {DURABILITY_TIMEOUT:?}"
+            ))
+        })
+    }
+
+    /// Waits for a request that has committed and outlived its lease. It runs to its end, so that it
+    /// is applied as a whole, and its client may already be reading to learn its outcome.
+    pub async fn wait_for_abandoned_writer(&self) -> Result<(), RequestError> {
+        let is_awaited =
+            |lease: &Option<Arc<RequestLease>>| lease.as_ref().is_none_or(|lease| lease.is_valid());
+        let wait = self.wait_for_value(&self.committing_lease, is_awaited);
+        timeout(DURABILITY_TIMEOUT, wait).await.map(drop).map_err(|_| {
+            ErrorKind::Unavailable.with_message(format!(
+                "a request whose client has left has committed, and is still running after {DURABILITY_TIMEOUT:?}"
             ))
         })
     }

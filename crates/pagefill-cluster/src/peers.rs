@@ -12,7 +12,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{BoxFuture, Either, select};
+use futures::future::{Either, select};
 use pagefill_format::NodeIdentity;
 use parking_lot::Mutex;
 use tokio::{
@@ -27,8 +27,9 @@ use crate::{
     message::{Reply, Request},
     placement::{Candidate, Load, are_partners},
     registry::Registry,
+    request_lease::{LeaseOffer, LeaseTable, LeaseTerm},
     shared_wait::SharedWaits,
-    wire::{Header, Message, Rejection, Response, encode_message},
+    wire::{Header, LEASE_VERSION, Message, Rejection, Response, encode_message},
 };
 
 /// A reply that takes longer than this, and than a small part of the threshold, starts the pings.
@@ -76,6 +77,7 @@ pub(crate) struct Peers {
     node: Weak<Node>,
     transport: Arc<dyn Transport>,
     pub registry: Arc<Registry>,
+    pub leases: Arc<LeaseTable>,
     detection: Mutex<Detection>,
     /// Keyed by incarnation and threshold.
     silence_waits: SharedWaits<(u64, Duration)>,
@@ -99,11 +101,26 @@ impl Peers {
             node,
             transport,
             registry,
+            leases: LeaseTable::new(),
             detection: Mutex::default(),
             silence_waits: SharedWaits::default(),
             defect_waits: SharedWaits::default(),
             lower_versions: Mutex::default(),
         })
+    }
+
+    pub fn is_self(&self, peer: &NodeIdentity) -> bool {
+        *peer == self.identity
+    }
+
+    /// Returns the highest protocol version that `peer` has not rejected.
+    fn get_version(&self, peer: &NodeIdentity) -> u32 {
+        let lower_version = self.lower_versions.lock().get(&peer.incarnation).copied();
+        lower_version.unwrap_or(self.versions.max)
+    }
+
+    pub fn may_support_leases(&self, peer: &NodeIdentity) -> bool {
+        self.get_version(peer) >= LEASE_VERSION
     }
 
     /// Sends `message` to another server, in the highest version that both support.
@@ -113,17 +130,35 @@ impl Peers {
         message: &Message,
         lane: Lane,
     ) -> Result<Result<Response, Rejection>, CallError> {
-        let lower_version = self.lower_versions.lock().get(&peer.incarnation).copied();
+        self.exchange_with_lease(peer, message, lane, None).await
+    }
+
+    /// Like `exchange`, and grants `offer` if the peer's version has leases.
+    pub async fn exchange_with_lease(
+        &self,
+        peer: &NodeIdentity,
+        message: &Message,
+        lane: Lane,
+        offer: Option<LeaseOffer>,
+    ) -> Result<Result<Response, Rejection>, CallError> {
+        let term = offer.map(|offer| self.leases.create_term(peer.incarnation, offer));
         let mut header = Header {
             receiver_incarnation: peer.incarnation,
             sender_incarnation: self.identity.incarnation,
-            version: lower_version.unwrap_or(self.versions.max),
+            version: self.get_version(peer),
         };
         loop {
-            let bytes = encode_message(&(header, message));
+            let bytes = match header.version >= LEASE_VERSION {
+                true => encode_message(&(header, message, term)),
+                false => encode_message(&(header, message)),
+            };
             let bytes = self.transport.call(&peer.address, lane, bytes).await?;
-            let result = postcard::from_bytes(&bytes).map_err(|_| CallError::Lost)?;
+            let (result, trailer) =
+                postcard::take_from_bytes(&bytes).map_err(|_| CallError::Lost)?;
             match result {
+                Ok(_) if let Ok(time) = postcard::from_bytes(trailer) => {
+                    self.leases.record_peer_time(peer.incarnation, time)
+                }
                 Err(Rejection::UnsupportedVersion(supported))
                     if let Some(version) = self.versions.negotiate(supported)
                         && version < header.version =>
@@ -146,13 +181,20 @@ impl Peers {
 
     /// Sends `message` to `peer`, which may be this server.
     pub async fn send(&self, peer: &NodeIdentity, message: Message) -> Result<Response, CallError> {
-        let result = if *peer == self.identity {
-            let node = self.node.upgrade().ok_or(CallError::NotSent)?;
-            node.dispatch_message(message).await
-        } else {
-            self.exchange(peer, &message, Lane::Data).await?
-        };
+        if self.is_self(peer) {
+            return self.send_to_self(message, None).await;
+        }
+        let result = self.exchange(peer, &message, Lane::Data).await?;
         result.map_err(|_| CallError::NotSent)
+    }
+
+    pub async fn send_to_self(
+        &self,
+        message: Message,
+        term: Option<LeaseTerm>,
+    ) -> Result<Response, CallError> {
+        let node = self.node.upgrade().ok_or(CallError::NotSent)?;
+        (node.dispatch_message(message, term).await).map_err(|_| CallError::NotSent)
     }
 
     /// Like `send`, but gives up when the peer fails.
@@ -178,10 +220,7 @@ impl Peers {
 
     /// Calls `peer`, which may be this server. The peer finishes the request even if the call is dropped.
     pub async fn call(&self, peer: &NodeIdentity, request: Request) -> Result<Reply, CallError> {
-        match self.send(peer, Message::Request(request)).await? {
-            Response::Reply(reply) => Ok(reply),
-            _ => Err(CallError::Lost),
-        }
+        (self.send(peer, Message::Request(request)).await?).into_reply()
     }
 
     /// Like `call`, but gives up when the peer fails, and turns every failure into an error.
@@ -194,25 +233,6 @@ impl Peers {
             Response::Reply(reply) => Ok(reply),
             response => Err(response.report_unexpected(peer)),
         }
-    }
-
-    /// Calls `peer` for another server, and tells it whether the request may have been delivered.
-    pub fn relay<'a>(
-        self: &'a Arc<Self>,
-        peer: &'a NodeIdentity,
-        request: Request,
-    ) -> BoxFuture<'a, Reply> {
-        Box::pin(async move {
-            tokio::select! {
-                biased;
-                reply = self.call(peer, request) => match reply {
-                    Ok(reply) => reply,
-                    Err(CallError::NotSent) => Reply::Refused,
-                    Err(CallError::Lost) => Reply::Interrupted,
-                },
-                () = self.wait_for_failure(peer, FAILURE_TIMEOUT) => Reply::Interrupted,
-            }
-        })
     }
 
     fn get_health(&self, peer: &NodeIdentity) -> PeerHealth {
@@ -303,7 +323,9 @@ impl Peers {
         let Detection { detector, watches } = &mut *self.detection.lock();
         watches.retain(|_, watch| watch.receiver_count() > 0);
         detector.forget_idle_peers(age, Instant::now());
-        (self.lower_versions.lock()).retain(|peer, _| detector.get_health(*peer).load.is_some());
+        let is_known = |peer| detector.get_health(peer).load.is_some();
+        (self.lower_versions.lock()).retain(|peer, _| is_known(*peer));
+        self.leases.retain_peers(is_known);
     }
 
     /// Starts a ping unless one is in flight, or one started less than `max_age` ago.

@@ -19,6 +19,7 @@ use crate::{
     message::{Attempt, Pipeline, Reply, Route},
     owner::{DURABILITY_TIMEOUT, Owner},
     replica::Replica,
+    request_lease::RequestLease,
     streams::Baton,
     takeover::TakeoverCause,
 };
@@ -85,6 +86,7 @@ impl Node {
                         &owner,
                         &pipeline,
                         RequestId::generate(),
+                        None,
                         arrived_at,
                     )
                     .await?
@@ -155,6 +157,7 @@ impl Node {
         tenant: &TenantName,
         pipeline: Pipeline,
         attempt: Attempt,
+        lease: &Arc<RequestLease>,
     ) -> Result<Reply, RequestError> {
         let arrived_at = Instant::now();
         let redirect = || self.redirect_attempt(tenant, attempt.epoch);
@@ -187,7 +190,8 @@ impl Node {
             } else {
                 Some(self.admit_request(&replica, pipeline.requests.len())?)
             };
-            self.execute_as_owner(&replica, &owner, &pipeline, attempt.request_id, arrived_at)
+            let (request_id, lease) = (attempt.request_id, Some(lease));
+            self.execute_as_owner(&replica, &owner, &pipeline, request_id, lease, arrived_at)
                 .await
         };
         // A former owner commits nothing more, and without the store the request's pages never arrive.

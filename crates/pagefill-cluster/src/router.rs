@@ -4,7 +4,7 @@ use std::{future::ready, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
-use pagefill_format::{Epoch, NodeIdentity, Ownership, RequestId, TenantName};
+use pagefill_format::{Epoch, NodeIdentity, Ownership, TenantName};
 use pagefill_hrana::{Intent, PipelineRequest, classify_requests};
 use tokio::time::{Instant, sleep};
 
@@ -13,6 +13,7 @@ use crate::{
     message::{Attempt, Pipeline, Reply, Request, Retry, Route, TenantRequest},
     peers::FAILURE_TIMEOUT,
     placement::rank_members,
+    request_lease::LeaseGrantor,
     request_log::log_rerouted_request,
     streams::Baton,
 };
@@ -297,17 +298,30 @@ impl Node {
         Some((route.get_standby().filter(is_reachable)?, relay))
     }
 
+    /// Delivers an operator's request to the owner. No attempt of it begins after the return.
+    pub(crate) async fn route_to_owner(
+        &self,
+        tenant: &TenantName,
+        create_request: impl Fn(Attempt) -> TenantRequest,
+    ) -> Result<Reply, RequestError> {
+        let grantor = LeaseGrantor::new(&self.peers);
+        let result = (self.send_attempts(tenant, None, &grantor, create_request)).await;
+        grantor.wait_for_expiry().await;
+        result
+    }
+
     /// Delivers a request to the owner so that it takes effect at most once.
     ///
     /// Once an attempt may have been delivered, the next goes to the same epoch or a later one, whose
     /// owner finds out whether it was applied.
-    pub(crate) async fn route_to_owner(
+    async fn send_attempts(
         &self,
         tenant: &TenantName,
         prefetch: Option<&Bytes>,
+        grantor: &LeaseGrantor,
         create_request: impl Fn(Attempt) -> TenantRequest,
     ) -> Result<Reply, RequestError> {
-        let (request_id, mut retry) = (RequestId::generate(), None);
+        let (request_id, mut retry) = (grantor.request_id, None::<Retry>);
         let mut min_epoch = Epoch::ZERO;
         let mut rounds = Rounds::new();
         let mut needs_lookup = !self.has_recent_route(tenant);
@@ -341,7 +355,7 @@ impl Node {
             };
             let reply = tokio::select! {
                 biased;
-                reply = self.peers.call(receiver, request) => reply,
+                reply = grantor.call(receiver, request) => reply,
                 () = self.wait_for_successor(tenant, receiver, &route, prefetch) => Err(CallError::Lost),
             };
             needs_lookup = true;
@@ -350,7 +364,10 @@ impl Node {
                     self.learn_route(tenant, route);
                     needs_lookup = false;
                 }
-                Ok(Reply::Refused) | Err(CallError::NotSent) => {}
+                // The owner runs an attempt's number only once, also if its lease has expired.
+                Ok(Reply::Refused) | Err(CallError::NotSent) => {
+                    retry.iter_mut().for_each(|retry| retry.attempt_count += 1)
+                }
                 Ok(Reply::Interrupted) | Err(CallError::Lost) => {
                     min_epoch = epoch;
                     let retry = retry.get_or_insert_with(|| {
@@ -411,10 +428,13 @@ impl Node {
             pipeline: pipeline.clone(),
             attempt,
         };
-        match self
-            .route_to_owner(tenant, Some(&pipeline.requests), create_request)
-            .await?
-        {
+        let (grantor, prefetch) = (LeaseGrantor::new(&self.peers), Some(&pipeline.requests));
+        let result = (self.send_attempts(tenant, prefetch, &grantor, create_request)).await;
+        // After any other result, the owner's request table or a new epoch excludes a late attempt.
+        if (result.as_ref()).is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown) {
+            grantor.wait_for_expiry().await;
+        }
+        match result? {
             Reply::Response { body, route } => {
                 self.learn_route(tenant, route);
                 Ok(body)

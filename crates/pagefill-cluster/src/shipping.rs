@@ -188,7 +188,9 @@ impl Replica {
         if self.get_owner().is_none() {
             self.verify_log_end().await;
         }
-        seal.commits = self.merge_intervals(position.epoch, &entries).await;
+        // The seal's own commit, the receipt of a restore, follows the tail.
+        let tail = self.merge_intervals(position.epoch, &entries).await;
+        seal.commits.splice(..0, tail);
         self.put_record(position, LogRecord::Seal(seal), Priority::Urgent)
             .await;
     }

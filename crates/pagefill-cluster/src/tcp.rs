@@ -123,6 +123,8 @@ async fn connect(
         let key = keys.next().ok_or(io::ErrorKind::InvalidData)?;
         let mut stream = TcpStream::connect(address).await?;
         configure_stream(&stream)?;
+        // The kernel would otherwise go on sending the requests of a connection that was given up.
+        socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
         // Pings also use the data lane, so their timeout would never close a stuck control connection.
         socket2::SockRef::from(&stream)
             .set_tcp_user_timeout((lane == Lane::Control).then_some(PING_TIMEOUT))?;
@@ -285,11 +287,14 @@ impl TcpTransport {
         let key = keys.iter().find(|key| key.id == key_id).unwrap_or(&keys[0]);
         let stream = timeout(CONNECT_TIMEOUT, key.acceptor.accept(stream)).await??;
         let (reply_sender, mut replies) = mpsc::unbounded_channel();
+        // Dropping a call ends its lease, so the requests of a killed server commit nothing more.
+        let closed = CancellationToken::new();
+        let _close_guard = closed.clone().drop_guard();
         let handle_message = |call_id, message| {
             let (node, reply_sender) = (node.clone(), reply_sender.clone());
-            tokio::spawn(async move {
+            tokio::spawn(closed.child_token().run_until_cancelled_owned(async move {
                 _ = reply_sender.send((call_id, node.handle_message(message).await))
-            });
+            }));
         };
         let outgoing = futures::stream::poll_fn(|context| replies.poll_recv(context));
         let drain = async {

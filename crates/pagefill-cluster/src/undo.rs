@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use pagefill_format::{Commit, Epoch, Receipt, Seal, TenantName, Txid};
+use pagefill_format::{Commit, Epoch, Receipt, RequestId, Seal, Successor, TenantName, Txid};
 use pagefill_storage::{
-    PreparedRestore, ReceiptLookup, RestorePointListing, RestoreTarget, StorageError, TenantBucket,
+    PreparedRestore, RestorePointListing, RestoreTarget, StorageError, TenantBucket,
     list_restore_points, purge_deleted_tenants, undelete_tenant,
 };
 use pagefill_store::Priority;
@@ -13,9 +13,10 @@ use tokio::time::timeout;
 
 use crate::{
     ErrorKind, Node, RequestError,
-    message::{Attempt, Reply, TenantRequest},
+    message::{Attempt, Reply, Retry, TenantRequest},
     owner::{DURABILITY_TIMEOUT, Owner, Quiescence},
     replica::Replica,
+    request_lease::RequestLease,
     takeover::TakeoverCause,
 };
 
@@ -30,15 +31,37 @@ pub struct Restoration {
 }
 
 impl Replica {
-    fn describe_last_restoration(&self) -> Restoration {
+    /// Describes the restore that committed `txid`.
+    fn describe_restoration(&self, txid: Txid) -> Restoration {
         let head = self.log.lock_head();
-        let txid = head.state.restored_txid;
         let point = (head.manifest.restore_points.iter()).find(|point| point.txid == txid);
         Restoration {
             txid,
             previous_txid: txid.checked_sub(1).unwrap_or_default(),
             restored_txid: point.and_then(|point| Some(point.discontinuity?.source_txid)),
         }
+    }
+
+    /// Returns the txid that an earlier attempt of a restore committed, or `None` if none did.
+    fn find_restore(
+        &self,
+        request_id: RequestId,
+        retry: &Retry,
+    ) -> Result<Option<Txid>, RequestError> {
+        // It fails if the name now belongs to another tenant.
+        self.find_receipt(request_id, retry)?;
+        let state = &self.log.lock_head().state;
+        if state.restored_txid <= retry.durable_txid {
+            return Ok(None);
+        }
+        // The receipt is in a commit without pages, just before the restore.
+        let receipt = state.receipts.iter().find(|(id, _)| *id == request_id);
+        receipt.map(|(_, txid)| Some(txid.next())).ok_or_else(|| {
+            ErrorKind::OutcomeUnknown.with_message(format!(
+                "the owner failed; the restore points of tenant {} show whether it was restored",
+                self.tenant
+            ))
+        })
     }
 }
 
@@ -121,7 +144,7 @@ impl Node {
         target: RestoreTarget,
     ) -> Result<Restoration, RequestError> {
         let create_request = |attempt| TenantRequest::Restore(attempt, target);
-        match self.route_to_owner(tenant, None, create_request).await? {
+        match self.route_to_owner(tenant, create_request).await? {
             Reply::Restored(restoration) => Ok(restoration),
             reply => Err(ErrorKind::OutcomeUnknown
                 .with_message(format!("the owner answered a restore with {reply:?}"))),
@@ -133,6 +156,7 @@ impl Node {
         tenant: &TenantName,
         attempt: Attempt,
         target: RestoreTarget,
+        lease: &RequestLease,
     ) -> Result<Reply, RequestError> {
         let Attempt {
             epoch, request_id, ..
@@ -141,18 +165,10 @@ impl Node {
             Ok(found) => found,
             Err(reply) => return Ok(*reply),
         };
-        if let Some(retry) = &attempt.retry {
-            match replica.find_receipt(request_id, retry)?.0 {
-                ReceiptLookup::Applied(_) => {
-                    return Ok(Reply::Restored(replica.describe_last_restoration()));
-                }
-                ReceiptLookup::Unknown => {
-                    return Err(ErrorKind::OutcomeUnknown.with_message(format!(
-                        "the owner failed; the restore points of tenant {tenant} show whether it was restored"
-                    )));
-                }
-                ReceiptLookup::NotApplied => {}
-            }
+        if let Some(retry) = &attempt.retry
+            && let Some(txid) = replica.find_restore(request_id, retry)?
+        {
+            return Ok(Reply::Restored(replica.describe_restoration(txid)));
         }
         let (mut seal, quiescence) = match owner.stage_restore(&replica, epoch, target).await {
             Ok(Some(staged)) => staged,
@@ -167,6 +183,10 @@ impl Node {
             }
             Err(error) => return Err(error),
         };
+        let (Successor::Restored { txid }, true) = (&seal.successor, lease.is_valid()) else {
+            return Ok(Reply::Refused);
+        };
+        let txid = *txid;
         seal.commits.push(Commit {
             receipts: vec![Receipt {
                 request_id,
@@ -177,7 +197,7 @@ impl Node {
         let reply = owner.write_final_seal(&replica, seal, Some(epoch)).await;
         drop(quiescence);
         let Reply::Done = reply else { return Ok(reply) };
-        let restoration = replica.describe_last_restoration();
+        let restoration = replica.describe_restoration(txid);
         tracing::info!(%tenant, ?restoration, "restored in place");
         // This server has most of the restored pages, so it should stay the owner.
         let (node, epoch) = (self.clone(), epoch.next());

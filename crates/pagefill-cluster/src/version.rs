@@ -21,7 +21,7 @@ pub struct VersionRange {
 
 impl Default for VersionRange {
     fn default() -> Self {
-        Self { min: 2, max: 2 }
+        Self { min: 2, max: 3 }
     }
 }
 

@@ -1,20 +1,25 @@
 //! The envelope of every peer message, and the receiver's checks of it.
 //!
-//! `Header` and `Rejection` are encoded alike in all protocol versions.
+//! `Header` and `Rejection` are encoded alike in all protocol versions. From `LEASE_VERSION` on, a
+//! message is followed by an `Option<LeaseTerm>`, and a response by a reading of the lease clock.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefill_format::{NodeIdentity, TenantName, envelope::serialize_value};
+use pagefill_format::{NodeIdentity, RequestId, TenantName, envelope::serialize_value};
 use pagefill_storage::TenantSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ErrorKind, KeyId, Node, RequestError, VersionRange,
+    CallError, ErrorKind, KeyId, Node, RequestError, VersionRange,
     membership::Standing,
     message::{Reply, Request},
     placement::Load,
+    request_lease::LeaseTerm,
 };
+
+/// The first protocol version in which requests have leases.
+pub(crate) const LEASE_VERSION: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -62,6 +67,10 @@ pub(crate) enum Message {
     RefreshManifest(TenantName),
     /// Asks the receiver to store its usage, and for the size of this tenant, or of all that it owns.
     ReportUsage(Option<TenantName>),
+    /// Extends the lease of a running request to the term that follows the message.
+    RenewLease,
+    /// The sender no longer waits for this request.
+    CancelLease(RequestId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,6 +92,13 @@ impl Response {
         Self::Reply(Reply::Failed(error))
     }
 
+    pub fn into_reply(self) -> Result<Reply, CallError> {
+        match self {
+            Self::Reply(reply) => Ok(reply),
+            _ => Err(CallError::Lost),
+        }
+    }
+
     pub fn report_unexpected(&self, peer: &NodeIdentity) -> RequestError {
         ErrorKind::Internal.with_message(format!("unexpected response {self:?} from {}", peer.id))
     }
@@ -100,22 +116,36 @@ fn report_malformed_message(error: postcard::Error) -> Response {
 impl Node {
     /// Answers a message from another server's `Transport::call`.
     pub async fn handle_message(self: &Arc<Self>, message: Bytes) -> Bytes {
-        encode_message(&self.receive_message(&message).await)
+        let (header, body) = match postcard::take_from_bytes::<Header>(&message) {
+            Ok(parts) => parts,
+            Err(error) => {
+                return encode_message(&Ok::<_, Rejection>(report_malformed_message(error)));
+            }
+        };
+        let result = self.receive_message(header, body).await;
+        match result.is_ok() && header.version >= LEASE_VERSION {
+            true => encode_message(&(result, self.peers.leases.read_time())),
+            false => encode_message(&result),
+        }
     }
 
-    async fn receive_message(self: &Arc<Self>, bytes: &[u8]) -> Result<Response, Rejection> {
-        let (header, body) = match postcard::take_from_bytes::<Header>(bytes) {
-            Ok(parts) => parts,
-            Err(error) => return Ok(report_malformed_message(error)),
-        };
+    async fn receive_message(
+        self: &Arc<Self>,
+        header: Header,
+        body: &[u8],
+    ) -> Result<Response, Rejection> {
         if header.receiver_incarnation != self.identity.incarnation {
             return Err(Rejection::WrongIncarnation);
         }
         if !self.options.versions.contains(header.version) {
             return Err(Rejection::UnsupportedVersion(self.options.versions));
         }
-        let message = match postcard::from_bytes(body) {
-            Ok(message) => message,
+        let parts = match header.version >= LEASE_VERSION {
+            true => postcard::from_bytes(body),
+            false => postcard::from_bytes(body).map(|message| (message, None)),
+        };
+        let (message, term) = match parts {
+            Ok(parts) => parts,
             Err(error) => return Ok(report_malformed_message(error)),
         };
         let sender = header.sender_incarnation;
@@ -127,7 +157,7 @@ impl Node {
                 return Err(Rejection::WrongIncarnation);
             }
         }
-        self.dispatch_message(message).await
+        self.dispatch_message(message, term).await
     }
 
     /// Fails unless `sender` has a record in this server's bucket.
@@ -157,14 +187,25 @@ impl Node {
     pub(crate) async fn dispatch_message(
         self: &Arc<Self>,
         message: Message,
+        term: Option<LeaseTerm>,
     ) -> Result<Response, Rejection> {
         Ok(match message {
             Message::Ping => Response::Load(self.report_load().ok_or(Rejection::Stalled)?),
             // Verifying the sender has made it a member, or has excluded it.
             Message::Join | Message::Leave => Response::Done,
             Message::Request(request) => {
-                let handler = self.clone().spawn_handler(request);
+                // The handler outlives a call that is dropped, but the delivery does not.
+                let delivery = self.peers.leases.begin_delivery(term);
+                let handler = self.clone().spawn_handler(request, delivery.0.clone());
                 Response::Reply(handler.await.unwrap_or(Reply::Interrupted))
+            }
+            Message::RenewLease => {
+                term.inspect(|term| self.peers.leases.renew_lease(*term));
+                Response::Done
+            }
+            Message::CancelLease(request_id) => {
+                self.peers.leases.cancel_lease(request_id);
+                Response::Done
             }
             Message::ListKeys => Response::Keys(self.list_key_ids()),
             Message::ReloadKeys => match self.reload_keys().await {

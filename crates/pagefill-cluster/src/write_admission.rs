@@ -1,10 +1,13 @@
 //! The checks that every write transaction passes, however its SQL reached the connection.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use pagefill_sqlite::{FileError, WriteAdmission, WriteStage};
 
-use crate::{Grant, RequestError, owner::Owner, replica::Replica};
+use crate::{Grant, RequestError, owner::Owner, replica::Replica, request_lease::RequestLease};
 
 /// Admits the write transactions of one run of a pipeline. It is called with the write lock held,
 /// and so never waits.
@@ -12,15 +15,25 @@ pub(crate) struct WriteChecks {
     replica: Arc<Replica>,
     owner: Arc<Owner>,
     grant: Grant,
+    lease: Option<Arc<RequestLease>>,
+    /// Set once `Owner::committing_lease` is this request's.
+    has_begun_commit: AtomicBool,
     refusal: OnceLock<RequestError>,
 }
 
 impl WriteChecks {
-    pub fn new(replica: Arc<Replica>, owner: Arc<Owner>, grant: Grant) -> Self {
+    pub fn new(
+        replica: Arc<Replica>,
+        owner: Arc<Owner>,
+        grant: Grant,
+        lease: Option<Arc<RequestLease>>,
+    ) -> Self {
         Self {
             replica,
             owner,
             grant,
+            lease,
+            has_begun_commit: false.into(),
             refusal: OnceLock::new(),
         }
     }
@@ -30,11 +43,38 @@ impl WriteChecks {
         self.refusal.get().cloned()
     }
 
+    /// Fails if the lease has ended before the request's first commit.
+    fn check_lease(&self, stage: WriteStage) -> Result<(), RequestError> {
+        let Some(lease) = (self.lease.as_ref()).filter(|_| !self.has_begun_commit.load(Relaxed))
+        else {
+            return Ok(());
+        };
+        if stage == WriteStage::Commit {
+            // First, so that a read which follows the lease's end waits for a commit that passes.
+            self.owner
+                .committing_lease
+                .send_replace(Some(lease.clone()));
+            self.has_begun_commit.store(true, Relaxed);
+        }
+        lease.check_validity()
+    }
+
     fn check_write(&self, stage: WriteStage) -> Result<(), RequestError> {
         self.grant.check_revocation(&self.replica)?;
+        self.check_lease(stage)?;
         match stage {
             WriteStage::Begin => self.owner.check_write_backlog(&self.replica),
             WriteStage::Commit => Ok(()),
+        }
+    }
+}
+
+impl Drop for WriteChecks {
+    fn drop(&mut self) {
+        if let Some(lease) = (self.lease.as_ref()).filter(|_| self.has_begun_commit.load(Relaxed)) {
+            // The next writer may have replaced it.
+            let is_own = |other: &mut Arc<RequestLease>| Arc::ptr_eq(other, lease);
+            (self.owner.committing_lease).send_if_modified(|value| value.take_if(is_own).is_some());
         }
     }
 }

@@ -53,7 +53,10 @@ async fn run_writer(
 #[tokio::test(start_paused = true)]
 async fn write_version_rises_after_the_last_upgrade_and_no_request_fails() {
     let directory = tempfile::tempdir().unwrap();
-    let (network, nodes) = start_cluster(directory.path(), 4).await;
+    let (network, mut nodes) = start_cluster(directory.path(), 0).await;
+    for id in ["0", "1", "2", "3"] {
+        nodes.push(network.start_node(directory.path(), id, OLD).await.unwrap());
+    }
     let tenants: Vec<TenantName> = (0..6)
         .map(|index| format!("t{index}").parse().unwrap())
         .collect();

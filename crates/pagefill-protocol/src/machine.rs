@@ -234,8 +234,7 @@ impl<P: Clone> Machine<P> {
             }
             Event::Probed { round } => {
                 if let Some(head) = &self.head {
-                    self.reads
-                        .record_probe(round, head, &self.role, &self.member, step);
+                    self.reads.record_probe(round, head, &self.role, step);
                 }
             }
             Event::RevocationStored { epoch, member } => {

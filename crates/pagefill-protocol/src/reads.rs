@@ -4,7 +4,7 @@
 //! |---|---|
 //! | The owner | A read lease, or the votes of its group |
 //! | A peer | The end of the log from the other peer |
-//! | Any | A free slot in the bucket; in a replicated epoch, together with a member's own entries |
+//! | The owner, or any server if the log names none | A free slot in the bucket |
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::{
     member::Member,
 };
 
-/// A read waits this long for the group before it also asks the bucket.
+/// A read waits this long for the group before it asks the bucket, or is passed to an owner.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -27,6 +27,12 @@ pub(crate) struct Reads {
     /// The token of the query of `queried_round`, while it is in flight.
     query_token: Option<u64>,
     probe_at: Option<Duration>,
+}
+
+/// Another owner's record may be on its way to a slot that is still free. Only a seal settles that
+/// write, and a client that has not found it by a read repeats it.
+fn is_free_slot_proof(head: &Head, role: &Role) -> bool {
+    role.is_active() || head.is_deleted || head.group.is_none()
 }
 
 impl Reads {
@@ -83,31 +89,10 @@ impl Reads {
         self.probe_at = Some(step.now.time);
     }
 
-    pub fn record_probe<P: Clone>(
-        &mut self,
-        round: u64,
-        head: &Head,
-        role: &Role,
-        member: &Member<P>,
-        step: &mut Step<P>,
-    ) {
-        let replicated_group = head.group.filter(|group| group.is_replicated);
-        let Some(group) = replicated_group.filter(|_| !role.is_active() && !head.is_deleted) else {
-            return self.confirm_round(round, step);
-        };
-        if !group.iter_members().any(|id| id == step.id) {
-            return self.refuse_round(round, step);
-        }
-        match member.copy_entries(head.entry_count..member.entry_count) {
-            _ if round <= self.decided_round => {}
-            Some(mut entries) if member.epoch == head.position.epoch => {
-                // No entry is durable before the bucket has every earlier one that is not resident.
-                entries.truncate(entries.iter().take_while(|entry| entry.is_resident).count());
-                step.apply_entries(entries);
-                self.confirm_round(round, step);
-            }
-            // The log has grown since the probe.
-            _ => (self.probed_round, self.probe_at) = (0, Some(step.now.time)),
+    pub fn record_probe<P>(&mut self, round: u64, head: &Head, role: &Role, step: &mut Step<P>) {
+        match is_free_slot_proof(head, role) {
+            true => self.confirm_round(round, step),
+            false => self.refuse_round(round, step),
         }
     }
 
@@ -154,9 +139,11 @@ impl Reads {
                 || step.is_due(*self.probe_at.get_or_insert(step.now.time + VOTE_TIMEOUT)))
         {
             (self.probed_round, self.probe_at) = (self.last_round, None);
-            step.emit(Action::Probe {
-                round: self.last_round,
-            });
+            let round = self.last_round;
+            match is_free_slot_proof(head, role) {
+                true => step.emit(Action::Probe { round }),
+                false => self.refuse_round(round, step),
+            }
         }
     }
 }

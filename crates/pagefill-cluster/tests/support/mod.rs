@@ -18,7 +18,7 @@ use pagefill_format::TenantName;
 use pagefill_hrana::Access;
 use pagefill_store::Store;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 
 #[derive(Parser)]
 struct Arguments {
@@ -40,6 +40,8 @@ pub struct Network {
     pub stall_ends: Mutex<BTreeMap<String, Instant>>,
     /// Calls on the control lane take this long, as after a lost packet.
     pub control_delay: Mutex<Duration>,
+    /// The data lane's replies to these servers are held, and are lost once the id is removed.
+    pub held_reply_ids: watch::Sender<BTreeSet<String>>,
     pub bucket: Arc<InMemory>,
     /// Each server's path to the shared store.
     pub stores: Mutex<BTreeMap<String, Arc<ThrottledStore<Arc<InMemory>>>>>,
@@ -73,7 +75,13 @@ impl Transport for NodeTransport {
         if lane == Lane::Control && !control_delay.is_zero() {
             tokio::time::sleep(control_delay).await;
         }
-        Ok(node.handle_message(message).await)
+        let reply = node.handle_message(message).await;
+        let mut held_ids = network.held_reply_ids.subscribe();
+        if lane == Lane::Data && held_ids.borrow().contains(&self.id) {
+            _ = held_ids.wait_for(|ids| !ids.contains(&self.id)).await;
+            return Err(CallError::Lost);
+        }
+        Ok(reply)
     }
 
     fn disconnect(&self, _: &str) {}

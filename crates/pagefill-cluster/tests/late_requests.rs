@@ -1,0 +1,299 @@
+//! A request that is delivered late, abandoned or retried changes nothing unexpectedly. Time is virtual.
+
+#[path = "support/crashes.rs"]
+#[allow(dead_code, reason = "no server restarts here")]
+mod crashes;
+#[allow(dead_code, reason = "`crashes` starts the servers")]
+mod support;
+
+use std::time::Duration;
+
+use crashes::{Cluster, SETTLING_TIME};
+use futures::future::join_all;
+use pagefill_cluster::{ErrorKind, Operation, RequestError, Restoration};
+use pagefill_format::{Durability, Txid};
+use pagefill_hrana::Access;
+use pagefill_storage::RestoreTarget;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep, timeout};
+
+const INSERT: &str = "INSERT INTO item VALUES (1)";
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A tenant with one row, its owner, and a server outside its group that has a recent route.
+struct Scenario {
+    cluster: Cluster,
+    owner: usize,
+    router: usize,
+    /// The state without the row.
+    empty_txid: Txid,
+}
+
+impl Scenario {
+    async fn start(durability: Durability) -> Self {
+        let cluster = Cluster::start(4, durability).await;
+        let group = cluster.get_group(0).await;
+        let router = (0..4).find(|index| !group.contains(index)).unwrap();
+        let empty_txid = cluster.get_status(0).await.txid;
+        sleep(SECOND).await;
+        cluster.insert_rows(router, 1).await;
+        Self {
+            cluster,
+            owner: group[0],
+            router,
+            empty_txid,
+        }
+    }
+
+    /// Runs `command` while the router is cut off. Once it has failed and the owner has taken
+    /// another row, delivers what the router sent to the owner.
+    async fn deliver_late<T>(&self, command: impl Future<Output = Result<T, RequestError>>) {
+        let (cluster, owner) = (&self.cluster, &self.cluster.processes[self.owner]);
+        cluster.network.messages.lock().clear();
+        cluster.crash_servers(&[self.router]);
+        let capture_messages = async {
+            sleep(Duration::from_millis(50)).await;
+            cluster.network.messages.lock().clone()
+        };
+        let (result, messages) = tokio::join!(command, capture_messages);
+        assert!(result.is_err());
+        assert_eq!(cluster.count_rows(self.owner).await.unwrap(), 1);
+        cluster.insert_rows(self.owner, 1).await;
+        let messages = (messages.into_iter()).filter(|(address, _)| *address == owner.address);
+        let replies = join_all(messages.map(|(_, message)| owner.node.handle_message(message)));
+        assert!(!replies.await.is_empty());
+        sleep(SETTLING_TIME).await;
+        assert_eq!(cluster.count_rows(self.owner).await.unwrap(), 2);
+    }
+
+    /// Returns the next baton.
+    async fn execute_on_stream(&self, index: usize, baton: Value, sql: &str) -> Value {
+        let request =
+            json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+        let (node, request) = (
+            self.cluster.get_node(index),
+            serde_json::from_value(request),
+        );
+        let body = node.execute(&self.cluster.tenant, request.unwrap(), Access::ReadWrite);
+        let response: Value = serde_json::from_slice(&body.await.unwrap()).unwrap();
+        assert_eq!(response["results"][0]["type"], "ok", "{response}");
+        response["baton"].clone()
+    }
+
+    async fn hold_write_lock(&self, duration: Duration) {
+        let baton = self
+            .execute_on_stream(self.owner, Value::Null, "BEGIN IMMEDIATE")
+            .await;
+        sleep(duration).await;
+        self.execute_on_stream(self.owner, baton, "COMMIT").await;
+    }
+
+    async fn run_operation(&self, index: usize, operation: Operation) -> Result<(), RequestError> {
+        let node = self.cluster.get_node(index);
+        node.run_operation(&self.cluster.tenant, operation).await
+    }
+
+    async fn restore(&self, index: usize, txid: Txid) -> Result<Restoration, RequestError> {
+        let node = self.cluster.get_node(index);
+        (node.restore_tenant(&self.cluster.tenant, RestoreTarget::Txid(txid))).await
+    }
+
+    /// Restores the empty state through the router, which retries after `interlude` has run.
+    async fn retry_restore_after(
+        &self,
+        interlude: impl Future,
+    ) -> Result<Restoration, RequestError> {
+        let held_ids = &self.cluster.network.held_reply_ids;
+        held_ids.send_replace([self.cluster.processes[self.router].address.clone()].into());
+        let lose_reply = async {
+            sleep(SECOND).await;
+            assert_eq!(self.cluster.count_rows(self.owner).await.unwrap(), 0);
+            interlude.await;
+            held_ids.send_replace([].into());
+        };
+        tokio::join!(self.restore(self.router, self.empty_txid), lose_reply).0
+    }
+
+    fn set_owner_put_delay(&self, delay: Duration) {
+        let address = &self.cluster.processes[self.owner].address;
+        let stores = self.cluster.network.stores.lock();
+        stores[address].config_mut(|config| config.wait_put_per_call = delay);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_write_is_not_applied() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    (scenario.deliver_late(scenario.cluster.execute(scenario.router, INSERT))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_restore_is_not_applied() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    (scenario.deliver_late(scenario.restore(scenario.router, scenario.empty_txid))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_deletion_is_not_applied() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let router = scenario.cluster.get_node(scenario.router);
+    (scenario.deliver_late(router.delete_tenant(&scenario.cluster.tenant))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_level_change_and_fill_pause_are_not_applied() {
+    for operation in [
+        Operation::SetDurability(Durability::Replicated),
+        Operation::PauseFill,
+    ] {
+        let scenario = Scenario::start(Durability::Bucket).await;
+        (scenario.deliver_late(scenario.run_operation(scenario.router, operation))).await;
+        let status = scenario.cluster.get_status(scenario.owner).await;
+        assert_eq!(
+            (status.durability, status.fill_paused),
+            (Durability::Bucket, false)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_drain_is_not_applied() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let target = &cluster.processes[1];
+    cluster.network.messages.lock().clear();
+    cluster.isolate_server(1);
+    cluster.get_node(0).drain_node("1").await.unwrap_err();
+    cluster.network.silent_ids.lock().clear();
+    let messages = cluster.network.messages.lock().clone().into_iter();
+    let messages = messages.filter(|(address, _)| *address == target.address);
+    join_all(messages.map(|(_, message)| target.node.handle_message(message))).await;
+    assert!(target.node.is_ready());
+}
+
+#[tokio::test(start_paused = true)]
+async fn level_that_is_set_again_outlasts_the_undecided_seal_of_another() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let set_level = |level| scenario.run_operation(scenario.owner, Operation::SetDurability(level));
+    scenario.set_owner_put_delay(2 * SECOND);
+    assert!(
+        timeout(SECOND, set_level(Durability::Replicated))
+            .await
+            .is_err()
+    );
+    scenario.set_owner_put_delay(Duration::ZERO);
+    set_level(Durability::Bucket).await.unwrap();
+    sleep(SETTLING_TIME).await;
+    let status = scenario.cluster.get_status(scenario.owner).await;
+    assert_eq!(status.durability, Durability::Bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_write_commits_only_while_its_router_waits() {
+    for is_router_lost in [false, true] {
+        let scenario = Scenario::start(Durability::Bucket).await;
+        let (cluster, router) = (&scenario.cluster, scenario.router);
+        let write = async {
+            sleep(Duration::from_millis(10)).await;
+            timeout(10 * SECOND, cluster.execute(router, INSERT)).await
+        };
+        let lose_router = async {
+            sleep(Duration::from_millis(100)).await;
+            cluster.crash_servers(&Vec::from_iter(is_router_lost.then_some(router)));
+        };
+        _ = tokio::join!(scenario.hold_write_lock(4 * SECOND), write, lose_router);
+        let row_count = cluster.count_rows(scenario.owner).await.unwrap();
+        assert_eq!(row_count, if is_router_lost { 1 } else { 2 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_whose_client_has_left_does_not_take_the_write_lock() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let abandon_transaction = async |index| {
+        sleep(Duration::from_millis(10)).await;
+        let begin = scenario.execute_on_stream(index, Value::Null, "BEGIN IMMEDIATE");
+        assert!(timeout(SECOND / 2, begin).await.is_err());
+    };
+    tokio::join!(
+        scenario.hold_write_lock(SECOND),
+        abandon_transaction(scenario.owner),
+        abandon_transaction(scenario.router),
+    );
+    let started_at = Instant::now();
+    scenario.cluster.insert_rows(scenario.router, 1).await;
+    assert!(started_at.elapsed() < SECOND, "{:?}", started_at.elapsed());
+}
+
+/// A group of two announces no commit, so only the bucket can show the write.
+#[tokio::test(start_paused = true)]
+async fn read_settles_the_write_of_a_lost_owner_whose_record_is_on_its_way() {
+    let cluster = Cluster::start(2, Durability::Bucket).await;
+    let owner: usize = cluster.get_status(0).await.owner.unwrap().parse().unwrap();
+    for (index, delay) in [(owner, SECOND), (1 - owner, 2 * SECOND)] {
+        let stores = cluster.network.stores.lock();
+        stores[&cluster.processes[index].address]
+            .config_mut(|config| config.wait_put_per_call = delay);
+    }
+    assert!(
+        timeout(SECOND / 10, cluster.execute(owner, INSERT))
+            .await
+            .is_err()
+    );
+    cluster.crash_servers(&[owner]);
+    let first_count = cluster.count_rows(1 - owner).await.unwrap();
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.count_rows(1 - owner).await.unwrap(), first_count);
+}
+
+/// The first entry of a new epoch is empty. The restore's seal has to carry it.
+#[tokio::test(start_paused = true)]
+async fn retried_restore_whose_seal_had_a_tail_is_applied_once() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, operation) = (
+        &scenario.cluster,
+        Operation::SetDurability(Durability::Replicated),
+    );
+    scenario
+        .run_operation(scenario.owner, operation)
+        .await
+        .unwrap();
+    scenario.set_owner_put_delay(4 * SECOND);
+    sleep(2 * SECOND).await;
+    scenario.set_owner_put_delay(Duration::ZERO);
+    cluster.count_rows(scenario.router).await.unwrap();
+    let restoration = scenario
+        .retry_restore_after(cluster.insert_rows(scenario.owner, 3))
+        .await;
+    assert_eq!(restoration.unwrap().txid, scenario.empty_txid + 2);
+    assert_eq!(cluster.count_rows(scenario.owner).await.unwrap(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retried_restore_whose_receipt_was_just_evicted_is_not_applied_again() {
+    const RECEIPT_COUNT: usize = 2048;
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, owner) = (&scenario.cluster, scenario.owner);
+    let writes = join_all((0..16).map(|_| cluster.insert_rows(owner, RECEIPT_COUNT / 16)));
+    let error = scenario.retry_restore_after(writes).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
+    assert_eq!(
+        cluster.count_rows(owner).await.unwrap(),
+        RECEIPT_COUNT as u64
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn retried_restore_reports_its_own_txids_after_another_restore() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let full_txid = scenario.empty_txid + 1;
+    let restore_again = async { scenario.restore(scenario.owner, full_txid).await.unwrap() };
+    let expected = Restoration {
+        txid: full_txid + 1,
+        previous_txid: full_txid,
+        restored_txid: Some(scenario.empty_txid),
+    };
+    assert_eq!(
+        scenario.retry_restore_after(restore_again).await.unwrap(),
+        expected
+    );
+}

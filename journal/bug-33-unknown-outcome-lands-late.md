@@ -1,0 +1,23 @@
+# A write with an unknown outcome committed after a read showed it absent
+
+**Found by** a model-run check of client histories.
+
+**Cases:** `tests/cases/history/unknown_write_appears_after_read.py`, `tests/cases/history/unknown_write_lands_after_read_and_repeat.py`.
+
+**Symptom.** A client read before it repeated a write, as the manual says, and the write was applied twice.
+
+**Cause.** There were two. A forwarded write was valid for its whole epoch, so it ran whenever the network delivered it. And a follower took a free slot as the end of the log, while a dead owner's PUT was still on its way to that slot.
+
+**Fix.**
+
+- A write has a [lease](bug-09-late-operator-requests.md), which the owner checks as a transaction begins and before the request's first commit. The router waits it out before it reports `OUTCOME_UNKNOWN`. The lease also ends when the router's connection closes, so a killed router's queued writes do not commit.
+- A pipeline that has committed runs to its end, so that it is applied as a whole. Once its lease has ended, the owner's other requests wait for it.
+- A free slot proves nothing to a follower while the log names an owner. The read goes to the owner or to a successor, whose seal takes the slot or follows the record.
+
+The first case stalled the successor's seal until a read had returned, which now never happens. Its stall now ends after 1.5 s, and it still fails on `2c31e40`.
+
+**What no read can settle.** A request in a socket, from a client or from a router that is still alive, is known to no server. A read that settled it would have to refuse every request sent before it, and only the client knows that order. The manual gives the safe way to repeat such a write: a unique key.
+
+**Tests:** `late_write_is_not_applied`, `queued_write_commits_only_while_its_router_waits` and `read_settles_the_write_of_a_lost_owner_whose_record_is_on_its_way` in `crates/pagefill-cluster/tests/late_requests.rs`.
+
+**Cost.** In a group of fewer than three, or after the loss of two members, the first read waits for the takeover: its timeout and one PUT. It fails while the store takes no writes. A router that stalls for 2 s expires the transaction of a statement that it has in flight. An abandoned pipeline of several transactions holds back the tenant's reads until it ends.
