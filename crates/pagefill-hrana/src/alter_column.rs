@@ -4,6 +4,7 @@
 //! NULLs in a NOT NULL column, and changes the rows that predate an added column along with its
 //! default. So the table is rebuilt here, and its rows are converted and checked.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rusqlite::OptionalExtension;
@@ -11,7 +12,7 @@ use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 
 use crate::lexer::{classify_statement, is_any_keyword, split_tokens, starts_with_keywords};
 use crate::statement::Executor;
-use crate::table::{is_autoincrement, list_copied_columns, quote_name};
+use crate::table::{TableColumns, is_autoincrement, quote_name};
 use crate::{Error, Stmt};
 
 /// The keywords that can continue a column's PRIMARY KEY or UNIQUE clause.
@@ -28,6 +29,15 @@ const KEY_CLAUSE_KEYWORDS: &[&str] = &[
     "REPLACE",
     "AUTOINCREMENT",
 ];
+
+/// The child table, the id and a description of each foreign key on either side of column `?2` of table `?1`.
+const FOREIGN_KEYS_SQL: &str = r#"
+    SELECT child.name, key.id, format('%s(%s) to %s(%s)', child.name,
+        lower(group_concat(key."from")), lower(key."table"), lower(group_concat(key."to")))
+    FROM main.sqlite_schema AS child, pragma_foreign_key_list(child.name, 'main') AS key
+    WHERE child.type = 'table' GROUP BY child.name, key.id
+    HAVING max(child.name = ?1 AND key."from" = ?2 COLLATE NOCASE
+        OR key."table" = ?1 COLLATE NOCASE AND coalesce(key."to", ?2) = ?2 COLLATE NOCASE)"#;
 
 pub(crate) struct AlterColumn<'a> {
     table: String,
@@ -208,6 +218,42 @@ impl Executor {
         })
     }
 
+    /// Returns how many rows violate each foreign key that involves `column`.
+    fn count_orphans(&self, table: &str, column: &str) -> Result<BTreeMap<String, i64>, Error> {
+        self.run_queries(|connection| {
+            let keys: Vec<(String, i64, String)> = (connection.prepare(FOREIGN_KEYS_SQL)?)
+                .query_map([table, column], |row| row.try_into())?
+                .collect::<Result<_, _>>()?;
+            let mut counts = BTreeMap::new();
+            for (child, key_id, description) in keys {
+                let sql = "SELECT count(*) FROM pragma_foreign_key_check(?, 'main') WHERE fkid = ?";
+                match connection.query_one(sql, (child, key_id), |row| row.get(0)) {
+                    // SQLite cannot check a key whose parent columns are not unique.
+                    Err(error) if error.to_string().contains("foreign key mismatch") => {}
+                    count => _ = counts.insert(description, count?),
+                }
+            }
+            Ok(counts)
+        })
+    }
+
+    /// Fails unless each saved row's rowid is its value of `column`, which has become the rowid's alias.
+    fn check_rowid_alias(&self, column: &str) -> Result<(), Error> {
+        let sql = format!(
+            "SELECT pagefill_rowid, quote({column}) FROM temp.pagefill_rows
+             WHERE {column} IS NOT CAST(pagefill_rowid AS INTEGER) LIMIT 1"
+        );
+        let mismatch: Option<(i64, String)> = self.run_queries(|connection| {
+            Ok(connection.query_one(&sql, [], |row| row.try_into()).optional()?)
+        })?;
+        mismatch.map_or(Ok(()), |(rowid, value)| {
+            Err(create_error(format!(
+                "as an INTEGER PRIMARY KEY, {column} would replace the rowids, but it is {value} \
+                 in the row with rowid {rowid}; copy the rows to a new table instead"
+            )))
+        })
+    }
+
     fn rebuild_table(&mut self, alteration: &AlterColumn<'_>) -> Result<(), Error> {
         let target = format!("main.{}", quote_name(&alteration.table));
         let column = unquote_name(list_tokens(alteration.definition)[0].text);
@@ -230,30 +276,44 @@ impl Executor {
                 },
             )
         })?;
-        let list_columns = |executor: &Self| {
-            executor.run_queries(|connection| Ok(list_copied_columns(connection, &table)?))
+        let old_orphan_counts = self.count_orphans(&table, &column)?;
+        let read_columns = |executor: &Self| {
+            executor.run_queries(|connection| Ok(TableColumns::read(connection, &table)?))
         };
+        let old_table = read_columns(self)?;
         // The altered column is copied even if it is generated, as it may cease to be.
-        let (mut old_columns, altered_column) = (list_columns(self)?, quote_name(&column));
+        let (mut old_columns, altered_column) = (old_table.stored_names, quote_name(&column));
         old_columns.retain(|name| !name.eq_ignore_ascii_case(&altered_column));
-        old_columns.push(altered_column);
+        old_columns.push(altered_column.clone());
+        let old_rowid = old_table.rowid_name.unwrap_or("NULL");
         let old_list = old_columns.join(", ");
         // Renaming a table would rewrite or break what refers to it, so the rows move instead.
         for sql in [
-            &format!("CREATE TEMP TABLE pagefill_rows ({old_list})"),
-            &format!("INSERT INTO temp.pagefill_rows SELECT {old_list} FROM {target}"),
+            &format!("CREATE TEMP TABLE pagefill_rows (pagefill_rowid, {old_list})"),
+            &format!("INSERT INTO temp.pagefill_rows SELECT {old_rowid}, {old_list} FROM {target}"),
             &format!("DROP TABLE {target}"),
             &new_table_sql,
         ] {
             self.run_step(sql)?;
         }
-        let mut columns = list_columns(self)?;
+        let new_table = read_columns(self)?;
+        let mut columns = new_table.stored_names;
         columns.retain(|name| {
             old_columns
                 .iter()
                 .any(|old_name| old_name.eq_ignore_ascii_case(name))
         });
-        let list = columns.join(", ");
+        let (mut targets, mut sources) = (columns.join(", "), columns.join(", "));
+        match (old_table.rowid_name, new_table.rowid_name) {
+            (Some(_), _) if new_table.has_rowid_alias && !old_table.has_rowid_alias => {
+                self.check_rowid_alias(&altered_column)?
+            }
+            (Some(_), Some(new_rowid)) if !new_table.has_rowid_alias => {
+                targets += &format!(", {new_rowid}");
+                sources += ", pagefill_rowid";
+            }
+            _ => {}
+        }
         if let Some(sequence) = sequence {
             let name = table.replace('\'', "''");
             self.run_step(&format!(
@@ -261,9 +321,19 @@ impl Executor {
             ))?;
         }
         self.run_step(&format!(
-            "INSERT OR ABORT INTO {target} ({list}) SELECT {list} FROM temp.pagefill_rows"
+            "INSERT OR ABORT INTO {target} ({targets}) SELECT {sources} FROM temp.pagefill_rows"
         ))?;
         self.run_step("DROP TABLE temp.pagefill_rows")?;
-        dependents.iter().try_for_each(|sql| self.run_step(sql))
+        dependents.iter().try_for_each(|sql| self.run_step(sql))?;
+        for (key, count) in self.count_orphans(&table, &column)? {
+            if old_orphan_counts.get(&key).is_some_and(|&old_count| count > old_count) {
+                let message = format!(
+                    "FOREIGN KEY constraint failed: with the new definition of {column}, \
+                     {count} rows have no parent for {key}"
+                );
+                return Err(Error::new("SQLITE_CONSTRAINT", message));
+            }
+        }
+        Ok(())
     }
 }

@@ -7,8 +7,9 @@ use rusqlite::types::ValueRef;
 
 use crate::Error;
 use crate::cursor::SpoolWriter;
+use crate::lexer::{is_any_keyword, split_tokens};
 use crate::statement::{Executor, catch_allocation_failure};
-use crate::table::{is_autoincrement, list_copied_columns, quote_name};
+use crate::table::{TableColumns, is_autoincrement, quote_name};
 
 /// Tables come first, and SQLite's own after those that create them.
 const SCHEMA_SQL: &str = "SELECT name, sql, type = 'table', rootpage = 0 FROM main.sqlite_schema
@@ -21,12 +22,20 @@ fn append_blob(text: &mut String, bytes: &[u8]) {
     text.push('\'');
 }
 
+/// Older versions of SQLite round some of the shortest forms to a neighbor, so a fraction gets 18 digits.
+fn append_float(text: &mut String, value: f64) {
+    match value.fract() == 0.0 && value.abs() < 1e15 {
+        true => _ = write!(text, "{value:?}"),
+        false => _ = write!(text, "{value:.17e}"),
+    }
+}
+
 /// Appends a literal that SQLite reads back as exactly `value`.
 fn append_literal(text: &mut String, value: ValueRef<'_>) {
     match value {
         ValueRef::Null => text.push_str("NULL"),
         ValueRef::Integer(value) => _ = write!(text, "{value}"),
-        ValueRef::Real(value) if value.is_finite() => _ = write!(text, "{value:?}"),
+        ValueRef::Real(value) if value.is_finite() => append_float(text, value),
         ValueRef::Real(value) => text.push_str(if value > 0.0 { "9e999" } else { "-9e999" }),
         ValueRef::Blob(bytes) => append_blob(text, bytes),
         ValueRef::Text(bytes) => match str::from_utf8(bytes) {
@@ -43,9 +52,48 @@ fn append_literal(text: &mut String, value: ValueRef<'_>) {
     }
 }
 
+/// The shell reads CRLF as LF, and a name has no escape sequences.
+fn check_name(name: &str) -> Result<(), Error> {
+    if name.contains("\r\n") {
+        let message = format!("cannot dump {name:?}, which contains CRLF; use `pagefill restore`");
+        return Err(Error::new("SQLITE_ERROR", message));
+    }
+    Ok(())
+}
+
+/// Returns the statements by which the shell creates the object `name`, whose definition is `sql`.
+fn format_definition(name: &str, sql: &str) -> String {
+    let (mut text, mut copied_length) = (String::new(), 0);
+    // The shell takes either token for a semicolon if it begins a line that has no other.
+    for token in split_tokens(sql).filter(|token| is_any_keyword(token, &["/", "GO"])) {
+        let start = token.as_ptr().addr() - sql.as_ptr().addr();
+        if sql[..start].trim_end_matches([' ', '\t', '\r', '\x0c']).ends_with('\n') {
+            _ = write!(text, "{}/**/", &sql[copied_length..start]);
+            copied_length = start;
+        }
+    }
+    text += &sql[copied_length..];
+    // The text of a view or an index can end inside a comment of either kind.
+    let is_terminated = |terminator: &&str| split_tokens(&format!("{sql}{terminator}")).last() == Some(";");
+    text += [";", "\n;"].into_iter().find(is_terminated).unwrap_or("*/;");
+    if split_tokens(sql).any(|token| token.contains("\r\n")) {
+        text += "\nPRAGMA writable_schema=ON;\nUPDATE sqlite_schema SET sql=";
+        append_literal(&mut text, sql.into());
+        // A trigger can have the name of a table, so the name does not identify the new row.
+        text += " WHERE rowid=(SELECT max(rowid) FROM sqlite_schema WHERE name=";
+        append_literal(&mut text, name.into());
+        text += ");\nPRAGMA writable_schema=RESET;";
+        if split_tokens(sql).take(3).any(|token| is_any_keyword(token, &["INDEX"])) {
+            _ = write!(text, "\nREINDEX main.{};", quote_name(name));
+        }
+    }
+    text
+}
+
 fn write_rows(connection: &Connection, table: &str, writer: &mut SpoolWriter) -> Result<(), Error> {
-    let (name, columns) = (quote_name(table), list_copied_columns(connection, table)?);
-    let list = columns.join(",");
+    let columns = TableColumns::read(connection, table)?.into_copied_names();
+    let (name, list) = (quote_name(table), columns.join(","));
+    check_name(&list)?;
     let mut statement = connection.prepare(&format!("SELECT {list} FROM main.{name}"))?;
     let (mut rows, mut line) = (
         statement.raw_query(),
@@ -88,6 +136,7 @@ impl Executor {
         })?;
         let mut has_sequence_table = false;
         for (name, sql, is_table, is_virtual) in &objects {
+            check_name(name)?;
             match name.as_str() {
                 "sqlite_sequence" if has_sequence_table => {
                     writer.write_line("DELETE FROM sqlite_sequence;")
@@ -104,11 +153,7 @@ impl Executor {
                     writer.write_line(&(line + ");\nPRAGMA writable_schema=RESET;"));
                     continue;
                 }
-                // The text of a view or an index can end in a comment.
-                _ => writer.write_line(&format!(
-                    "{sql}{};",
-                    if sql.contains("--") { "\n" } else { "" }
-                )),
+                _ => writer.write_line(&format_definition(name, sql)),
             }
             has_sequence_table |= is_autoincrement(sql);
             if *is_table {

@@ -8,6 +8,14 @@ use rusqlite::types::{Value, ValueRef};
 type UnaryFunction = fn(f64) -> f64;
 type BinaryFunction = fn(f64, f64) -> f64;
 
+// Rust computes these three by formulas of its own, whose results differ from SQLite's.
+// SAFETY: the signatures are those of C99, and each function is defined for every argument.
+unsafe extern "C" {
+    safe fn acosh(x: f64) -> f64;
+    safe fn asinh(x: f64) -> f64;
+    safe fn atanh(x: f64) -> f64;
+}
+
 /// These return an integer argument unchanged.
 const ROUNDING_FUNCTIONS: [(&str, UnaryFunction); 4] = [
     ("ceil", f64::ceil),
@@ -18,11 +26,11 @@ const ROUNDING_FUNCTIONS: [(&str, UnaryFunction); 4] = [
 
 const UNARY_FUNCTIONS: [(&str, UnaryFunction); 20] = [
     ("acos", f64::acos),
-    ("acosh", f64::acosh),
+    ("acosh", |x| acosh(x)),
     ("asin", f64::asin),
-    ("asinh", f64::asinh),
+    ("asinh", |x| asinh(x)),
     ("atan", f64::atan),
-    ("atanh", f64::atanh),
+    ("atanh", |x| atanh(x)),
     ("cos", f64::cos),
     ("cosh", f64::cosh),
     ("degrees", f64::to_degrees),
@@ -42,7 +50,11 @@ const UNARY_FUNCTIONS: [(&str, UnaryFunction); 20] = [
 const BINARY_FUNCTIONS: [(&str, BinaryFunction); 5] = [
     ("atan2", f64::atan2),
     ("log", |base, x| {
-        require_positive(x).ln() / require_positive(base.ln())
+        let divisor = require_positive(base).ln();
+        match divisor == 0.0 {
+            true => f64::NAN,
+            false => require_positive(x).ln() / divisor,
+        }
     }),
     ("mod", |x, y| x % y),
     ("pow", f64::powf),
@@ -54,13 +66,22 @@ fn require_positive(x: f64) -> f64 {
     if x > 0.0 { x } else { f64::NAN }
 }
 
+/// Returns a text without its ASCII whitespace, unless it is a word such as `inf`, which only Rust parses.
+fn get_numeric_text(value: ValueRef<'_>) -> Option<&str> {
+    let ValueRef::Text(bytes) = value else {
+        return None;
+    };
+    let text = str::from_utf8(bytes).ok()?.trim_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
+    text.contains(|character: char| character.is_ascii_digit()).then_some(text)
+}
+
 /// Returns argument `index` if it is an integer or the text of one.
 fn get_integer(context: &Context<'_>, index: usize) -> Option<i64> {
     let value = context.get_raw(index);
     value
         .as_i64()
         .ok()
-        .or_else(|| value.as_str().ok()?.trim().parse().ok())
+        .or_else(|| get_numeric_text(value)?.parse().ok())
 }
 
 /// Returns argument `index` if it is a number or the text of one.
@@ -68,13 +89,7 @@ fn get_float(context: &Context<'_>, index: usize) -> Option<f64> {
     match context.get_raw(index) {
         ValueRef::Integer(value) => Some(value as f64),
         ValueRef::Real(value) => Some(value),
-        value => value
-            .as_str()
-            .ok()?
-            .trim()
-            .parse()
-            .ok()
-            .filter(|x: &f64| x.is_finite()),
+        value => get_numeric_text(value)?.parse().ok(),
     }
 }
 

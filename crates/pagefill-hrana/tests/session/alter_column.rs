@@ -95,3 +95,54 @@ fn failed_alteration_changes_nothing() {
     let error = send_request(&mut session, request, Access::ReadOnly).unwrap_err();
     assert_eq!(error.code, "SQLITE_READONLY");
 }
+
+#[test]
+fn rowids_stay_when_their_alias_changes_type() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    run_script(&mut session, "UPDATE t SET id = id * 7");
+    for column_type in ["TEXT", "INTEGER", "BIGINT", "INTEGER"] {
+        let sql = format!("ALTER TABLE t ALTER COLUMN id TO id {column_type} NOT NULL");
+        run_script(&mut session, &sql);
+        let sql = "SELECT group_concat(concat(rowid, name, id)) FROM t";
+        assert_eq!(query_text(&mut session, sql), "7a7,14b14", "{column_type}");
+    }
+}
+
+#[test]
+fn key_does_not_become_an_alias_of_other_rowids() {
+    for key in ["NULL", "5"] {
+        let database = Database::new();
+        let mut session = database.open_session();
+        let script = format!("CREATE TABLE k (id INT PRIMARY KEY); INSERT INTO k VALUES (1), ({key})");
+        run_script(&mut session, &script);
+        let sql = "ALTER TABLE k ALTER COLUMN id TO id INTEGER NOT NULL";
+        let error = run_sql(&mut session, sql).unwrap_err();
+        assert!(error.message.contains("would replace the rowids"), "{error}");
+        let sql = "SELECT quote(id) FROM k WHERE rowid = 2";
+        assert_eq!(query_text(&mut session, sql), key);
+    }
+}
+
+#[test]
+fn conversion_does_not_orphan_child_rows() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    run_script(
+        &mut session,
+        "PRAGMA foreign_keys = OFF;
+         CREATE TABLE parent (code TEXT UNIQUE);
+         CREATE TABLE child (code TEXT REFERENCES parent (code), other);
+         INSERT INTO parent VALUES ('007'), ('8');
+         INSERT INTO child VALUES ('007', 1), ('old orphan', 2);
+         ALTER TABLE parent ALTER COLUMN code TO code INTEGER",
+    );
+    let sql = "ALTER TABLE parent ALTER COLUMN code TO code TEXT";
+    assert_eq!(get_error_code(&mut session, sql), "SQLITE_CONSTRAINT");
+    run_script(
+        &mut session,
+        "ALTER TABLE child ALTER COLUMN other TO other REFERENCES parent (code);
+         ALTER TABLE child ALTER COLUMN code TO code INTEGER REFERENCES parent (code);
+         ALTER TABLE parent ALTER COLUMN code TO code TEXT",
+    );
+}

@@ -75,3 +75,37 @@ fn dump_recreates_the_database_exactly() {
         "RESPONSE_TOO_LARGE"
     );
 }
+
+#[test]
+fn dump_keeps_schema_text_that_the_shell_would_change() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    for sql in [
+        "CREATE TABLE lines (id, body DEFAULT 'a\r\nb' CHECK (body != '\n'))",
+        "INSERT INTO lines VALUES (1, 'a\r\nb'), (2, '\r\n')",
+        "CREATE INDEX by_body ON lines (body || '\r\n') /* open",
+        "CREATE VIEW halves AS SELECT id\n/\n2\n go\nFROM lines /* open",
+        "CREATE TRIGGER lines AFTER INSERT ON t BEGIN INSERT INTO lines (id) VALUES ('\r\n'); END",
+    ] {
+        run_sql(&mut session, sql).expect(sql);
+    }
+    // The shell's treatment of lines.
+    let dump = read_dump(&mut session).unwrap();
+    let lines = dump.lines().map(|line| match line.trim() {
+        "/" | "go" => ";",
+        _ => line,
+    });
+    let copy = Connection::open_in_memory().unwrap();
+    copy.execute_batch(&lines.collect::<Vec<_>>().join("\n")).unwrap();
+    assert!(copy.is_autocommit());
+    let [expected, actual] = [database.connect(), copy].map(|connection| {
+        connection.execute_batch("INSERT INTO t VALUES (3, 'c')").unwrap();
+        let sql = "SELECT concat((SELECT group_concat(id || body) FROM lines),
+            (SELECT group_concat(go) FROM halves), (SELECT * FROM pragma_integrity_check))";
+        connection.query_one(sql, [], |row| row.get::<_, String>(0)).unwrap()
+    });
+    assert_eq!(actual, expected);
+
+    run_sql(&mut session, "CREATE TABLE \"a\r\nb\" (id)").unwrap();
+    assert!(read_dump(&mut session).unwrap_err().message.contains("CRLF"));
+}
