@@ -1,0 +1,1 @@
+"""A Django database backend for pagefill, with real transactions."""

@@ -1,0 +1,30 @@
+"""Django's SQLite backend, connected to a tenant in place of a file."""
+
+from typing import Any
+
+from django.core.exceptions import ImproperlyConfigured
+from django.db.backends.sqlite3 import base
+
+from .connection import Connection
+from .operations import DatabaseOperations
+
+# Longer than the server's default statement timeout and its wait for the write lock together.
+DEFAULT_TIMEOUT_SECONDS = 60
+
+
+class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
+    display_name = "pagefill"
+    ops_class = DatabaseOperations
+
+    def get_new_connection(self, conn_params: dict[str, Any]) -> object:
+        # `manage.py test` replaces NAME with that of a database in memory.
+        if self.is_in_memory_db():
+            return super().get_new_connection(conn_params)
+        url = str(conn_params["database"])
+        if not url.startswith(("http://", "https://")):
+            raise ImproperlyConfigured(f"NAME must be an http:// or https:// URL, not {url!r}")
+        timeout_seconds = conn_params.get("timeout", DEFAULT_TIMEOUT_SECONDS)
+        connection = Connection(url, self.settings_dict.get("AUTH_TOKEN", ""), timeout_seconds)
+        for command in filter(str.strip, self.init_commands):
+            connection.cursor().execute(command)
+        return connection

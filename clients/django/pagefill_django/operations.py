@@ -1,0 +1,91 @@
+"""Date lookups in plain SQL, since a server lacks the functions that Django gives SQLite."""
+
+from collections.abc import Sequence
+
+from django.db import NotSupportedError
+from django.db.backends.sqlite3 import operations
+
+Parameters = Sequence[object]
+Expression = tuple[str, Parameters]
+
+EXTRACTIONS = {
+    "year": "strftime('%Y', {0})",
+    "iso_year": "strftime('%G', {0})",
+    "quarter": "(strftime('%m', {0}) + 2) / 3",
+    "month": "strftime('%m', {0})",
+    "week": "strftime('%V', {0})",
+    "week_day": "strftime('%w', {0}) + 1",
+    "iso_week_day": "strftime('%u', {0})",
+    "day": "strftime('%d', {0})",
+    "hour": "strftime('%H', {0})",
+    "minute": "strftime('%M', {0})",
+    "second": "strftime('%S', {0})",
+}
+TRUNCATIONS = {
+    "year": "datetime({0}, 'start of year')",
+    "quarter": "datetime({0}, 'start of month', -((strftime('%m', {0}) - 1) % 3) || ' months')",
+    "month": "datetime({0}, 'start of month')",
+    "week": "datetime({0}, 'start of day', '-6 days', 'weekday 1')",
+    "day": "datetime({0}, 'start of day')",
+    "hour": "strftime('%Y-%m-%d %H:00:00', {0})",
+    "minute": "strftime('%Y-%m-%d %H:%M:00', {0})",
+    "second": "datetime({0})",
+}
+
+
+class DatabaseOperations(operations.DatabaseOperations):  # type: ignore[misc]
+    def format_expression(
+        self, template: str, sql: str, params: Parameters, tzname: str | None
+    ) -> Expression:
+        if tzname not in (None, self.connection.timezone_name):
+            raise NotSupportedError(
+                f"the database cannot convert from {self.connection.timezone_name} to {tzname};"
+                " filter by a range of datetimes instead"
+            )
+        return template.replace("%", "%%").format(sql), tuple(params) * template.count("{0}")
+
+    def format_lookup(
+        self, template: str, sql: str, params: Parameters, tzname: str | None
+    ) -> Expression:
+        """Cuts off the fraction of a second, which SQLite would round."""
+        template = template.replace("{0}", "substr({0}, 1, instr({0} || '.', '.') - 1)")
+        return self.format_expression(template, sql, params, tzname)
+
+    def datetime_extract_sql(
+        self, lookup_type: str, sql: str, params: Parameters, tzname: str | None = None
+    ) -> Expression:
+        template = f"CAST({EXTRACTIONS[lookup_type.lower()]} AS INTEGER)"
+        return self.format_lookup(template, sql, params, tzname)
+
+    date_extract_sql = time_extract_sql = datetime_extract_sql
+
+    def datetime_trunc_sql(
+        self, lookup_type: str, sql: str, params: Parameters, tzname: str | None
+    ) -> Expression:
+        return self.format_lookup(TRUNCATIONS[lookup_type.lower()], sql, params, tzname)
+
+    def date_trunc_sql(
+        self, lookup_type: str, sql: str, params: Parameters, tzname: str | None = None
+    ) -> Expression:
+        return self.format_lookup(f"date({TRUNCATIONS[lookup_type.lower()]})", sql, params, tzname)
+
+    def time_trunc_sql(
+        self, lookup_type: str, sql: str, params: Parameters, tzname: str | None = None
+    ) -> Expression:
+        return self.format_lookup(f"time({TRUNCATIONS[lookup_type.lower()]})", sql, params, tzname)
+
+    def datetime_cast_date_sql(
+        self, sql: str, params: Parameters, tzname: str | None
+    ) -> Expression:
+        return self.format_expression("substr({0}, 1, 10)", sql, params, tzname)
+
+    def datetime_cast_time_sql(
+        self, sql: str, params: Parameters, tzname: str | None
+    ) -> Expression:
+        return self.format_expression("substr({0}, 12)", sql, params, tzname)
+
+    def last_executed_query(self, cursor: object, sql: str, params: Parameters) -> str:
+        """Django's SQLite backend would run a query to quote `params`."""
+        return str(
+            super(operations.DatabaseOperations, self).last_executed_query(cursor, sql, params)
+        )

@@ -1,0 +1,182 @@
+"""Django's transactions, with the project's backend and with `django-libsql-backend`."""
+
+import datetime
+import io
+import json
+import urllib.request
+from contextlib import suppress
+from http.client import RemoteDisconnected
+from typing import Any
+from unittest import mock
+
+import django
+from django.apps import apps
+from django.conf import settings
+from django.core.management import call_command
+from django.db import (
+    DatabaseError,
+    IntegrityError,
+    NotSupportedError,
+    OperationalError,
+    connections,
+    models,
+    transaction,
+)
+from django.db.models import functions
+from django.db.utils import ConnectionHandler
+from django.utils import timezone
+
+from tenant_case import TenantTestCase
+
+settings.configure(INSTALLED_APPS=["django.contrib.contenttypes", "django.contrib.auth"])
+django.setup()
+
+
+def create_model(name: str, /, **fields: object) -> Any:
+    return type(name, (models.Model,), {"__module__": "django.contrib.auth"} | fields)
+
+
+Account = create_model(
+    "Account",
+    name=models.TextField(unique=True),
+    balance=models.IntegerField(default=100),
+    sponsor=models.ForeignKey("self", models.SET_NULL, null=True),
+    opened_at=models.DateTimeField(null=True),
+)
+
+
+class DjangoTestCase(TenantTestCase):
+    serve_flags = "--transaction-idle-timeout 60s"
+    engine: str
+
+    def setUp(self) -> None:
+        self.create_tenant()
+        self.open_database(ENGINE=self.engine, NAME=self.get_url(), AUTH_TOKEN=self.token)
+
+    def open_database(self, **database: str) -> None:
+        connections["default"] = ConnectionHandler({"default": database})["default"]
+        self.addCleanup(connections["default"].close)
+        with connections["default"].schema_editor() as editor:
+            editor.create_model(Account)
+        Account.objects.create(name="a")
+        Account.objects.create(name="b")
+
+    def assert_balances(self, *expected: int) -> None:
+        rows = self.query_rows("SELECT balance FROM auth_account ORDER BY id")
+        self.assertEqual(tuple(balance for (balance,) in rows), expected)
+
+    def add_amount(self, name: str, amount: int) -> Any:
+        accounts = Account.objects.filter(name=name, balance__gte=-amount)
+        return accounts.update(balance=models.F("balance") + amount)
+
+    def transfer_around_duplicate(self) -> None:
+        with transaction.atomic():
+            self.add_amount("a", -50)
+            with suppress(IntegrityError), transaction.atomic():
+                Account.objects.create(name="b")
+            self.add_amount("b", 50)
+
+    def transfer_too_much(self) -> None:
+        with transaction.atomic():
+            if self.add_amount("a", -500):
+                self.add_amount("b", 500)
+
+
+class BufferingDriverTest(DjangoTestCase):
+    engine = "django_libsql"
+
+    def test_save_that_would_store_nothing_fails(self) -> None:
+        with self.assertRaisesRegex(DatabaseError, "changed no row"), transaction.atomic():
+            Account(pk=7, name="c").save()
+
+    def test_misreported_update_commits_nothing(self) -> None:
+        self.assertRaisesRegex(DatabaseError, "changed no row", self.transfer_too_much)
+        self.assert_balances(100, 100)
+
+    def test_caught_error_does_not_discard_earlier_writes(self) -> None:
+        self.assertRaisesRegex(DatabaseError, "all 2 writes", self.transfer_around_duplicate)
+        self.assert_balances(100, 100)
+
+    def test_correctly_reported_writes_commit(self) -> None:
+        with transaction.atomic():
+            self.add_amount("a", -50)
+            self.assertEqual(int(Account.objects.create(name="c", balance=50).pk), 3)
+        Account.objects.get(name="b").delete()
+        self.assert_balances(50, 50)
+
+
+class BackendTest(DjangoTestCase):
+    engine = "pagefill_django"
+
+    def test_atomic_blocks_behave_as_in_sqlite(self) -> None:
+        self.transfer_too_much()
+        self.transfer_around_duplicate()
+        with transaction.atomic():
+            Account(pk=7, name="Infinity").save()
+            self.assertEqual(Account.objects.filter(pk=999).delete()[0], 0)
+        with suppress(ZeroDivisionError), transaction.atomic():
+            self.assertEqual(Account.objects.create(name="c").pk, 8)
+            self.assertEqual(Account.objects.get(pk=7).name, "Infinity")
+            raise ZeroDivisionError
+        self.assert_balances(50, 150, 100)
+
+    def test_migrations_and_fixtures_store_their_rows(self) -> None:
+        call_command("migrate", verbosity=0)
+        fixture = [{"model": "auth.group", "pk": pk, "fields": {"name": pk}} for pk in (2, 3)]
+        with mock.patch("sys.stdin", io.StringIO(json.dumps(fixture))):
+            call_command("loaddata", "-", format="json", verbosity=0)
+        self.assertEqual(self.query_rows("SELECT id FROM auth_group ORDER BY id"), [(2,), (3,)])
+        self.assertEqual(apps.get_model("auth.Group").objects.count(), 2)
+
+    def test_writes_after_a_lost_response_are_stored(self) -> None:
+        open_url = urllib.request.urlopen
+
+        def lose_response(request: Any, timeout: float) -> Any:
+            response = open_url(request, timeout=timeout)
+            if b"COMMIT" not in request.data:
+                return response
+            response.close()
+            raise RemoteDisconnected("the server closed the connection")
+
+        with (
+            mock.patch("urllib.request.urlopen", lose_response),
+            self.assertRaisesRegex(OperationalError, "OUTCOME_UNKNOWN"),
+            transaction.atomic(),
+        ):
+            self.add_amount("a", 1)
+        with transaction.atomic():
+            self.add_amount("b", 2)
+        self.assert_balances(101, 102)
+
+    def test_lost_transaction_commits_no_part(self) -> None:
+        with self.assertRaisesRegex(OperationalError, "ABORTED"), transaction.atomic():
+            self.add_amount("a", -50)
+            self.cluster.kill_server(self.owner)
+            self.addCleanup(self.cluster.start_server, self.owner, self.serve_flags)
+            for _ in range(2):
+                with self.assertRaises(OperationalError):
+                    connections["default"].cursor().execute("UPDATE auth_account SET balance = 0")
+        self.add_amount("b", 1)
+        self.assert_balances(100, 101)
+
+    def test_date_lookups_agree_with_the_sqlite_backend(self) -> None:
+        def evaluate_lookups() -> list[object]:
+            start = datetime.datetime(2020, 12, 31, 23, 59, 59, 999999, datetime.UTC)
+            step = datetime.timedelta(days=10, hours=1, minutes=1, seconds=1)
+            Account.objects.bulk_create(
+                Account(name=index, opened_at=start + index * step) for index in range(40)
+            )
+            units = ["year", "quarter", "month", "week", "day", "hour", "minute", "second"]
+            parts = [*units, "iso_year", "week_day", "iso_week_day"]
+            date, time = functions.TruncDate("opened_at"), functions.TruncTime("opened_at")
+            lookups = [date, time, functions.TruncWeek(date), functions.TruncHour(time)]
+            lookups += [functions.Trunc("opened_at", unit) for unit in units]
+            lookups += [functions.Extract("opened_at", part) for part in parts]
+            with timezone.override("UTC"):
+                return list(Account.objects.order_by("pk").values_list(*lookups))
+
+        actual = evaluate_lookups()
+        with timezone.override("Asia/Tokyo"), self.assertRaises(NotSupportedError):
+            Account.objects.filter(opened_at__day=1).count()
+        self.open_database(ENGINE="django.db.backends.sqlite3", NAME=":memory:")
+        self.assertEqual(actual, evaluate_lookups())
