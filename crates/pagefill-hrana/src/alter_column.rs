@@ -45,15 +45,15 @@ pub(crate) struct AlterColumn<'a> {
     definition: &'a str,
 }
 
-struct Token<'a> {
-    text: &'a str,
-    range: Range<usize>,
+pub(crate) struct Token<'a> {
+    pub text: &'a str,
+    pub range: Range<usize>,
     /// The number of parentheses around the token.
-    depth: usize,
+    pub depth: usize,
 }
 
 /// Unlike `split_tokens`, keeps a name with a doubled quote in one token.
-fn list_tokens(sql: &str) -> Vec<Token<'_>> {
+pub(crate) fn list_tokens(sql: &str) -> Vec<Token<'_>> {
     let (mut tokens, mut depth) = (Vec::<Token<'_>>::new(), 0_usize);
     for text in split_tokens(sql) {
         let mut start = text.as_ptr().addr() - sql.as_ptr().addr();
@@ -77,7 +77,7 @@ fn list_tokens(sql: &str) -> Vec<Token<'_>> {
     tokens
 }
 
-fn unquote_name(token: &str) -> String {
+pub(crate) fn unquote_name(token: &str) -> String {
     match token.as_bytes() {
         [b'[', .., b']'] => token[1..token.len() - 1].to_owned(),
         [first @ (b'"' | b'\'' | b'`'), .., last] if first == last => {
@@ -178,6 +178,8 @@ impl Executor {
         self.connection
             .set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         let result = self.rebuild_table(alteration);
+        // Existing rows are not checked against a new foreign key. An outermost RELEASE needs no check.
+        self.violation_count.has_uncounted_orphans |= has_foreign_keys && !was_autocommit;
         self.connection
             .set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, has_foreign_keys)?;
         let result = result.and_then(|()| self.run_step("RELEASE pagefill_alter_column"));
@@ -244,7 +246,9 @@ impl Executor {
              WHERE {column} IS NOT CAST(pagefill_rowid AS INTEGER) LIMIT 1"
         );
         let mismatch: Option<(i64, String)> = self.run_queries(|connection| {
-            Ok(connection.query_one(&sql, [], |row| row.try_into()).optional()?)
+            Ok(connection
+                .query_one(&sql, [], |row| row.try_into())
+                .optional()?)
         })?;
         mismatch.map_or(Ok(()), |(rowid, value)| {
             Err(create_error(format!(
@@ -326,7 +330,10 @@ impl Executor {
         self.run_step("DROP TABLE temp.pagefill_rows")?;
         dependents.iter().try_for_each(|sql| self.run_step(sql))?;
         for (key, count) in self.count_orphans(&table, &column)? {
-            if old_orphan_counts.get(&key).is_some_and(|&old_count| count > old_count) {
+            if old_orphan_counts
+                .get(&key)
+                .is_some_and(|&old_count| count > old_count)
+            {
                 let message = format!(
                     "FOREIGN KEY constraint failed: with the new definition of {column}, \
                      {count} rows have no parent for {key}"

@@ -7,6 +7,10 @@ use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
+use crate::lexer::StatementKind;
+use crate::statement::Executor;
+
 /// The results of `last_insert_rowid()`, `changes()` and `total_changes()`; zero on a new stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
@@ -36,6 +40,11 @@ pub(crate) struct CounterOffsets {
     connection: Counters,
     /// Whether an INSERT, UPDATE or DELETE has finished since then, even with no changed row.
     pub has_row_write: bool,
+    /// Makes `changes()` fail. Triggers set and restore the connection's count, so during a write
+    /// the stream's count cannot be told from theirs unless the two began equal.
+    is_count_ambiguous: bool,
+    /// Whether `changes()` has failed for that reason.
+    has_refused_count: bool,
 }
 
 impl CounterOffsets {
@@ -43,12 +52,18 @@ impl CounterOffsets {
     pub fn install(connection: &Connection) -> rusqlite::Result<Arc<Mutex<Self>>> {
         let offsets = Arc::new(Mutex::new(Self::default()));
         let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
-        let register_function = |name: &str, select_count: fn(Counters) -> u64| {
+        let register_function = |name: &'static str, select_count: fn(Counters) -> u64| {
             let offsets = offsets.clone();
             connection.create_scalar_function(name, 0, flags, move |context| {
                 // SAFETY: the borrowed connection is used only during this call, on this thread.
                 let connection = unsafe { context.get_connection() }?;
-                Ok(select_count(offsets.lock().get_counters(&connection)) as i64)
+                let mut offsets = offsets.lock();
+                if name == "changes" && offsets.is_count_ambiguous {
+                    offsets.has_refused_count = true;
+                    let message = "the connection does not have the stream's change count";
+                    return Err(rusqlite::Error::UserFunctionError(message.into()));
+                }
+                Ok(select_count(offsets.get_counters(&connection)) as i64)
             })
         };
         register_function("changes", |counters| counters.change_count)?;
@@ -90,7 +105,58 @@ impl CounterOffsets {
         *self = Self {
             stream: counters,
             connection: Counters::read(connection),
-            has_row_write: false,
+            ..Self::default()
         };
+    }
+}
+
+impl Executor {
+    /// Calls `run`, which runs a statement of `kind`. If that is a write that `changes()` has aborted,
+    /// gives the connection the stream's count and calls `run` again.
+    pub fn run_with_exact_changes<T>(
+        &mut self,
+        kind: StatementKind<'_>,
+        mut run: impl FnMut(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        if kind != StatementKind::RowWrite || self.sandbox.lock().should_stop.is_some() {
+            return run(self);
+        }
+        let counters = self.counter_offsets.lock().get_counters(&self.connection);
+        self.counter_offsets.lock().is_count_ambiguous =
+            counters.change_count != self.connection.changes();
+        let (was_autocommit, row_counts) = (self.connection.is_autocommit(), self.row_counts.get());
+        let result = run(self);
+        let has_refused_count = {
+            let mut offsets = self.counter_offsets.lock();
+            offsets.is_count_ambiguous = false;
+            std::mem::take(&mut offsets.has_refused_count)
+        };
+        if !has_refused_count || result.is_ok() || was_autocommit != self.connection.is_autocommit()
+        {
+            return result;
+        }
+        let result = self.set_change_count(counters.change_count);
+        (self.counter_offsets.lock()).set_counters(&self.connection, counters);
+        self.row_counts.set(row_counts);
+        result.and_then(|()| run(self))
+    }
+
+    /// Replaces one temporary row `count` times, since only a write sets the connection's count.
+    fn set_change_count(&self, count: u64) -> Result<(), Error> {
+        let (was_modified, commit_count) = {
+            let sandbox = self.sandbox.lock();
+            (sandbox.is_connection_modified, sandbox.commit_count)
+        };
+        let sql = format!(
+            "CREATE TEMP TABLE IF NOT EXISTS pagefill_changes (id INTEGER PRIMARY KEY);
+             WITH RECURSIVE ones(id) AS (SELECT 1 UNION ALL SELECT 1 FROM ones LIMIT {count})
+             INSERT OR REPLACE INTO temp.pagefill_changes SELECT id FROM ones;
+             DROP TABLE temp.pagefill_changes"
+        );
+        let result = self.run_queries(|connection| Ok(connection.execute_batch(&sql)?));
+        let mut sandbox = self.sandbox.lock();
+        sandbox.is_connection_modified = was_modified || result.is_err();
+        sandbox.commit_count = commit_count;
+        result
     }
 }

@@ -67,15 +67,22 @@ fn format_definition(name: &str, sql: &str) -> String {
     // The shell takes either token for a semicolon if it begins a line that has no other.
     for token in split_tokens(sql).filter(|token| is_any_keyword(token, &["/", "GO"])) {
         let start = token.as_ptr().addr() - sql.as_ptr().addr();
-        if sql[..start].trim_end_matches([' ', '\t', '\r', '\x0c']).ends_with('\n') {
+        if sql[..start]
+            .trim_end_matches([' ', '\t', '\r', '\x0c'])
+            .ends_with('\n')
+        {
             _ = write!(text, "{}/**/", &sql[copied_length..start]);
             copied_length = start;
         }
     }
     text += &sql[copied_length..];
     // The text of a view or an index can end inside a comment of either kind.
-    let is_terminated = |terminator: &&str| split_tokens(&format!("{sql}{terminator}")).last() == Some(";");
-    text += [";", "\n;"].into_iter().find(is_terminated).unwrap_or("*/;");
+    let is_terminated =
+        |terminator: &&str| split_tokens(&format!("{sql}{terminator}")).last() == Some(";");
+    text += [";", "\n;"]
+        .into_iter()
+        .find(is_terminated)
+        .unwrap_or("*/;");
     if split_tokens(sql).any(|token| token.contains("\r\n")) {
         text += "\nPRAGMA writable_schema=ON;\nUPDATE sqlite_schema SET sql=";
         append_literal(&mut text, sql.into());
@@ -83,7 +90,10 @@ fn format_definition(name: &str, sql: &str) -> String {
         text += " WHERE rowid=(SELECT max(rowid) FROM sqlite_schema WHERE name=";
         append_literal(&mut text, name.into());
         text += ");\nPRAGMA writable_schema=RESET;";
-        if split_tokens(sql).take(3).any(|token| is_any_keyword(token, &["INDEX"])) {
+        if split_tokens(sql)
+            .take(3)
+            .any(|token| is_any_keyword(token, &["INDEX"]))
+        {
             _ = write!(text, "\nREINDEX main.{};", quote_name(name));
         }
     }

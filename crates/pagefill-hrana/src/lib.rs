@@ -6,12 +6,14 @@
 mod allocation_guard;
 mod alter_column;
 mod arguments;
+mod buffered_writes;
 mod client_patterns;
 mod columns;
 mod counters;
 mod cursor;
 mod dump;
 mod error;
+mod foreign_keys;
 mod intent;
 mod lexer;
 mod limits;
@@ -19,6 +21,7 @@ mod math;
 mod pacing;
 mod pragma;
 mod protocol;
+mod quoted_names;
 mod read_log;
 mod sandbox;
 mod schema_cache;
@@ -33,6 +36,7 @@ mod transaction;
 mod value;
 
 pub use allocation_guard::{SQL_THREAD_STACK_BYTES, admit_allocation};
+pub use buffered_writes::BufferedWrites;
 pub use client_patterns::{
     DiscardedState, answer_expired_stream, answer_rollback, find_discarded_state,
     make_transaction_atomic,

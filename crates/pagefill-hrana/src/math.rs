@@ -71,8 +71,11 @@ fn get_numeric_text(value: ValueRef<'_>) -> Option<&str> {
     let ValueRef::Text(bytes) = value else {
         return None;
     };
-    let text = str::from_utf8(bytes).ok()?.trim_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
-    text.contains(|character: char| character.is_ascii_digit()).then_some(text)
+    let text = str::from_utf8(bytes)
+        .ok()?
+        .trim_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
+    text.contains(|character: char| character.is_ascii_digit())
+        .then_some(text)
 }
 
 /// Returns argument `index` if it is an integer or the text of one.

@@ -16,11 +16,12 @@ use crate::alter_column::AlterColumn;
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
+use crate::foreign_keys::ViolationCount;
 use crate::lexer::{
     StatementKind, classify_statement, is_delete, is_full_rollback, split_statements,
-    starts_with_keywords,
 };
 use crate::pragma::PragmaKind;
+use crate::quoted_names::requote_result_columns;
 use crate::sandbox::{Activity, MAX_LIKE_PATTERN_BYTES, Sandbox};
 use crate::schema_cache::has_integrity_check;
 use crate::temporary_file::take_temporary_file_error;
@@ -61,6 +62,7 @@ pub(crate) struct Executor {
     pub get_data_version: Option<Box<dyn Fn() -> u64 + Send>>,
     pub transaction: TransactionState,
     pub request: RequestState,
+    pub violation_count: ViolationCount,
     pub row_counts: Cell<RowCounts>,
     /// Whether every write statement of the transaction, the running one included, is a DELETE.
     pub has_only_deletes: Arc<AtomicBool>,
@@ -89,6 +91,7 @@ impl Executor {
             get_data_version: None,
             transaction: TransactionState::default(),
             request: RequestState::default(),
+            violation_count: ViolationCount::default(),
             row_counts: Cell::default(),
             has_only_deletes: Arc::default(),
             is_snapshot_stale: Cell::new(false),
@@ -103,8 +106,24 @@ impl Executor {
         sql: &str,
         kind: StatementKind<'_>,
         stmt: &Stmt,
+        mut sink: Option<&mut (dyn RowSink + '_)>,
+    ) -> Result<Changes, Error> {
+        self.run_with_exact_changes(kind, |executor| {
+            executor.execute_once(sql, kind, stmt, sink.as_deref_mut())
+        })
+    }
+
+    fn execute_once(
+        &mut self,
+        sql: &str,
+        kind: StatementKind<'_>,
+        stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
+        let lost_violation = self.find_lost_violation(sql, kind)?;
+        if let (Some(error), StatementKind::End) = (&lost_violation, kind) {
+            return Err(error.clone());
+        }
         if (kind.is_write() || kind == StatementKind::Other) && !is_delete(sql) {
             self.has_only_deletes.store(false, Relaxed);
         } else if self.connection.is_autocommit() {
@@ -118,12 +137,16 @@ impl Executor {
                 .for_each(|sink| sink.set_columns(Vec::new()));
             return Ok(Changes::default());
         }
+        let suspends_foreign_keys =
+            kind == StatementKind::SchemaWrite && self.should_suspend_foreign_keys(sql)?;
         self.start_activity(match kind {
             StatementKind::Pragma { .. } => Activity::Pragma,
             StatementKind::Vacuum => Activity::Vacuum,
             _ if kind.is_transaction_control() => Activity::TransactionControl,
             _ => Activity::Statement,
         });
+        // Only the outermost RELEASE commits, and only the commit hook knows which that is.
+        self.sandbox.lock().is_commit_denied |= lost_violation.is_some();
         if kind == StatementKind::End && is_full_rollback(sql) {
             self.sandbox.lock().was_in_transaction = false;
         }
@@ -135,12 +158,6 @@ impl Executor {
             self.check_write_access()?;
         }
         self.sandbox.lock().depends_on_allocation |= kind.is_write();
-        // DROP TABLE deletes the table's rows first, and with them their children. Migrations that
-        // rebuild a table turn foreign keys off, but many clients lose that setting on the way.
-        let suspends_foreign_keys = kind == StatementKind::SchemaWrite
-            && starts_with_keywords(sql, &["DROP", "TABLE"])
-            && !self.counter_offsets.lock().has_set_foreign_keys()
-            && self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?;
         if suspends_foreign_keys {
             (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         }
@@ -161,7 +178,9 @@ impl Executor {
             .err()
             .is_none_or(|error| error.code == "SQLITE_CONSTRAINT");
         self.counter_offsets.lock().has_row_write |= has_run && kind == StatementKind::RowWrite;
-        self.finish_activity(result, kind.is_write())?;
+        (self.finish_activity(result, kind.is_write())).map_err(|error| {
+            (lost_violation.filter(|_| error.code == "SQLITE_CONSTRAINT")).unwrap_or(error)
+        })?;
         if let StatementKind::Pragma {
             name,
             kind: PragmaKind::Setting,
@@ -316,7 +335,11 @@ impl Executor {
         sink: Option<&mut (dyn RowSink + '_)>,
         returned_row_count: &mut u64,
     ) -> Result<(), Error> {
-        let is_write = !statement.readonly() && statement.is_explain() == 0;
+        let is_write = !statement.readonly()
+            && statement.is_explain() == 0
+            // SQLite counts even a query of the journal mode as a write.
+            && !matches!(classify_statement(sql), StatementKind::Pragma { name, .. }
+                if name.eq_ignore_ascii_case("journal_mode"));
         if is_write {
             self.check_write_access()?;
         }
@@ -572,7 +595,7 @@ fn rewrite_statement<'a>(sql: &'a str, kind: StatementKind<'_>) -> std::borrow::
             name,
             kind: PragmaKind::Ignored,
         } => format!("PRAGMA {name}").into(),
-        _ => sql.into(),
+        _ => requote_result_columns(sql, kind),
     }
 }
 

@@ -114,11 +114,15 @@ fn key_does_not_become_an_alias_of_other_rowids() {
     for key in ["NULL", "5"] {
         let database = Database::new();
         let mut session = database.open_session();
-        let script = format!("CREATE TABLE k (id INT PRIMARY KEY); INSERT INTO k VALUES (1), ({key})");
+        let script =
+            format!("CREATE TABLE k (id INT PRIMARY KEY); INSERT INTO k VALUES (1), ({key})");
         run_script(&mut session, &script);
         let sql = "ALTER TABLE k ALTER COLUMN id TO id INTEGER NOT NULL";
         let error = run_sql(&mut session, sql).unwrap_err();
-        assert!(error.message.contains("would replace the rowids"), "{error}");
+        assert!(
+            error.message.contains("would replace the rowids"),
+            "{error}"
+        );
         let sql = "SELECT quote(id) FROM k WHERE rowid = 2";
         assert_eq!(query_text(&mut session, sql), key);
     }

@@ -96,16 +96,26 @@ fn dump_keeps_schema_text_that_the_shell_would_change() {
         _ => line,
     });
     let copy = Connection::open_in_memory().unwrap();
-    copy.execute_batch(&lines.collect::<Vec<_>>().join("\n")).unwrap();
+    copy.execute_batch(&lines.collect::<Vec<_>>().join("\n"))
+        .unwrap();
     assert!(copy.is_autocommit());
     let [expected, actual] = [database.connect(), copy].map(|connection| {
-        connection.execute_batch("INSERT INTO t VALUES (3, 'c')").unwrap();
+        connection
+            .execute_batch("INSERT INTO t VALUES (3, 'c')")
+            .unwrap();
         let sql = "SELECT concat((SELECT group_concat(id || body) FROM lines),
             (SELECT group_concat(go) FROM halves), (SELECT * FROM pragma_integrity_check))";
-        connection.query_one(sql, [], |row| row.get::<_, String>(0)).unwrap()
+        connection
+            .query_one(sql, [], |row| row.get::<_, String>(0))
+            .unwrap()
     });
     assert_eq!(actual, expected);
 
     run_sql(&mut session, "CREATE TABLE \"a\r\nb\" (id)").unwrap();
-    assert!(read_dump(&mut session).unwrap_err().message.contains("CRLF"));
+    assert!(
+        read_dump(&mut session)
+            .unwrap_err()
+            .message
+            .contains("CRLF")
+    );
 }

@@ -1,5 +1,6 @@
 mod alter_column;
 mod close;
+mod dialect;
 mod dump;
 mod failures;
 mod intent;

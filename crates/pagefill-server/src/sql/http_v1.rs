@@ -5,7 +5,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use pagefill_hrana::{
-    Batch, Error, Stmt, StreamRequest, find_discarded_state, make_transaction_atomic,
+    Batch, BufferedWrites, Error, Stmt, StreamRequest, find_discarded_state,
+    make_transaction_atomic,
 };
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer};
@@ -41,17 +42,42 @@ pub(super) async fn serve_batch(
     State(state): State<AppState>,
     mut request: Authorized<BatchRequest>,
 ) -> Result<Response, ApiError> {
+    let writes = BufferedWrites::add_guards(&mut request.body.batch);
     // `django-libsql-backend` sends its transactions without conditions, and ignores step errors.
     let is_atomic = make_transaction_atomic(&mut request.body.batch);
     let result = run_request(state, request, |BatchRequest { batch }| {
         StreamRequest::Batch { batch }
     });
-    Ok(create_response(result.await?.and_then(|result| {
-        let mut errors = result["step_errors"].as_array().into_iter().flatten();
-        let error = errors.find_map(|error| Error::deserialize(error).ok());
-        let is_fatal = |error: &Error| is_atomic || error.code == "STREAM_STATE_DISCARDED";
-        error.filter(is_fatal).map_or(Ok(result), Err)
-    })))
+    let mut result = match result.await? {
+        Ok(result) => result,
+        error => return Ok(create_response(error)),
+    };
+    let mut errors = result["step_errors"]
+        .as_array()
+        .into_iter()
+        .flatten()
+        .enumerate();
+    let failure = errors.find_map(|(index, error)| Some((index, Error::deserialize(error).ok()?)));
+    let is_fatal = |(_, error): &(_, Error)| is_atomic || error.code == "STREAM_STATE_DISCARDED";
+    if let Some((index, error)) = failure.filter(is_fatal) {
+        return Ok(
+            match writes.and_then(|writes| writes.convert_error(index, &error)) {
+                // The driver raises `IntegrityError` for a status of 400 that names a constraint.
+                Some(error) => (StatusCode::CONFLICT, Json(error)).into_response(),
+                None => create_response(Err(error)),
+            },
+        );
+    }
+    let guard_indexes = writes
+        .map(|writes| writes.guard_indexes)
+        .unwrap_or_default();
+    for field in ["step_results", "step_errors"] {
+        if let Some(steps) = result[field].as_array_mut() {
+            let mut is_original = (0..).map(|index| guard_indexes.binary_search(&index).is_err());
+            steps.retain(|_| is_original.next() == Some(true));
+        }
+    }
+    Ok(create_response(Ok(result)))
 }
 
 /// Returns the `result` field of the request's response.
