@@ -12,6 +12,6 @@
 
 A tenant's `state` no longer follows the name: it stays `complete` while all pages are local. Its `database_path` is then always `database.sqlite`, so that a program can read the status, call `checkpoint` and open that path.
 
-**Tests:** `file_is_named_incomplete_from_its_first_write_until_its_sync`, in `crates/pagefill-volume/tests/volume/lost_writes.rs`.
+**Tests:** `file_is_named_incomplete_from_its_first_write_until_its_sync`, in `crates/pagefill-volume/tests/volume/lost_writes.rs`. The case polled the file's size by its name, which raced with the rename. It now polls a descriptor, and its control requires a whole `database.sqlite` after a checkpoint.
 
 **Cost.** Up to two renames and one sync of a directory in 5 s for a tenant that writes. `database.sqlite` does not exist from a write until the next sync or `checkpoint`.

@@ -8,6 +8,7 @@ Actual: `database.sqlite` has the new length, and zeroed pages in place of the n
 `--control` kills the owner after the checkpoint.
 """
 
+import os
 import sqlite3
 import time
 from pathlib import Path
@@ -32,16 +33,21 @@ def check_file_name(cluster: Cluster, is_control: bool) -> str:
     cluster.execute_sql("shop", "DELETE FROM orders WHERE id = 1")
     wait_until(lambda: cluster.call_admin("POST", "tenants/shop/checkpoint")["state"] == "complete", "the fill")
     path = Path(cluster.call_admin("GET", "tenants/shop")["database_path"])
-    initial_length = path.stat().st_size
+    # The descriptor follows the file through a rename.
+    descriptor = os.open(path, os.O_RDONLY)
+    initial_length = os.fstat(descriptor).st_size
 
     cluster.execute_sql("shop", f"{generate_series(100_000)} {insert}")
     deadline = time.monotonic() + 10
-    while path.exists() and path.stat().st_size == initial_length and time.monotonic() < deadline:
+    while os.fstat(descriptor).st_size == initial_length and time.monotonic() < deadline:
         pass
-    time.sleep(3 if is_control else 0.01)
+    os.close(descriptor)
+    if is_control:
+        cluster.call_admin("POST", "tenants/shop/checkpoint")
+    time.sleep(0.01)
     server.stop_process()
 
-    if not path.exists():
+    if not path.exists() and not is_control:
         return "the file is not named database.sqlite"
     with open(path, "rb") as file:
         zeroed_count = sum(page == bytes(PAGE_SIZE) for page in iter(lambda: file.read(PAGE_SIZE), b""))
