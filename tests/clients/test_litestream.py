@@ -65,8 +65,8 @@ def write_until_refused(path: Path, is_stopped: Callable[[], bool]) -> tuple[int
                     WHERE id = {commit_count * 7919 % ROW_COUNT + 1};
                     COMMIT;
                 """)
-            except sqlite3.IntegrityError as error:
-                assert "moved to pagefill" in str(error)
+            except sqlite3.OperationalError as error:
+                assert "readonly database" in str(error)
                 break
             commit_count, commit_time = commit_count + 1, time.monotonic()
             time.sleep(0.01)
@@ -224,6 +224,23 @@ class LitestreamTest(TenantTestCase):
     def test_directory_replica_is_followed_through_compactions_and_a_restart(self) -> None:
         directory = self.cluster.directory / "replica"
         self.move_database("directory", {"path": str(directory)}, f"file://{directory}")
+
+    def test_cutover_is_uploaded_although_litestream_cannot_checkpoint(self) -> None:
+        path, directory = self.cluster.directory / "long.db", self.cluster.directory / "long"
+        create_database(path, 5000)
+        self.start_litestream({path: {"path": str(directory)}})
+        follower = self.start_import("long", str(directory), "--follow")
+        self.wait_for_import_output(follower, "Following")
+        # The reader keeps the WAL above the 1,000 pages at which each sync attempts a checkpoint.
+        with closing(sqlite3.connect(path, isolation_level=None)) as reader:
+            reader.execute("BEGIN")
+            reader.execute("SELECT count(*) FROM items").fetchall()
+            with closing(sqlite3.connect(path, timeout=TIMEOUT_SECONDS)) as database:
+                database.executescript("UPDATE items SET version = 1")
+            self.sync_replica(path)
+            subprocess.check_output([self.cluster.binary, "cutover", path])
+            self.assertEqual(follower.wait(TIMEOUT_SECONDS), 0, self.read_log("import"))
+        self.check_tenant("long", path)
 
     def test_file_is_cut_over_while_litestream_replicates_it(self) -> None:
         path = self.start_source("direct", self.describe_bucket_replica("unused"))

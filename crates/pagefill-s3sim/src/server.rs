@@ -58,6 +58,11 @@ impl Handle {
         self.service.faults.set_faults(faults);
     }
 
+    /// Returns the faults, each with its remaining `count`.
+    pub fn get_faults(&self) -> Vec<Fault> {
+        self.service.faults.get_faults()
+    }
+
     pub fn clear_faults(&self) {
         self.set_faults(Vec::new());
     }

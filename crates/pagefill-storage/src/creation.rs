@@ -3,7 +3,7 @@
 //! A creation first reserves the name with a pending manifest. That keeps collection away from its
 //! uploads and pins, and lets a later creation of the same name supersede one that died.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
 use pagefill_format::{
     Epoch, FormatError, LayerId, LayerKind, LogState, Manifest, Position, Slot, TenantLifecycle,
@@ -14,7 +14,8 @@ use pagefill_scratch::VerifiedFile;
 use pagefill_store::{Priority, Store};
 
 use crate::{
-    BackupReport, Layer, LayerStack, Log, Progress, StorageError, TenantBucket,
+    BackupReport, Layer, LayerStack, Log, MEMBER_RECORD_PREFIX, Progress, StorageError,
+    TenantBucket,
     compaction::MIN_TAIL_LENGTH_HINT,
     deletion::{withdraw_sweep_request, write_tombstone},
     finish_deletion,
@@ -22,12 +23,50 @@ use crate::{
     incremental_import::is_reserved_by_import,
 };
 
+/// A superseded creation waits this long for the other to finish.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(5);
+const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Every server but those of release 0.1.0 writes it before it serves.
+const CLUSTER_VERSION_KEY: &str = "cluster/version";
+
+/// Fails if the bucket's servers are of release 0.1.0, which cannot read the manifests that a creation writes.
+async fn check_server_release(store: &Store) -> Result<(), StorageError> {
+    if (store.get(CLUSTER_VERSION_KEY, Priority::Commit).await?).is_some() {
+        return Ok(());
+    }
+    // The key of a member record is `INCARNATION/NODE_ID,FORMAT,RECORD`.
+    let records = store.list(MEMBER_RECORD_PREFIX, Priority::Commit).await?;
+    match (records.iter()).any(|record| record.key.split(',').nth(1) == Some("1")) {
+        true => Err(StorageError::Version1Cluster),
+        false => Ok(()),
+    }
+}
+
+/// Returns the error of a creation whose reservation another has taken. That one may yet fail, so
+/// the tenant exists only once it is active.
+async fn report_successor(bucket: &TenantBucket) -> StorageError {
+    let deadline = tokio::time::Instant::now() + SUCCESSOR_TIMEOUT;
+    loop {
+        let manifest = bucket.read_existing_manifest(Priority::Commit).await;
+        match manifest.map(|manifest| manifest.lifecycle) {
+            Ok(TenantLifecycle::Active) => {
+                return StorageError::TenantExists(bucket.tenant.clone());
+            }
+            Ok(TenantLifecycle::Pending) if tokio::time::Instant::now() < deadline => {
+                tokio::time::sleep(SUCCESSOR_POLL_INTERVAL).await;
+            }
+            _ => return StorageError::CreationSuperseded(bucket.tenant.clone()),
+        }
+    }
+}
+
 /// Reserves the name, and returns the new tenant's initial log state.
 pub(crate) async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
     // The first seal of a name's first epoch is never deleted.
-    let has_log = Log::read_record(bucket, Position::default(), Priority::Commit)
-        .await?
-        .is_some();
+    let read_first_seal = Log::read_record(bucket, Position::default(), Priority::Commit);
+    let (first_seal, ()) =
+        tokio::try_join!(biased; read_first_seal, check_server_release(&bucket.store))?;
+    let has_log = first_seal.is_some();
     let create_pending = |previous: Option<Manifest>| {
         let (epoch, previous) = match previous {
             // The new tenant would replay that log, and collect its layers.
@@ -111,7 +150,10 @@ pub(crate) async fn create_tenant<F: Future<Output = Result<LayerStack, StorageE
         if (manifest.lifecycle, manifest.state.first_epoch)
             != (TenantLifecycle::Active, first_epoch)
         {
-            return Err(error);
+            return Err(match error {
+                StorageError::CreationSuperseded(_) => report_successor(bucket).await,
+                error => error,
+            });
         }
     }
     Ok(BackupReport::new(&stack))
@@ -127,7 +169,7 @@ pub(crate) async fn activate_tenant(
         TenantLifecycle::Deleted => Err(bucket.report_superseded()),
         // A concurrent creation has reserved the name since.
         _ if manifest.state.first_epoch != first_epoch => {
-            Err(StorageError::TenantExists(bucket.tenant.clone()))
+            Err(StorageError::CreationSuperseded(bucket.tenant.clone()))
         }
         TenantLifecycle::Active => Ok(()),
         TenantLifecycle::Pending => {

@@ -29,6 +29,12 @@ pub enum StorageError {
         tenant: TenantName,
         cause: Box<Self>,
     },
+    #[error("another creation of tenant {0} has superseded this one, and has not finished")]
+    CreationSuperseded(TenantName),
+    #[error(
+        "servers of release 0.1.0 are registered in the bucket, and cannot read what this release writes; use their binary, or upgrade them first"
+    )]
+    Version1Cluster,
     #[error("another writer has changed the manifest of tenant {0}")]
     Superseded(TenantName),
     #[error(

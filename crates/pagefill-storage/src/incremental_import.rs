@@ -13,7 +13,7 @@ use std::{
 };
 
 use pagefill_format::{
-    LayerId, LayerKind, LogState, Manifest, PageSize, TenantLifecycle, TenantName,
+    Epoch, LayerId, LayerKind, LogState, Manifest, PageSize, TenantLifecycle, TenantName,
     envelope::Envelope,
 };
 use pagefill_scratch::VerifiedFile;
@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BackupReport, Layer, LayerStack, Progress, StorageError, TenantBucket,
     creation::{activate_tenant, reserve_name},
+    finish_deletion,
     image::Image,
 };
 
@@ -31,6 +32,9 @@ use crate::{
 const MAX_MERGE_BYTES: u64 = 32 << 20;
 /// ...unless the tenant would have more layers than this.
 const MAX_LAYER_COUNT: usize = 16;
+/// Each part of an upload is a layer, and reads are fastest from few layers.
+const MAX_PART_COUNT: u32 = 4;
+const MIN_PART_BYTES: usize = MAX_MERGE_BYTES as usize;
 /// No other kind of creation can take the name for this long after a checkpoint.
 pub const IMPORT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 pub(crate) const CHECKPOINT_NAME: &str = "import";
@@ -175,7 +179,10 @@ impl IncrementalImport {
         // A layer cannot be empty, which it would be after a truncation alone.
         pages.insert(1);
         let mut image = file.open_image(pages & &all_pages);
-        image.layout_hint = Some(Arc::new(file.open_image(all_pages)));
+        // A part of an upload has fewer pages than its file.
+        let file_page_count = (file.file.get_length() / file.page_size.get() as u64) as u32;
+        let file_pages = RoaringBitmap::from_iter(1..=file_page_count);
+        image.layout_hint = Some(Arc::new(file.open_image(file_pages)));
         image.older_divisions = stack.list_divisions();
         let (epoch, txid) = (self.reservation.first_epoch, stack.get_txid().next());
         let id = LayerId::generate(LayerKind::Merge, epoch, txid);
@@ -192,10 +199,43 @@ impl IncrementalImport {
         source_position: Vec<u8>,
         progress: Progress<'_>,
     ) -> Result<(), StorageError> {
-        let (stack, bucket) = (
-            self.upload_changes(file, true, progress).await?,
-            &self.bucket,
-        );
+        // A large first upload grows the pending database in parts, each of which a later process keeps.
+        let part_page_count = (file.page_count.div_ceil(MAX_PART_COUNT))
+            .max((MIN_PART_BYTES / file.page_size.get()) as u32);
+        let total_bytes = file.page_size.to_byte_count(file.changed_pages.len());
+        let (mut remaining_pages, mut done_bytes) = (file.changed_pages.clone(), 0);
+        loop {
+            let uploaded_page_count = match self.stack.page_size == file.page_size {
+                true => self.stack.get_page_count(),
+                false => 0,
+            };
+            let page_count = uploaded_page_count.saturating_add(part_page_count);
+            let report_part =
+                move |bytes, _| progress(total_bytes.min(done_bytes + bytes), total_bytes);
+            let is_last = page_count >= file.page_count;
+            let mut pages = remaining_pages.clone();
+            pages.remove_range(page_count.saturating_add(1)..);
+            let part = ChangedFile {
+                page_count: page_count.min(file.page_count),
+                changed_pages: &pages,
+                ..*file
+            };
+            let stack = self.upload_changes(&part, true, &report_part).await?;
+            if is_last {
+                return self.publish_checkpoint(stack, source_position).await;
+            }
+            self.publish_checkpoint(stack, Vec::new()).await?;
+            done_bytes += file.page_size.to_byte_count(pages.len());
+            remaining_pages -= pages;
+        }
+    }
+
+    async fn publish_checkpoint(
+        &mut self,
+        stack: LayerStack,
+        source_position: Vec<u8>,
+    ) -> Result<(), StorageError> {
+        let bucket = &self.bucket;
         let publish_layers = |manifest: &mut Manifest| {
             self.check_reservation(manifest)?;
             (manifest.page_size, manifest.layers) = (stack.page_size, stack.list_descriptors());
@@ -224,15 +264,58 @@ impl IncrementalImport {
         Ok(tokio::join!(write_position, delete_replaced).0?)
     }
 
-    /// Uploads the changes of `file`, and makes the tenant visible to the servers.
-    pub async fn activate(
+    /// Uploads the changes of `file`, and returns the argument of `activate`.
+    pub async fn prepare_activation(
         &self,
         file: &ChangedFile<'_>,
         progress: Progress<'_>,
-    ) -> Result<BackupReport, StorageError> {
+    ) -> Result<LayerStack, StorageError> {
         let bucket = &self.bucket;
         let stack = self.upload_changes(file, false, progress).await?;
         tokio::try_join!(bucket.write_boot_pack(&stack.layers), bucket.register())?;
+        Ok(stack)
+    }
+
+    pub fn get_tenant(&self) -> &TenantName {
+        &self.bucket.tenant
+    }
+
+    /// Returns the tenant's first epoch and this process's nonce.
+    pub fn get_reservation(&self) -> (Epoch, u64) {
+        (self.reservation.first_epoch, self.reservation.epoch_nonce)
+    }
+
+    /// Fences the process that has `reservation`, and with it an activation that is still in flight.
+    /// Its checkpoint remains. Returns whether the reserved tenant exists.
+    pub async fn cancel_activation(
+        bucket: &TenantBucket,
+        reservation: (Epoch, u64),
+    ) -> Result<bool, StorageError> {
+        let replace_nonce = |manifest: &mut Manifest| {
+            let state = &mut manifest.state;
+            match manifest.lifecycle {
+                TenantLifecycle::Active if state.first_epoch == reservation.0 => {
+                    Err(StorageError::TenantExists(bucket.tenant.clone()))
+                }
+                TenantLifecycle::Pending
+                    if (state.first_epoch, state.epoch_nonce) == reservation =>
+                {
+                    state.epoch_nonce = fastrand::u64(..);
+                    Ok(())
+                }
+                _ => Err(bucket.report_superseded()),
+            }
+        };
+        match bucket.update_manifest(replace_nonce).await {
+            Ok(_) | Err(StorageError::Superseded(_)) => Ok(false),
+            Err(StorageError::TenantExists(_)) => Ok(!finish_deletion(bucket).await?),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Makes the tenant visible to the servers.
+    pub async fn activate(&self, stack: &LayerStack) -> Result<BackupReport, StorageError> {
+        let bucket = &self.bucket;
         // `activate_tenant` accepts an active manifest as the result of a lost reply.
         let is_attempted = AtomicBool::new(false);
         let check_nonce = |manifest: &mut Manifest| {
@@ -242,19 +325,19 @@ impl IncrementalImport {
             is_attempted.store(true, Ordering::Relaxed);
             Ok(())
         };
-        match activate_tenant(bucket, self.reservation.first_epoch, &stack, check_nonce).await {
+        match activate_tenant(bucket, self.reservation.first_epoch, stack, check_nonce).await {
             Ok(()) if is_attempted.into_inner() => {
                 // If this fails, the tenant's deletion removes the checkpoint.
                 let keys = [bucket.format_key(CHECKPOINT_NAME)];
                 _ = bucket.store.delete(&keys, Priority::Commit).await;
-                Ok(BackupReport::new(&stack))
+                Ok(BackupReport::new(stack))
             }
-            Ok(()) | Err(StorageError::TenantExists(_)) => Err(bucket.report_superseded()),
-            Err(cause @ StorageError::Store(_)) => Err(StorageError::CreationUnknown {
+            Ok(()) | Err(StorageError::CreationSuperseded(_)) => Err(bucket.report_superseded()),
+            Err(error @ StorageError::Superseded(_)) => Err(error),
+            Err(cause) => Err(StorageError::CreationUnknown {
                 tenant: bucket.tenant.clone(),
                 cause: cause.into(),
             }),
-            Err(error) => Err(error),
         }
     }
 }

@@ -126,12 +126,18 @@ async fn read_page(
         Some(offset) => backend.list_with_offset(prefix, offset),
         None => backend.list(prefix),
     };
-    let mut listing = pin!(listing.take(PAGE_ENTRY_COUNT));
+    let mut listing = pin!(listing);
     let mut entries = Vec::new();
-    while let Some(metadata) = attempt.await_progress(listing.try_next()).await? {
+    while entries.len() < PAGE_ENTRY_COUNT
+        && let Some(metadata) = attempt.await_progress(listing.try_next()).await?
+    {
         let location = metadata.location;
         // The next page would skip or repeat keys.
-        if let Some(previous) = offset.filter(|previous| *previous >= location) {
+        if let Some(previous) = offset.as_ref().filter(|previous| **previous >= location) {
+            // `object_store` strips the final slash of a directory marker's key.
+            if metadata.size == 0 && format!("{location}/").as_str() > previous.as_ref() {
+                continue;
+            }
             return Err(Failure::Permanent(format!(
                 "ListObjectsV2 returned {location} after {previous}; \
                  pagefill requires ascending keys and the start-after parameter"

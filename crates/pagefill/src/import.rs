@@ -10,16 +10,18 @@ use clap::Args;
 use futures::{StreamExt, stream::FuturesUnordered};
 use indicatif::{ProgressBar, ProgressFinish};
 use pagefill_format::TenantName;
-use pagefill_storage::{BackupReport, Progress, StorageError, TenantBucket};
-use pagefill_store::{Priority, Store, Tuning};
+use pagefill_storage::{BackupReport, Progress, StorageError, TenantBucket, finish_deletion};
+use pagefill_store::{Store, Tuning};
 use serde_json::json;
 use tokio::sync::Semaphore;
 
 use crate::backup::BackupOptions;
+use crate::import_activation::Activator;
 use crate::import_discovery::{Source, SourceOptions};
 use crate::import_source::StableImage;
 use crate::litestream::{Follower, import_with_cutover};
 use crate::output::{format_bytes, print_result};
+use crate::process::run_until_signal;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Each poll is a billed listing, so all replicas together are polled at most 100 times a second.
@@ -68,16 +70,23 @@ pub struct ImportArgs {
 struct Importer<'a> {
     arguments: &'a ImportArgs,
     store: &'a Store,
+    activator: &'a Activator<'a>,
     /// An import holds a permit until it has finished, or has begun to follow.
     permits: Semaphore,
     poll_interval: Duration,
 }
 
 impl<'a> Importer<'a> {
-    fn new(arguments: &'a ImportArgs, store: &'a Store, source_count: usize) -> Self {
+    fn new(
+        arguments: &'a ImportArgs,
+        store: &'a Store,
+        activator: &'a Activator<'a>,
+        source_count: usize,
+    ) -> Self {
         Self {
             arguments,
             store,
+            activator,
             permits: Semaphore::new(arguments.jobs.get().min(source_count)),
             poll_interval: MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_REPLICA * source_count as u32),
         }
@@ -91,8 +100,7 @@ impl<'a> Importer<'a> {
     ) -> Result<BackupReport> {
         // Checking the file can take minutes.
         let bucket = TenantBucket::new(self.store, tenant);
-        if self.arguments.all.is_some() && bucket.read_active_manifest(Priority::Bulk).await.is_ok()
-        {
+        if self.arguments.all.is_some() && !finish_deletion(&bucket).await? {
             bail!(StorageError::TenantExists(tenant.clone()));
         }
         let (source_path, is_copy_forced) = (path.clone(), self.arguments.copy);
@@ -120,7 +128,8 @@ impl<'a> Importer<'a> {
                 path.display()
             ),
             Source::File(path) if self.arguments.cutover => {
-                return import_with_cutover(self.store, tenant, path, progress).await;
+                return import_with_cutover(self.store, tenant, path, self.activator, progress)
+                    .await;
             }
             Source::Replica(_) if self.arguments.cutover => {
                 bail!("--cutover needs the database file; a replica takes --follow")
@@ -128,14 +137,16 @@ impl<'a> Importer<'a> {
             Source::File(path) => return self.import_file(tenant, path, progress).await,
             Source::Replica(replica) => replica,
         };
-        let mut follower = Follower::start(self.store, tenant, replica, progress).await?;
-        if self.arguments.follow {
+        let awaits_cutover = self.arguments.follow;
+        let mut follower =
+            Follower::start(self.store, tenant, replica, awaits_cutover, progress).await?;
+        if awaits_cutover {
             follower.write_checkpoint(progress).await?;
             drop(permit);
             report_following(follower.get_source_txid());
             follower.wait_for_fence(self.poll_interval).await?;
         }
-        follower.activate(progress).await
+        follower.activate(self.activator, progress).await
     }
 }
 
@@ -144,7 +155,7 @@ fn format_following(tenant: &TenantName, txid: u64) -> String {
 }
 
 impl ImportArgs {
-    async fn import_all(&self, location: &Path) -> Result<()> {
+    async fn import_all(&self, location: &Path, activator: &Activator<'_>) -> Result<()> {
         let start_time = Instant::now();
         let store = Store::connect(&self.options.store, Tuning::default())?;
         let sources = (self
@@ -153,7 +164,7 @@ impl ImportArgs {
             .await)
             .with_context(|| format!("cannot import {}", location.display()))?;
         let total_count = sources.len();
-        let importer = &Importer::new(self, &store, total_count);
+        let importer = &Importer::new(self, &store, activator, total_count);
         let bar = &ProgressBar::new(total_count as u64).with_finish(ProgressFinish::AndClear);
         let print_progress = |line: String| bar.suspend(|| eprintln!("{line}"));
         let import = async |(tenant, source)| {
@@ -208,13 +219,21 @@ impl ImportArgs {
     }
 
     pub async fn run(self) -> Result<()> {
+        let activator = Activator::new(&self.options.store);
+        let result = run_until_signal(self.import_sources(&activator)).await;
+        activator.settle_activations().await;
+        result
+    }
+
+    async fn import_sources(&self, activator: &Activator<'_>) -> Result<()> {
         let (Some(tenant), Some(location)) = (&self.tenant, &self.source) else {
-            return (self.import_all(self.all.as_ref().expect("clap requires --all"))).await;
+            let location = self.all.as_ref().expect("clap requires --all");
+            return self.import_all(location, activator).await;
         };
         let source = (self.source_options).resolve_source(location, &self.options.store)?;
         let import = async |store: &Store, progress: Progress<'_>| {
             let report_following = |txid| eprintln!("\n{}", format_following(tenant, txid));
-            let importer = Importer::new(&self, store, 1);
+            let importer = Importer::new(self, store, activator, 1);
             (importer.import_source(tenant, source, progress, report_following)).await
         };
         self.options.run_operation("Imported", tenant, import).await

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use pagefill_hrana::{Access, Limits, Session};
+use pagefill_hrana::{Access, Limits, Session, register_math_functions};
 use rusqlite::{Connection, Params, types::ValueRef};
 use serde_json::{Value, json};
 
@@ -15,6 +15,16 @@ const MISSING_EXTENSION_MESSAGES: [&str; 6] = [
     "unknown function",
     "no such tokenizer",
     "unknown tokenizer",
+];
+
+/// A table-valued function of a missing module is reported as a table.
+const MISSING_TABLE_PREFIX: &str = "no such table: main.";
+/// The beginnings of the findings of `PRAGMA quick_check` that are violated constraints.
+const CONSTRAINT_FINDINGS: [&str; 4] = [
+    "NULL value in ",
+    "NUMERIC value in ",
+    "TEXT value in ",
+    "non-",
 ];
 
 /// Returns the first column of each row. Text that is not UTF-8 is converted lossily.
@@ -35,7 +45,7 @@ pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
-/// Returns statements that fire every trigger of `table`.
+/// Returns statements that use every default and fire every trigger of `table`.
 fn list_writes(connection: &Connection, table: &str) -> [String; 3] {
     // This fails for a virtual table of an unknown module, which has no triggers.
     let columns = query_texts(connection, "SELECT name FROM pragma_table_info(?)", [table]);
@@ -50,12 +60,18 @@ fn list_writes(connection: &Connection, table: &str) -> [String; 3] {
     ]
 }
 
-/// Runs `request`, and returns its error if that names a missing extension.
-fn find_missing_extension(session: &mut Session, request: Value) -> Result<Option<String>> {
+/// Runs `request`, and returns its error if that names a missing extension, or a table that is not in `names`.
+fn find_missing_extension(
+    session: &mut Session,
+    request: Value,
+    names: &BTreeSet<String>,
+) -> Result<Option<String>> {
     let results = session.execute(&[serde_json::from_value(request)?], Access::ReadWrite);
     let results = serde_json::to_value(results)?;
     let message = results[0]["error"]["message"].as_str().unwrap_or_default();
-    let is_missing = (MISSING_EXTENSION_MESSAGES.iter()).any(|part| message.contains(part));
+    let is_missing = (MISSING_EXTENSION_MESSAGES.iter()).any(|part| message.contains(part))
+        || (message.split_once(MISSING_TABLE_PREFIX))
+            .is_some_and(|(_, name)| !names.contains(&name.to_lowercase()));
     Ok(is_missing.then(|| message.to_owned()))
 }
 
@@ -65,6 +81,8 @@ fn find_missing_extension(session: &mut Session, request: Value) -> Result<Optio
 /// triggers nor CHECK constraints.
 pub fn check_schema(connection: &Connection) -> Result<()> {
     let empty_database = Connection::open_in_memory()?;
+    // A foreign key may name a table that does not exist.
+    empty_database.pragma_update(None, "foreign_keys", false)?;
     let mut session = Session::new(empty_database, Limits::default(), Box::new(|| None))?;
     // Virtual tables come first, since they create their shadow tables.
     let query_schema = |column| {
@@ -74,17 +92,19 @@ pub fn check_schema(connection: &Connection) -> Result<()> {
         );
         query_texts(connection, &sql, [])
     };
+    let names = &BTreeSet::from_iter(query_schema("name")?.iter().map(|name| name.to_lowercase()));
     let (mut problems, mut tables) = (BTreeMap::new(), BTreeSet::new());
     for (table, sql) in std::iter::zip(query_schema("tbl_name")?, query_schema("sql")?) {
         let request = json!({"type": "execute", "stmt": {"sql": sql}});
-        let problem = find_missing_extension(&mut session, request)?;
+        let problem = find_missing_extension(&mut session, request, names)?;
         problems.extend(problem.map(|message| (table.clone(), message)));
-        tables.extend(sql.starts_with("CREATE TRIGGER").then_some(table));
+        let is_written = sql.starts_with("CREATE TABLE") || sql.starts_with("CREATE TRIGGER");
+        tables.extend(is_written.then_some(table));
     }
     for table in tables {
         for sql in list_writes(connection, &table) {
             let request = json!({"type": "describe", "sql": sql});
-            let problem = find_missing_extension(&mut session, request)?;
+            let problem = find_missing_extension(&mut session, request, names)?;
             problems.extend(problem.map(|message| (table.clone(), message)));
         }
     }
@@ -100,22 +120,32 @@ pub fn check_schema(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
-/// Fails if a B-tree or the freelist is damaged. Leaked pages and violated constraints are accepted,
+/// Fails if a B-tree, an index or the freelist is damaged. Leaked pages and violated constraints are accepted,
 /// since SQLite reads and writes such a database normally.
 pub fn check_pages(connection: &Connection) -> Result<()> {
+    // The check computes virtual generated columns.
+    register_math_functions(connection)?;
     connection.pragma_update(None, "ignore_check_constraints", true)?;
-    let first_message = connection.query_row("PRAGMA quick_check", [], |row| {
-        Ok(String::from_utf8_lossy(row.get_ref(0)?.as_bytes()?).into_owned())
-    })?;
-    // All findings about pages are lines of the first row, below this heading.
-    let findings = first_message.strip_prefix("*** in database main ***\n");
-    let mut findings = findings.unwrap_or_default().lines();
-    match findings.find(|finding| !finding.ends_with("never used")) {
-        Some(finding) => bail!(
-            "the database is corrupt: {finding}; `sqlite3 FILE .recover` can salvage its rows"
-        ),
-        None => Ok(()),
+    // Accepted findings must not use up the default limit of 100.
+    let sql = format!("PRAGMA quick_check({})", i32::MAX);
+    let mut statement = connection.prepare(&sql)?;
+    let mut rows = statement.query([])?;
+    let is_accepted = |finding: &&str| {
+        ["ok", "*** in database main ***"].contains(finding)
+            || finding.ends_with("never used")
+            || CONSTRAINT_FINDINGS
+                .iter()
+                .any(|start| finding.starts_with(start))
+    };
+    while let Some(row) = rows.next()? {
+        let findings = String::from_utf8_lossy(row.get_ref(0)?.as_bytes()?);
+        if let Some(finding) = findings.lines().find(|finding| !is_accepted(finding)) {
+            bail!(
+                "the database is corrupt: {finding}; `sqlite3 FILE .recover` can salvage its rows"
+            );
+        }
     }
+    Ok(())
 }
 
 pub fn check_database(connection: &Connection) -> Result<()> {

@@ -10,11 +10,11 @@ use clap::Args;
 use pagefill_format::TenantName;
 use pagefill_store::{Credentials, Store, StoreOptions, Tuning};
 
+use crate::import_source::DATABASE_MAGIC;
 use crate::litestream::{Replica, list_bucket_replicas};
 
 const DATABASE_EXTENSIONS: [&str; 3] = [".db", ".sqlite", ".sqlite3"];
 const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-shm", "-journal"];
-const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
 
 pub enum Source {
     File(PathBuf),
@@ -104,10 +104,21 @@ impl SourceOptions {
             .with_context(|| format!("cannot use {url}"))
     }
 
+    fn describe_bucket_replica(&self, store: Store, location: &Path, prefix: &str) -> Replica {
+        let endpoint = self.source_endpoint.as_deref().unwrap_or_default();
+        let url = location.join(prefix).display().to_string();
+        Replica::Bucket {
+            store,
+            prefix: prefix.to_owned(),
+            location: format!("{url} {endpoint}"),
+        }
+    }
+
     pub fn resolve_source(&self, location: &Path, store: &StoreOptions) -> Result<Source> {
         if let Some(store) = self.connect_bucket(location, store)? {
-            let prefix = String::new();
-            return Ok(Source::Replica(Replica::Bucket { store, prefix }));
+            return Ok(Source::Replica(
+                self.describe_bucket_replica(store, location, ""),
+            ));
         }
         let path = strip_file_scheme(location);
         if !path.is_dir() {
@@ -131,8 +142,9 @@ impl SourceOptions {
             None => list_directory_sources(&strip_file_scheme(location))?,
             Some(bucket) => (list_bucket_replicas(&bucket).await?.into_iter())
                 .map(|name| {
-                    let (store, prefix) = (bucket.clone(), format!("{name}/"));
-                    (name, Source::Replica(Replica::Bucket { store, prefix }))
+                    let prefix = format!("{name}/");
+                    let replica = self.describe_bucket_replica(bucket.clone(), location, &prefix);
+                    (name, Source::Replica(replica))
                 })
                 .collect(),
         };

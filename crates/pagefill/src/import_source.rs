@@ -4,17 +4,19 @@
 //! |---|---|
 //! | The main file is complete | Read in place, under a read transaction that keeps it unchanged |
 //! | The write-ahead log has frames | SQLite's backup API, from one read transaction |
-//! | Hot journal, or a log that cannot be indexed in a read-only directory | Copy the files, recover the copy |
+//! | Hot journal, or WAL mode without a log and index that this process may create | Copy the files, recover the copy |
 //!
 //! No method writes to the database, its log or its journal.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use pagefill_format::TenantName;
@@ -26,12 +28,14 @@ use rusqlite::backup::{Backup, StepResult};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use crate::import_check::check_database;
-use crate::litestream::fence::is_fenced;
+use crate::litestream::{WAL_WRITE_VERSION, WRITE_VERSION_OFFSET, fence::is_fenced};
 
 pub const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The bytes that SQLite's `unix` VFS read-locks for a SHARED lock.
 const SHARED_LOCK_OFFSET: libc::off_t = 0x4000_0002;
 const SHARED_LOCK_LENGTH: libc::off_t = 510;
+pub const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 const COPY_BUFFER_BYTES: usize = 256 << 10;
 pub const FILE_SUFFIXES: [&str; 3] = TemporaryDatabase::FILE_SUFFIXES;
 
@@ -54,6 +58,18 @@ impl StableImage {
         let source_path = fs::canonicalize(source_path)?;
         ensure!(source_path.is_file(), "not a regular file");
         let source_file = File::open(&source_path)?;
+        if would_leave_foreign_files(&source_path, &source_file)? {
+            // The lock keeps the owner's connections from removing the log and its index.
+            wait_for_shared_lock(&source_file).context("cannot lock the file")?;
+            let has_index = || append_suffix(&source_path, "-shm").exists();
+            if !has_index() {
+                let result = recover_copy(&source_path);
+                // If a connection has opened the database meanwhile, SQLite can read it.
+                if !has_index() {
+                    return result.map(Self::Copy);
+                }
+            }
+        }
         match begin_read_transaction(&source_path) {
             Ok(connection) if is_copy_forced || has_contents(&source_path, "-wal") => {
                 copy_snapshot(&connection).map(Self::Copy)
@@ -105,6 +121,30 @@ impl StableImage {
                 import_temporary_database(store, tenant, copy.get_file(""), progress).await?
             }
         })
+    }
+}
+
+/// Returns whether a log and index that this process created would stop the writes of the file's
+/// owner. Only root creates them for another user, and only a writable connection removes them.
+fn would_leave_foreign_files(path: &Path, file: &File) -> Result<bool> {
+    let mut header = [0; WRITE_VERSION_OFFSET + 1];
+    let is_wal_mode = file.read_exact_at(&mut header, 0).is_ok()
+        && header.starts_with(DATABASE_MAGIC)
+        && header[WRITE_VERSION_OFFSET] >= WAL_WRITE_VERSION;
+    let user_id = rustix::process::geteuid();
+    let is_owner = user_id.is_root() || user_id.as_raw() == file.metadata()?.uid();
+    let is_writable = rustix::fs::access(path, rustix::fs::Access::WRITE_OK).is_ok();
+    Ok(is_wal_mode && !(is_owner && is_writable))
+}
+
+/// A connection holds an exclusive lock while it closes.
+fn wait_for_shared_lock(file: &File) -> nix::Result<()> {
+    let deadline = Instant::now() + BUSY_TIMEOUT;
+    loop {
+        match acquire_shared_lock(file) {
+            Err(Errno::EAGAIN) if Instant::now() < deadline => std::thread::sleep(LOCK_RETRY_DELAY),
+            result => return result,
+        }
     }
 }
 

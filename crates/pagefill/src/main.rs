@@ -7,6 +7,7 @@ mod demo;
 mod dev;
 mod durability;
 mod import;
+mod import_activation;
 mod import_check;
 mod import_discovery;
 mod import_source;
@@ -55,7 +56,7 @@ enum Command {
     /// Make tenants from SQLite files, which may be in use, or from Litestream replicas
     Import(import::ImportArgs),
     /// End the writes to a SQLite file, which completes the `import --follow` of its replica
-    Cutover(litestream::fence::CutoverArgs),
+    Cutover(litestream::CutoverArgs),
     /// Download a tenant to a plain SQLite file, without a server
     Restore(backup::RestoreArgs),
     /// Make a writable tenant from a restore point, in time independent of its size
@@ -110,8 +111,8 @@ impl Command {
             Self::Dev(args) => args.run().await,
             Self::Serve(args) => args.run().await,
             Self::Store(args) => pagefill_s3sim::run(args).await,
-            Self::Import(args) => process::run_until_signal(args.run()).await,
-            Self::Cutover(args) => args.run(),
+            Self::Import(args) => args.run().await,
+            Self::Cutover(args) => args.run().await,
             Self::Restore(args) => process::run_until_signal(args.run()).await,
             Self::Fork(args) => args.run().await,
             Self::Verify(args) => args.run().await,

@@ -4,7 +4,7 @@ Trigger: the application uses SQLite 3.40.1 (Debian 12's library, here through P
 The cutover stops an FTS5 table only by triggers on its shadow tables, and that version crashes after the trigger's
 error. SQLite 3.55 does not crash, but reports `constraint failed` without the documented message.
 
-Expected (M9): the statement fails with `this database has moved to pagefill`.
+Expected (M9): the statement fails with `attempt to write a readonly database`.
 `--control` deletes from an ordinary table.
 """
 
@@ -44,9 +44,9 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     assert (before.returncode, before.stdout) == (0, ""), before
     cluster.run_cli("import", *cluster.store_flags, "acme", path, "--cutover")
     after = delete_row(2)
-    if (after.returncode, after.stdout.strip()) != (0, "this database has moved to pagefill"):
+    if (after.returncode, after.stdout.strip()) != (0, "attempt to write a readonly database"):
         raise BugFound(
-            f"expected `this database has moved to pagefill`; with SQLite {sqlite3.sqlite_version} the application "
+            f"expected `attempt to write a readonly database`; with SQLite {sqlite3.sqlite_version} the application "
             f"exited with {after.returncode} and printed {after.stdout.strip()!r}"
         )
     return "the statement fails with the documented message"

@@ -8,6 +8,7 @@ Expected (M14, docs/migration.md: "The import then fails, at the cutover or as s
 the import exits, with status 0 or 1. `--control` leaves the checkpoint out.
 """
 
+import contextlib
 import json
 import subprocess
 import time
@@ -42,7 +43,9 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     cluster.run_cli("cutover", path)
     if not is_control:
         source.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
-    sync_litestream(cluster, path)
+    # Litestream writes to a database whose WAL is empty, which fails after a cutover.
+    with contextlib.suppress(subprocess.CalledProcessError):
+        sync_litestream(cluster, path)
     try:
         return f"the import exited with {follower.wait(WAIT_SECONDS)}"
     except subprocess.TimeoutExpired:

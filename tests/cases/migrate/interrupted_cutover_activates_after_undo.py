@@ -32,12 +32,16 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     key = "/layer" if is_control else "/manifest"
     cluster.set_store_faults({"kind": "stall", "client": "import1", "method": "PUT", "key_contains": key})
     source.execute("COMMIT")
-    wait_until(lambda: source.execute("SELECT 1 FROM sqlite_schema WHERE type = 'trigger'").fetchall(), "the fence")
+    wait_until(
+        lambda: source.execute("SELECT 1 FROM sqlite_schema WHERE name = '_pagefill_cutover'").fetchall(), "the fence"
+    )
     time.sleep(3)
     first_import.send_signal(signal.SIGINT)
     assert first_import.wait(30) == 1
     cluster.run_cli("cutover", "--undo", location / "acme.db")
     assert getattr(try_sql(cluster, "acme", "SELECT 1"), "code", None) == "TENANT_NOT_FOUND"
+    # A connection that has seen the cutover stays read-only.
+    source = open_database(location / "acme.db")
     source.executemany("INSERT INTO orders VALUES (?)", [(row_id,) for row_id in range(2, 101)])
     cluster.set_store_faults()
     time.sleep(2)

@@ -7,7 +7,7 @@ use pagefill_storage::{
     RestoreTarget, StorageError, create_empty_tenant, import_database, import_temporary_database,
     restore_database,
 };
-use pagefill_store::Store;
+use pagefill_store::{Priority, Store};
 
 use crate::support::*;
 
@@ -230,4 +230,39 @@ async fn one_of_two_concurrent_imports_succeeds() {
             .1;
         assert_eq!(actual, candidates[usize::from(second.is_ok())]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn superseded_creation_reports_an_existing_tenant_only_if_there_is_one() {
+    let mut superseded_count = 0;
+    for delay_ms in (0..120).step_by(7) {
+        let store = create_slow_store(std::time::Duration::from_millis(10));
+        let name = parse_name("app");
+        // This import reserves the name, and then does nothing.
+        let reserve_name = async {
+            tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+            pagefill_storage::IncrementalImport::start(&store, &name).await
+        };
+        match tokio::join!(create_empty_tenant(&store, &name), reserve_name).0 {
+            Ok(_) => {}
+            Err(StorageError::CreationSuperseded(_)) => superseded_count += 1,
+            Err(error) => panic!("delay {delay_ms}: {error}"),
+        }
+    }
+    assert!(superseded_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_writes_nothing_beside_servers_of_version_1() {
+    let (store, name) = (Store::new_in_memory(), parse_name("app"));
+    let key = format!("{}01/a,1,AA", pagefill_storage::MEMBER_RECORD_PREFIX);
+    (store.put(&key, Bytes::new(), Priority::Commit).await).unwrap();
+    let result = create_empty_tenant(&store, &name).await;
+    assert!(matches!(result, Err(StorageError::Version1Cluster)));
+    assert_eq!(store.list("", Priority::Commit).await.unwrap().len(), 1);
+    (store
+        .put("cluster/version", Bytes::new(), Priority::Commit)
+        .await)
+        .unwrap();
+    create_empty_tenant(&store, &name).await.unwrap();
 }

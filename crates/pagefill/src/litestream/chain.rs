@@ -75,8 +75,11 @@ impl Cursor {
                 .filter(|file| file.max_txid == expected.max_txid)
             {
                 let actual = replica.read_header(file).await?;
+                // Litestream writes the files of many databases in one millisecond. Compaction drops the salts.
+                let salts = [actual.wal_salts, expected.wal_salts];
                 if (actual.timestamp_ms, actual.page_count)
                     == (expected.timestamp_ms, expected.page_count)
+                    && (salts[0] == salts[1] || salts.contains(&0))
                 {
                     return Ok(true);
                 }

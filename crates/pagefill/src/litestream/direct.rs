@@ -1,15 +1,16 @@
 //! `pagefill import --cutover`: moves a WAL-mode database from its own file, without a replica.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pagefill_format::TenantName;
-use pagefill_storage::{BackupReport, IncrementalImport, Progress, run_blocking};
+use pagefill_storage::{BackupReport, IncrementalImport, Progress, StorageError, run_blocking};
 use pagefill_store::Store;
 
-use super::fence::install_fence;
+use super::fence::{add_activation, install_fence, is_fenced, remove_activation};
 use super::live_database::{LiveDatabase, open_database};
 use super::mirror::Mirror;
+use crate::import_activation::Activator;
 use crate::import_check::check_database;
 
 /// Uploads the database at `path` while it is in use, fences it, and uploads what has changed. After
@@ -18,31 +19,55 @@ pub async fn import_with_cutover(
     store: &Store,
     tenant: &TenantName,
     path: PathBuf,
+    activator: &Activator<'_>,
     progress: Progress<'_>,
 ) -> Result<BackupReport> {
     let name = path.display().to_string();
     // A wrong path does not supersede a running import.
-    open_database(&path).with_context(|| format!("cannot import {name}"))?;
-    let mut import = IncrementalImport::start(store, tenant).await?;
+    let was_fenced = (open_database(&path).and_then(|connection| is_fenced(&connection)))
+        .with_context(|| format!("cannot import {name}"))?;
+    let result = IncrementalImport::start(store, tenant).await;
+    // `--all` would report it as done.
+    ensure!(
+        was_fenced || !matches!(result, Err(StorageError::TenantExists(_))),
+        "tenant {tenant} already exists, but {name} has not been cut over and accepts writes"
+    );
+    let mut import = result?;
     let (mut mirror, _) = Mirror::download(&import, progress).await?;
+    let source_path = path.clone();
     let read_file = move || {
-        let database = LiveDatabase::read_file(&path, &mut mirror)?;
+        let database = LiveDatabase::read_file(&source_path, &mut mirror)?;
         check_database(&database.reader)?;
         anyhow::Ok((database, mirror))
     };
-    let (mut database, mut mirror) =
+    let (database, mut mirror) =
         (run_blocking(read_file).await).with_context(|| format!("cannot import {name}"))?;
     (import.write_checkpoint(&mirror.get_changes(), Vec::new(), progress)).await?;
     mirror.changed_pages.clear();
+    let activation = serde_json::to_string(&activator.describe_activation(&import))?;
+    let change_source = |change: fn(&Path, &str) -> Result<()>| {
+        let (path, activation) = (path.clone(), activation.clone());
+        run_blocking(move || change(&path, &activation))
+    };
     let cut_over = async {
+        let source_path = path.clone();
         let read_wal = move || {
-            install_fence(&mut database.writer)?;
+            install_fence(&source_path, false)?;
             database.read_wal(&mut mirror)?;
             mirror.remove_fence().map(|()| (database, mirror))
         };
         // Closing the database can start a checkpoint, which the activation must not wait for.
         let (_database, mirror) = run_blocking(read_wal).await?;
-        anyhow::Ok(import.activate(&mirror.get_changes(), progress).await?)
+        let stack = (import.prepare_activation(&mirror.get_changes(), progress)).await?;
+        // However this process ends, `cutover --undo` first settles what the source lists.
+        change_source(add_activation).await?;
+        let result = activator.activate_tenant(&import, &stack).await;
+        if !matches!(result, Err(StorageError::CreationUnknown { .. }))
+            && let Err(error) = change_source(remove_activation).await
+        {
+            tracing::warn!(%tenant, %error, "cannot record the import's end in its source");
+        }
+        anyhow::Ok(result?)
     };
     cut_over.await.with_context(|| {
         format!("{name} may refuse writes; run this command again, or `pagefill cutover --undo`")

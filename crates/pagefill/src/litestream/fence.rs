@@ -1,129 +1,155 @@
-//! `pagefill cutover`: ends the writes to a source database, and records its final checksum in it.
+//! The fence that ends the writes to a source database.
 //!
-//! One transaction adds triggers that refuse every later INSERT, UPDATE and DELETE, and a marker
-//! table. A second writes the checksum of all pages to that table. A copy that has the checksum and
-//! matches it therefore has every row that the source will ever commit.
+//! One transaction makes the file read-only for SQLite, and adds a marker table. `pagefill cutover`
+//! then writes the checksum of all pages to that table. A copy that has the checksum and matches it
+//! therefore has every row that the source will ever commit.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
-use clap::Args;
-use rusqlite::{Connection, TransactionBehavior};
+use anyhow::{Result, ensure};
+use rusqlite::{Connection, OptionalExtension};
 
 use super::checksums::PageChecksums;
-use super::live_database::{LiveDatabase, open_database};
+use super::live_database::open_database;
+use super::write_version::{READ_ONLY_WRITE_VERSION, WAL_WRITE_VERSION, commit_transaction};
 use crate::import_check::{query_texts, quote_identifier};
-use crate::output::print_line;
 
-/// The name of the table, and the prefix of the triggers' names.
+/// The name of the marker table, and the prefix of the names of the fence's other objects.
 const MARKER_NAME: &str = "_pagefill_cutover";
+/// It lists the activations that a store may still apply, and outlives a repeated cutover.
+const ACTIVATIONS_NAME: &str = "_pagefill_cutover_activations";
 /// It has a checksum's length, so that replacing it changes one page.
 const NO_CHECKSUM: &str = "----------------";
+const LITESTREAM_TABLE_NAME: &str = "_litestream_seq";
 
-fn list_fence_objects(connection: &Connection, kind: &str) -> rusqlite::Result<Vec<String>> {
-    let sql = "SELECT name FROM sqlite_schema WHERE type = ?1 AND name GLOB ?2 || '*'";
-    query_texts(connection, sql, [kind, MARKER_NAME])
+pub struct Marker {
+    /// By the clock of the source's machine. It is 0 for an earlier release's triggers, which stop only some writes.
+    pub timestamp_ms: u64,
+    pub checksum: Option<String>,
+}
+
+pub fn get_unix_time_ms() -> u64 {
+    (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |duration| duration.as_millis() as u64)
+}
+
+/// Returns `table`, `view` or `trigger`.
+fn find_object_type(connection: &Connection, name: &str) -> rusqlite::Result<Option<String>> {
+    let sql = "SELECT type FROM sqlite_schema WHERE name = ?";
+    connection
+        .query_row(sql, [name], |row| row.get(0))
+        .optional()
 }
 
 pub fn is_fenced(connection: &Connection) -> Result<bool> {
-    Ok(!list_fence_objects(connection, "table")?.is_empty())
+    Ok(find_object_type(connection, MARKER_NAME)?.is_some())
 }
 
-/// Returns the checksum that `pagefill cutover` has recorded, if it has.
-pub fn read_checksum(connection: &Connection) -> Result<Option<String>> {
+pub fn is_replicated(connection: &Connection) -> Result<bool> {
+    Ok(find_object_type(connection, LITESTREAM_TABLE_NAME)?.is_some())
+}
+
+pub fn read_marker(connection: &Connection) -> Result<Option<Marker>> {
     if !is_fenced(connection)? {
         return Ok(None);
     }
-    let sql = format!("SELECT checksum FROM {MARKER_NAME} WHERE checksum != ?");
-    Ok(query_texts(connection, &sql, [NO_CHECKSUM])?.pop())
+    let marker = connection.query_row(&format!("SELECT * FROM {MARKER_NAME}"), [], |row| {
+        Ok(Marker {
+            timestamp_ms: row.get::<_, i64>("timestamp_ms").unwrap_or(0) as u64,
+            checksum: Some(row.get("checksum")?).filter(|checksum| checksum != NO_CHECKSUM),
+        })
+    })?;
+    Ok(Some(marker))
 }
 
-/// Leaves out the one page of each table that can change behind the fence.
+/// Leaves out the one page of each table that can change behind a fence.
 pub fn compute_checksum(connection: &Connection, checksums: &PageChecksums) -> Result<String> {
-    let mut statement = connection.prepare(
-        "SELECT rootpage FROM sqlite_schema WHERE rootpage > 0 AND name IN ('_litestream_seq', ?)",
-    )?;
-    let root_pages = statement.query_map([MARKER_NAME], |row| row.get(0))?;
+    let mut statement = connection
+        .prepare("SELECT rootpage FROM sqlite_schema WHERE rootpage > 0 AND name IN (?, ?)")?;
+    let root_pages = statement.query_map([LITESTREAM_TABLE_NAME, MARKER_NAME], |row| row.get(0))?;
     Ok(checksums.combine_checksums(&root_pages.collect::<Result<Vec<_>, _>>()?))
 }
 
-fn cut_over(path: &Path) -> Result<()> {
-    let mut checksums = PageChecksums::default();
-    let mut database = LiveDatabase::read_file(path, &mut checksums)?;
-    install_fence(&mut database.writer)?;
-    database.read_wal(&mut checksums)?;
-    let checksum = compute_checksum(&database.writer, &checksums)?;
-    let sql = format!("UPDATE {MARKER_NAME} SET checksum = ?");
-    Ok(database.writer.execute(&sql, [checksum]).map(drop)?)
+pub fn write_checksum(path: &Path, checksum: &str) -> Result<()> {
+    commit_transaction(path, READ_ONLY_WRITE_VERSION, |connection| {
+        let sql = format!("UPDATE {MARKER_NAME} SET checksum = ?");
+        Ok(connection.execute(&sql, [checksum]).map(drop)?)
+    })
 }
 
-pub fn install_fence(connection: &mut Connection) -> Result<()> {
-    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    if is_fenced(&transaction)? {
-        return Ok(());
+/// Drops all of the fence's objects but the list of activations.
+fn drop_marker(connection: &Connection) -> Result<()> {
+    let sql = "SELECT name FROM sqlite_schema WHERE type = 'trigger' AND name GLOB ? || '*'";
+    for name in query_texts(connection, sql, [MARKER_NAME])? {
+        connection.execute_batch(&format!("DROP TRIGGER {}", quote_identifier(&name)))?;
     }
-    // A virtual table has no root page and no triggers; those of its shadow tables stop its writes.
-    let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0
-               AND name NOT GLOB 'sqlite_*' AND name NOT GLOB '_litestream_*'";
-    for (index, table) in query_texts(&transaction, sql, [])?.iter().enumerate() {
-        let table = quote_identifier(table);
-        for operation in ["insert", "update", "delete"] {
-            transaction.execute_batch(&format!(
-                "CREATE TRIGGER {MARKER_NAME}_{index}_{operation} BEFORE {operation} ON {table}
-                 BEGIN SELECT RAISE(ABORT, 'this database has moved to pagefill'); END"
+    if find_object_type(connection, LITESTREAM_TABLE_NAME)?.as_deref() == Some("view") {
+        connection.execute_batch(&format!(
+            "DROP VIEW {LITESTREAM_TABLE_NAME};
+             CREATE TABLE {LITESTREAM_TABLE_NAME} (id INTEGER PRIMARY KEY, seq INTEGER)"
+        ))?;
+    }
+    Ok(connection.execute_batch(&format!("DROP TABLE IF EXISTS {MARKER_NAME}"))?)
+}
+
+/// Makes the database at `path` refuse writes. It replaces an earlier fence, with no write between.
+///
+/// Litestream 0.5.10 uploads nothing while its checkpoints fail, and they write to the database. It
+/// skips a checkpoint in which reading its table fails with "database is locked", so if
+/// `is_awaited_by_replica`, the table becomes a view that fails with those words.
+pub fn install_fence(path: &Path, is_awaited_by_replica: bool) -> Result<()> {
+    commit_transaction(path, READ_ONLY_WRITE_VERSION, |connection| {
+        drop_marker(connection)?;
+        if is_awaited_by_replica {
+            connection.execute_batch(&format!(
+                "DROP TABLE {LITESTREAM_TABLE_NAME};
+                 CREATE VIEW {LITESTREAM_TABLE_NAME} AS SELECT * FROM \"database is locked by pagefill cutover\""
             ))?;
         }
-    }
-    transaction.execute_batch(&format!(
-        "CREATE TABLE {MARKER_NAME} AS SELECT '{NO_CHECKSUM}' AS checksum"
-    ))?;
-    Ok(transaction.commit()?)
+        Ok(connection.execute_batch(&format!(
+            "CREATE TABLE {MARKER_NAME} AS SELECT '{NO_CHECKSUM}' AS checksum, {} AS timestamp_ms",
+            get_unix_time_ms()
+        ))?)
+    })?;
+    ensure!(
+        open_database(path)?.is_readonly(rusqlite::MAIN_DB)?,
+        "it still accepts writes after the cutover's transaction"
+    );
+    Ok(())
 }
 
-pub fn remove_fence(connection: &mut Connection) -> Result<()> {
-    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    for kind in ["trigger", "table"] {
-        for name in list_fence_objects(&transaction, kind)? {
-            transaction.execute_batch(&format!("DROP {kind} {}", quote_identifier(&name)))?;
-        }
-    }
-    Ok(transaction.commit()?)
+/// `connection` must be able to write, and be in a transaction.
+pub fn drop_fence_objects(connection: &Connection) -> Result<()> {
+    drop_marker(connection)?;
+    Ok(connection.execute_batch(&format!("DROP TABLE IF EXISTS {ACTIVATIONS_NAME}"))?)
 }
 
-#[derive(Args)]
-pub struct CutoverArgs {
-    /// The application's SQLite databases, which Litestream replicates
-    #[arg(required = true, value_name = "FILE")]
-    files: Vec<PathBuf>,
-
-    /// Accept writes again. They do not reach a tenant whose import has finished
-    #[arg(long)]
-    undo: bool,
+pub fn remove_fence(path: &Path) -> Result<()> {
+    commit_transaction(path, WAL_WRITE_VERSION, drop_fence_objects)
 }
 
-impl CutoverArgs {
-    fn check_source(&self, path: &Path) -> Result<()> {
-        let sql = "SELECT name FROM sqlite_schema WHERE name = '_litestream_seq'";
-        ensure!(
-            !query_texts(&open_database(path)?, sql, [])?.is_empty() || self.undo,
-            "Litestream has never replicated it; `pagefill import --cutover` needs no replica"
-        );
-        Ok(())
-    }
+/// Records in the fenced database that a store may apply `activation`.
+pub fn add_activation(path: &Path, activation: &str) -> Result<()> {
+    commit_transaction(path, READ_ONLY_WRITE_VERSION, |connection| {
+        ensure!(is_fenced(connection)?, "the cutover has been undone");
+        let sql = format!("CREATE TABLE IF NOT EXISTS {ACTIVATIONS_NAME} (activation TEXT)");
+        connection.execute_batch(&sql)?;
+        let sql = format!("INSERT INTO {ACTIVATIONS_NAME} VALUES (?)");
+        Ok(connection.execute(&sql, [activation]).map(drop)?)
+    })
+}
 
-    pub fn run(self) -> Result<()> {
-        // A wrong argument changes no database.
-        for path in &self.files {
-            (self.check_source(path)).with_context(|| format!("cannot use {}", path.display()))?;
-        }
-        for path in &self.files {
-            let (result, outcome) = match self.undo {
-                true => (remove_fence(&mut open_database(path)?), "accepts writes"),
-                false => (cut_over(path), "refuses writes"),
-            };
-            result.with_context(|| format!("cannot change {}", path.display()))?;
-            print_line(format_args!("{} {outcome} now.", path.display()))?;
-        }
-        Ok(())
-    }
+pub fn remove_activation(path: &Path, activation: &str) -> Result<()> {
+    commit_transaction(path, READ_ONLY_WRITE_VERSION, |connection| {
+        let sql = format!("DELETE FROM {ACTIVATIONS_NAME} WHERE activation = ?");
+        Ok(connection.execute(&sql, [activation]).map(drop)?)
+    })
+}
+
+pub fn list_activations(connection: &Connection) -> Result<Vec<String>> {
+    let sql = format!("SELECT activation FROM {ACTIVATIONS_NAME}");
+    Ok(match find_object_type(connection, ACTIVATIONS_NAME)? {
+        Some(_) => query_texts(connection, &sql, [])?,
+        None => Vec::new(),
+    })
 }

@@ -12,12 +12,14 @@ use pagefill_storage::{
 };
 use pagefill_store::{Store, StoreError};
 use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use super::chain::{ChainError, Cursor, plan_chain};
-use super::fence::{compute_checksum, is_fenced, read_checksum};
+use super::fence::{Marker, compute_checksum, get_unix_time_ms, is_fenced, read_marker};
 use super::mirror::Mirror;
 use super::replica::{FileDeleted, FileEntry, Replica};
+use crate::import_activation::Activator;
 use crate::import_check::{check_pages, check_schema};
 
 const DOWNLOAD_CONCURRENCY: usize = 8;
@@ -31,10 +33,21 @@ const IDLE_CHECKPOINT_INTERVAL: Duration =
     Duration::from_secs(IMPORT_RESERVATION_TIMEOUT.as_secs() / 2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_INITIAL_ATTEMPT_COUNT: u32 = 4;
+const STALE_FENCE_MESSAGE: &str = "ignoring a cutover that precedes this import or is of an earlier \
+    release, since it may have been undone; run `pagefill cutover` again";
+
+/// Where a later process resumes.
+#[derive(Serialize, Deserialize)]
+struct SourcePosition {
+    /// A cursor is valid only in its own replica, since files do not name their database.
+    location: String,
+    cursor: Option<Cursor>,
+}
 
 pub struct Follower {
     tenant: TenantName,
     replica: Replica,
+    location: String,
     import: IncrementalImport,
     mirror: Arc<Mutex<Mirror>>,
     /// What the mirror holds. `None` if that is unknown, or nothing.
@@ -43,6 +56,9 @@ pub struct Follower {
     checked_cursor: Option<Cursor>,
     /// Whether the mirror has the source's final checksum, and matches it.
     is_fenced: bool,
+    /// A fence up to this time is ignored. It precedes this process, and may have been undone since
+    /// without the replica showing it. `None` if the import takes the replica's state as it is.
+    stale_fence_timestamp_ms: Option<u64>,
     /// `None` until a full listing has been applied and checked.
     last_full_listing: Option<Instant>,
     last_checkpoint: Instant,
@@ -65,22 +81,29 @@ impl Follower {
         store: &Store,
         tenant: &TenantName,
         replica: Replica,
+        awaits_cutover: bool,
         progress: Progress<'_>,
     ) -> Result<Self> {
+        let (location, start_timestamp_ms) = (replica.format_location()?, get_unix_time_ms());
         let import = IncrementalImport::start(store, tenant).await?;
         let (mirror, position) = Mirror::download(&import, progress).await?;
-        let cursor = position.and_then(|bytes| serde_json::from_slice::<Cursor>(&bytes).ok());
+        let cursor = position
+            .and_then(|bytes| serde_json::from_slice::<SourcePosition>(&bytes).ok())
+            .filter(|position| position.location == location)
+            .and_then(|position| position.cursor);
         if let Some(Cursor { last, .. }) = cursor {
             tracing::info!(%tenant, txid = last.max_txid, "resuming an import");
         }
         let mut follower = Self {
             tenant: tenant.clone(),
             replica,
+            location,
             import,
             mirror: Arc::new(mirror.into()),
             cursor,
             checked_cursor: None,
             is_fenced: false,
+            stale_fence_timestamp_ms: awaits_cutover.then_some(u64::MAX),
             last_full_listing: None,
             last_checkpoint: Instant::now(),
         };
@@ -91,6 +114,12 @@ impl Follower {
             }
             attempt_count += 1;
             tokio::time::sleep(RETRY_DELAY).await;
+        }
+        if awaits_cutover {
+            // The source's clock may be ahead of this one.
+            let marker = follower.use_mirror(|mirror| mirror.query_database(read_marker));
+            let timestamp_ms = marker.await?.map_or(0, |marker| marker.timestamp_ms);
+            follower.stale_fence_timestamp_ms = Some(timestamp_ms.max(start_timestamp_ms));
         }
         Ok(follower)
     }
@@ -211,6 +240,8 @@ impl Follower {
         if self.checked_cursor != self.cursor {
             let is_new_snapshot =
                 (self.checked_cursor).is_none_or(|checked| checked.snapshot != cursor.snapshot);
+            let (tenant, stale_fence_timestamp_ms) =
+                (self.tenant.clone(), self.stale_fence_timestamp_ms);
             let check_mirror = move |mirror: &Mirror, connection: &Connection| {
                 // Checking the pages reads all of them, which a cutover cannot wait for.
                 if is_new_snapshot {
@@ -220,9 +251,17 @@ impl Follower {
                          commits, and `pagefill import TENANT FILE --cutover` needs no replica",
                     )?;
                 }
-                let Some(expected) = read_checksum(connection)? else {
+                let Some(Marker {
+                    timestamp_ms,
+                    checksum: Some(expected),
+                }) = read_marker(connection)?
+                else {
                     return Ok(false);
                 };
+                if Some(timestamp_ms) <= stale_fence_timestamp_ms {
+                    tracing::warn!(%tenant, timestamp_ms, "{STALE_FENCE_MESSAGE}");
+                    return Ok(false);
+                }
                 let actual = compute_checksum(connection, &mirror.checksums)?;
                 ensure!(
                     actual == expected,
@@ -242,7 +281,11 @@ impl Follower {
 
     /// Uploads the mirror's changes, so that a later process resumes from here.
     pub async fn write_checkpoint(&mut self, progress: Progress<'_>) -> Result<()> {
-        let (mut mirror, position) = (self.mirror.lock().await, serde_json::to_vec(&self.cursor)?);
+        let position = serde_json::to_vec(&SourcePosition {
+            location: self.location.clone(),
+            cursor: self.cursor,
+        })?;
+        let mut mirror = self.mirror.lock().await;
         (self
             .import
             .write_checkpoint(&mirror.get_changes(), position, progress))
@@ -288,7 +331,11 @@ impl Follower {
     }
 
     /// Makes the tenant active with the mirror's contents, less the write fence.
-    pub async fn activate(self, progress: Progress<'_>) -> Result<BackupReport> {
+    pub async fn activate(
+        self,
+        activator: &Activator<'_>,
+        progress: Progress<'_>,
+    ) -> Result<BackupReport> {
         let has_checksum = self.is_fenced;
         let prepare = move |mirror: &mut Mirror| {
             if has_checksum {
@@ -302,9 +349,10 @@ impl Follower {
         };
         self.use_mirror(prepare).await?;
         let mirror = self.mirror.lock().await;
-        Ok(self
+        let stack = (self
             .import
-            .activate(&mirror.get_changes(), progress)
-            .await?)
+            .prepare_activation(&mirror.get_changes(), progress))
+        .await?;
+        Ok(activator.activate_tenant(&self.import, &stack).await?)
     }
 }

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pagefill_format::{PageNumber, PageSize};
 use rusqlite::{Connection, OpenFlags};
 
@@ -15,20 +15,22 @@ use super::checksums::PageSink;
 use crate::import_source::{BUSY_TIMEOUT, append_suffix};
 
 const WAL_HEADER_BYTES: usize = 32;
+const WAL_SALTS_OFFSET: usize = 16;
 const WAL_FRAME_HEADER_BYTES: usize = 24;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 pub struct LiveDatabase {
     /// Holds the read transaction.
     pub reader: Connection,
-    pub writer: Connection,
     path: PathBuf,
     page_size: PageSize,
-    /// Declared after the connections, whose POSIX locks end when any descriptor of the file closes.
+    /// Declared after the connection, whose POSIX locks end when any descriptor of the file closes.
     _file: File,
 }
 
 pub fn open_database(path: &Path) -> Result<Connection> {
+    // SQLite would open the file read-only, and leave a WAL that its owner cannot write.
+    rustix::fs::access(path, rustix::fs::Access::WRITE_OK).context("cannot write to it")?;
     let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     let mode: String = connection.pragma_query_value(None, "journal_mode", |row| row.get(0))?;
@@ -40,7 +42,7 @@ pub fn open_database(path: &Path) -> Result<Connection> {
 }
 
 /// Passes the pages of `file` to `sink`, up to its length at the start.
-pub fn read_file_pages(file: &File, page_size: PageSize, sink: &mut impl PageSink) -> Result<()> {
+fn read_file_pages(file: &File, page_size: PageSize, sink: &mut impl PageSink) -> Result<()> {
     let page_count = (file.metadata()?.len() / page_size.get() as u64) as u32;
     sink.resize(page_size, page_count)?;
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
@@ -56,37 +58,13 @@ pub fn read_file_pages(file: &File, page_size: PageSize, sink: &mut impl PageSin
     Ok(())
 }
 
-/// Passes the committed frames of the WAL of the database at `path` to `visit`, oldest first.
-/// No transaction may write meanwhile.
-pub fn read_wal_frames(
-    path: &Path,
-    page_size: PageSize,
-    mut visit: impl FnMut(PageNumber, &[u8]) -> Result<()>,
-) -> Result<()> {
-    let sql = "PRAGMA wal_checkpoint(NOOP)";
-    let frame_count: u32 = open_database(path)?.query_row(sql, [], |row| row.get(1))?;
-    let wal = File::open(append_suffix(path, "-wal"))?;
-    let mut wal = BufReader::with_capacity(READ_BUFFER_BYTES, wal);
-    wal.seek_relative(WAL_HEADER_BYTES as i64)?;
-    let (mut header, mut page) = ([0; WAL_FRAME_HEADER_BYTES], vec![0; page_size.get()]);
-    for _ in 0..frame_count {
-        wal.read_exact(&mut header)?;
-        wal.read_exact(&mut page)?;
-        visit(
-            u32::from_be_bytes(std::array::from_fn(|index| header[index])),
-            &page,
-        )?;
-    }
-    Ok(())
-}
-
 impl LiveDatabase {
     /// Begins the read transaction, and passes the database file's pages to `sink`.
     pub fn read_file(path: &Path, sink: &mut impl PageSink) -> Result<Self> {
         // SQLite looks for the WAL beside the target of a symbolic link.
         let path = fs::canonicalize(path)?;
         let file = File::open(&path)?;
-        let (reader, writer) = (open_database(&path)?, open_database(&path)?);
+        let reader = open_database(&path)?;
         reader.execute_batch("BEGIN")?;
         reader.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(()))?;
         let page_size: u32 = reader.pragma_query_value(None, "page_size", |row| row.get(0))?;
@@ -94,24 +72,47 @@ impl LiveDatabase {
         read_file_pages(&file, page_size, sink)?;
         Ok(Self {
             reader,
-            writer,
             path,
             page_size,
             _file: file,
         })
     }
 
-    /// Brings the `sink` of `read_file` to the latest commit.
+    /// Opens the WAL, and returns it with its salts and its number of committed frames.
+    fn open_wal(&self) -> Result<(BufReader<File>, u64, u32)> {
+        let sql = "PRAGMA wal_checkpoint(NOOP)";
+        let frame_count = open_database(&self.path)?.query_row(sql, [], |row| row.get(1))?;
+        let wal = File::open(append_suffix(&self.path, "-wal"))?;
+        let mut wal = BufReader::with_capacity(READ_BUFFER_BYTES, wal);
+        let mut header = [0; WAL_HEADER_BYTES];
+        wal.read_exact(&mut header)?;
+        let salts = std::array::from_fn(|index| header[WAL_SALTS_OFFSET + index]);
+        Ok((wal, u64::from_be_bytes(salts), frame_count))
+    }
+
+    /// Returns the WAL's salts, and the offset at which its last commit ends.
+    pub fn read_wal_position(&self) -> Result<(u64, u64)> {
+        let (_, salts, frame_count) = self.open_wal()?;
+        let frame_bytes = (WAL_FRAME_HEADER_BYTES + self.page_size.get()) as u64;
+        let end_offset = WAL_HEADER_BYTES as u64 + u64::from(frame_count) * frame_bytes;
+        Ok((salts, end_offset))
+    }
+
+    /// Brings the `sink` of `read_file` to the latest commit. The database must be fenced.
     pub fn read_wal(&self, sink: &mut impl PageSink) -> Result<()> {
-        self.writer.execute_batch("BEGIN IMMEDIATE")?;
-        let page_count = (self.writer).pragma_query_value(None, "page_count", |row| row.get(0))?;
+        let connection = open_database(&self.path)?;
+        let page_count = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
         sink.resize(self.page_size, page_count)?;
-        read_wal_frames(&self.path, self.page_size, |page_number, page| {
-            match page_number <= page_count {
-                true => sink.write_page(page_number, page),
-                false => Ok(()),
+        let (mut wal, _, frame_count) = self.open_wal()?;
+        let (mut header, mut page) = ([0; WAL_FRAME_HEADER_BYTES], vec![0; self.page_size.get()]);
+        for _ in 0..frame_count {
+            wal.read_exact(&mut header)?;
+            wal.read_exact(&mut page)?;
+            let page_number = PageNumber::from_be_bytes(std::array::from_fn(|index| header[index]));
+            if page_number <= page_count {
+                sink.write_page(page_number, &page)?;
             }
-        })?;
-        Ok(self.writer.execute_batch("ROLLBACK")?)
+        }
+        Ok(())
     }
 }

@@ -18,6 +18,7 @@ use super::checksums::{PageChecksums, PageSink};
 use super::fence;
 use super::ltx::{Decoder, Header};
 use super::replica::FileEntry;
+use super::write_version::{WAL_WRITE_VERSION, WRITE_VERSION_OFFSET};
 use crate::import_check::check_schema;
 
 pub struct Mirror {
@@ -138,10 +139,13 @@ impl Mirror {
 
     /// Drops the write fence, and checks the final schema. No page can be applied afterwards.
     pub fn remove_fence(&mut self) -> Result<()> {
+        (self.file).write_all_at(&[WAL_WRITE_VERSION], WRITE_VERSION_OFFSET as u64)?;
+        self.changed_pages.insert(1);
         let mut database = TemporaryDatabase::new(self.file.clone())?;
-        let page_count = database.use_connection(|mut connection| {
-            fence::remove_fence(&mut connection)?;
-            connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        let page_count = database.use_connection(|connection| {
+            connection.execute_batch("BEGIN")?;
+            fence::drop_fence_objects(&connection)?;
+            connection.execute_batch("COMMIT; PRAGMA wal_checkpoint(TRUNCATE)")?;
             check_schema(&connection)?;
             anyhow::Ok(connection.query_row("PRAGMA page_count", [], |row| row.get(0))?)
         })?;

@@ -2,6 +2,7 @@
 
 mod chain;
 mod checksums;
+mod cutover;
 mod direct;
 pub mod fence;
 mod follower;
@@ -9,7 +10,10 @@ mod live_database;
 mod ltx;
 mod mirror;
 mod replica;
+mod write_version;
 
+pub use cutover::CutoverArgs;
 pub use direct::import_with_cutover;
 pub use follower::Follower;
 pub use replica::{Replica, list_bucket_replicas};
+pub use write_version::{WAL_WRITE_VERSION, WRITE_VERSION_OFFSET};

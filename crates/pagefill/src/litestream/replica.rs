@@ -61,6 +61,8 @@ pub enum Replica {
     Bucket {
         store: Store,
         prefix: String,
+        /// The URL, and the endpoint if that is not the store's.
+        location: String,
     },
 }
 
@@ -113,6 +115,14 @@ impl Replica {
         list_level_directories(SNAPSHOT_LEVEL).any(|directory| path.join(directory).is_dir())
     }
 
+    /// Returns a text that differs between replicas.
+    pub fn format_location(&self) -> Result<String> {
+        Ok(match self {
+            Self::Directory(root) => fs::canonicalize(root)?.display().to_string(),
+            Self::Bucket { location, .. } => location.clone(),
+        })
+    }
+
     /// Lists all files or, given `first_txid`, at least those of level 0 from that TXID on.
     pub async fn list_files(&self, first_txid: Option<u64>) -> Result<Vec<FileEntry>> {
         match self {
@@ -121,7 +131,7 @@ impl Replica {
                 (run_blocking(move || list_directory(&path, last_level)).await)
                     .with_context(|| format!("cannot list {}", root.display()))
             }
-            Self::Bucket { store, prefix } => {
+            Self::Bucket { store, prefix, .. } => {
                 let start_after = first_txid.map(|txid| format!("{prefix}0000/{txid:016x}"));
                 let directory = format!("{prefix}{}", first_txid.map_or("", |_| "0000"));
                 let pages = store.list_pages(&directory, start_after.as_deref(), Priority::Bulk);
@@ -143,7 +153,7 @@ impl Replica {
                 let file = file.with_context(|| format!("cannot open {}", entry.name))?;
                 return Ok(Box::new(file.ok_or_else(report_deleted)?));
             }
-            Self::Bucket { store, prefix } => (store, format!("{prefix}{}", entry.name)),
+            Self::Bucket { store, prefix, .. } => (store, format!("{prefix}{}", entry.name)),
         };
         let read_range =
             |start| store.get_range(&key, start..length.min(start + RANGE_BYTES), Priority::Bulk);

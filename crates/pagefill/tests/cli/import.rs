@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
+use std::os::fd::AsRawFd;
+use std::os::unix::{fs::PermissionsExt, process::CommandExt};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
@@ -54,6 +57,37 @@ async fn closed_database_is_imported_byte_for_byte_and_left_untouched() {
             fs::read(restored_path).unwrap() == files[&OsString::from(&name)],
             "{pragmas}"
         );
+    }
+}
+
+#[tokio::test]
+async fn import_without_write_permission_leaves_no_files_beside_the_source() {
+    let fixture = Fixture::new().await;
+    let path = fixture.get_path("source.db");
+    drop(create_database(&path, "PRAGMA journal_mode = WAL", 10));
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o444)).unwrap();
+    fs::set_permissions(&fixture.directory, fs::Permissions::from_mode(0o777)).unwrap();
+    let files = read_files(&fixture, "source.db");
+    for flags in [&["--cutover"][..], &[]] {
+        let mut command = fixture.build_store_command("import", &["acme", "source.db"]);
+        command.args(flags).env("TMPDIR", fixture.directory.path());
+        // Root can write to any file, and another user may not reach the binary by its path.
+        let binary = fs::File::open(command.get_program()).unwrap();
+        if rustix::process::geteuid().is_root() {
+            let mut unprivileged = Command::new(format!("/proc/self/fd/{}", binary.as_raw_fd()));
+            let variables = command.get_envs();
+            unprivileged.envs(variables.filter_map(|(name, value)| Some((name, value?))));
+            (unprivileged
+                .args(command.get_args())
+                .current_dir(&fixture.directory))
+            .uid(65534);
+            command = unprivileged;
+        }
+        match flags {
+            [] => drop(expect_success(command).await),
+            _ => expect_failure(command, "cannot write to it").await,
+        }
+        assert!(read_files(&fixture, "source.db") == files);
     }
 }
 
@@ -202,11 +236,35 @@ async fn corrupt_database_is_refused_and_leaked_pages_are_not() {
     let command = fixture.build_store_command("import", &["acme", "zeroed.db"]);
     expect_failure(command, "page 41").await;
 
+    let damages = [
+        (
+            "CREATE INDEX by_value ON items (value) WHERE id > 1;
+             PRAGMA writable_schema = ON;
+             UPDATE sqlite_schema SET sql = replace(sql, 'WHERE id > 1', '')",
+            "entries in index by_value",
+        ),
+        (
+            "CREATE VIRTUAL TABLE search USING fts5 (body); INSERT INTO search VALUES ('text');
+             DELETE FROM search_data WHERE id > 10",
+            "the database is corrupt",
+        ),
+    ];
+    for (sql, expected_message) in damages {
+        let damaged_path = fixture.get_path("damaged.db");
+        fs::copy(&path, &damaged_path).unwrap();
+        (Connection::open(damaged_path).unwrap().execute_batch(sql)).unwrap();
+        let command = fixture.build_store_command("import", &["acme", "damaged.db"]);
+        expect_failure(command, expected_message).await;
+    }
+
     let sql = "CREATE TABLE leaked (id);
+        CREATE TABLE nullable (id);
+        INSERT INTO nullable VALUES (NULL);
         CREATE TABLE checked (id CHECK (id > 0));
         PRAGMA ignore_check_constraints = ON;
         INSERT INTO checked VALUES (-1);
         PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = 'CREATE TABLE nullable (id NOT NULL)' WHERE name = 'nullable';
         DELETE FROM sqlite_schema WHERE name = 'leaked'";
     Connection::open(&path).unwrap().execute_batch(sql).unwrap();
     expect_success(fixture.build_store_command("import", &["acme", "source.db"])).await;
@@ -228,6 +286,18 @@ async fn schema_that_needs_an_extension_is_refused_with_its_name() {
         ),
         ("CREATE TABLE t (a CHECK (lower(a) = a))", "lower"),
         ("CREATE TABLE t (a, b AS (lower(a)))", "lower"),
+        (
+            "CREATE TABLE t (a, b REAL NOT NULL AS (length(lower(a)))); INSERT INTO t VALUES (4)",
+            "lower",
+        ),
+        (
+            "CREATE TABLE t (a DEFAULT (lower(4)), b REFERENCES absent)",
+            "lower",
+        ),
+        (
+            "CREATE TABLE t (a); CREATE TRIGGER r AFTER INSERT ON t BEGIN SELECT * FROM json_each(1); END",
+            "json_each",
+        ),
         (
             "CREATE TABLE t (a); CREATE TRIGGER r AFTER UPDATE OF a ON t BEGIN SELECT lower(1); END",
             "lower",

@@ -3,7 +3,11 @@
 use std::fs;
 use std::process::Stdio;
 
-use rusqlite::Connection;
+use pagefill_s3sim::{Fault, FaultKind};
+use pagefill_storage::TenantBucket;
+use pagefill_store::{Priority, Store, StoreOptions};
+use pagefill_testkit::{build_http_client, wait_until};
+use rusqlite::{Connection, ErrorCode, MAIN_DB};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStderr, Command};
@@ -17,6 +21,7 @@ use crate::temporary_files::zero_open_files;
 
 const INCREMENT: &str = "UPDATE items SET value = value + 1";
 const IMPORT: [&str; 2] = ["acme", "replica"];
+const DIRECT_IMPORT: [&str; 3] = ["acme", "source.db", "--cutover"];
 
 struct FollowProcess {
     child: Child,
@@ -26,15 +31,18 @@ struct FollowProcess {
 impl FollowProcess {
     /// Returns the process once it follows, and its output until then.
     async fn start(fixture: &Fixture) -> (Self, String) {
-        let arguments = ["acme", "replica", "--follow", "--log", "info"];
-        let mut command = Command::from(fixture.build_store_command("import", &arguments));
+        let mut process = Self::spawn(fixture, &["acme", "replica", "--follow", "--log", "info"]);
+        let output = process.wait_for_output("Following acme").await;
+        (process, output)
+    }
+
+    fn spawn(fixture: &Fixture, arguments: &[&str]) -> Self {
+        let mut command = Command::from(fixture.build_store_command("import", arguments));
         command.env("TMPDIR", fixture.directory.path());
         command.stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = command.kill_on_drop(true).spawn().unwrap();
         let stderr = BufReader::new(child.stderr.take().unwrap()).lines();
-        let mut process = Self { child, stderr };
-        let output = process.wait_for_output("Following acme").await;
-        (process, output)
+        Self { child, stderr }
     }
 
     async fn wait_for_output(&mut self, expected: &str) -> String {
@@ -197,12 +205,14 @@ async fn replaced_replica_is_read_from_its_snapshot_and_a_second_follower_fences
     later.commit("DELETE FROM items WHERE id = 1");
     run_cutover(&fixture, "later.db", &mut later).await;
     replace_replica(&fixture, "next");
+    later.directory = fixture.get_path("replica");
     first.wait_for_output("another writer has changed").await;
     assert!(!first.wait_for_exit().await);
     expect_no_tenant(&fixture).await;
 
     let (third, output) = FollowProcess::start(&fixture).await;
     assert!(output.contains("reading its snapshot"), "{output}");
+    run_cutover(&fixture, "later.db", &mut later).await;
     assert!(third.wait_for_exit().await);
     assert_eq!(
         summarize_items(&restore_tenant(&fixture, "acme").await),
@@ -309,32 +319,303 @@ async fn cutover_refuses_writes_until_it_is_undone() {
     source.execute_batch("PRAGMA journal_mode = WAL").unwrap();
     expect_failure(build_command(&["cutover", &path]), "never replicated").await;
     let schema = r#"CREATE TABLE _litestream_seq (id); CREATE TABLE "a ""b" (id);
-                    CREATE VIRTUAL TABLE search USING fts5 (body)"#;
+        CREATE VIRTUAL TABLE search USING fts5 (body);
+        CREATE VIRTUAL TABLE places USING rtree (id, low, high);
+        CREATE TABLE latin1 (id);
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET name = 'caf' || x'e9', tbl_name = 'caf' || x'e9',
+            sql = 'CREATE TABLE caf' || x'e9' || ' (id)' WHERE name = 'latin1';
+        PRAGMA writable_schema = RESET"#;
     source.execute_batch(schema).unwrap();
     let writes = [
         INCREMENT,
         "DELETE FROM items",
         r#"INSERT INTO "a ""b" VALUES (1)"#,
         "INSERT INTO search VALUES ('text')",
+        "INSERT OR IGNORE INTO places VALUES (1, 2, 3)",
+        "INSERT INTO _litestream_lock VALUES (1)",
+        "CREATE TABLE later (id)",
+        "PRAGMA user_version = 1",
+        "VACUUM",
     ];
+    (source.execute_batch("CREATE TABLE _litestream_lock (id)")).unwrap();
     for _ in 0..2 {
         expect_success(build_command(&["cutover", &path])).await;
     }
-    for sql in writes {
-        source.execute_batch(sql).expect_err(sql);
+    // The first connection is older than the cutover. Closing it checkpoints the WAL.
+    let mut older_connection = Some(source);
+    for _ in 0..2 {
+        let connection =
+            (older_connection.take()).unwrap_or_else(|| Connection::open(&path).unwrap());
+        (connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true))
+            .unwrap();
+        for sql in writes {
+            let error = connection.execute_batch(sql).expect_err(sql);
+            assert_eq!(
+                error.sqlite_error_code(),
+                Some(ErrorCode::ReadOnly),
+                "{sql}"
+            );
+        }
+        assert!(connection.is_readonly(MAIN_DB).unwrap());
+        assert_eq!(summarize_items(path.as_ref()), (10, 0, 0));
     }
-    source
-        .execute_batch("INSERT INTO _litestream_seq VALUES (1)")
-        .unwrap();
     expect_failure(
         fixture.build_store_command("import", &["acme", &path]),
         "--undo",
     )
     .await;
     expect_success(build_command(&["cutover", "--undo", &path])).await;
-    for sql in writes {
+    let source = Connection::open(&path).unwrap();
+    for sql in writes
+        .into_iter()
+        .chain(["INSERT INTO _litestream_seq VALUES (1, 1)"])
+    {
         source.execute_batch(sql).expect(sql);
     }
+}
+
+#[tokio::test]
+async fn cutover_gets_the_lock_from_a_writer_that_never_pauses() {
+    let fixture = Fixture::new().await;
+    let source = create_database(
+        &fixture.get_path("source.db"),
+        "PRAGMA journal_mode = WAL",
+        1,
+    );
+    let writer = tokio::task::spawn_blocking(move || {
+        let deadline = std::time::Instant::now() + TIMEOUT;
+        let mut commit_count = 0;
+        source.busy_timeout(TIMEOUT).unwrap();
+        source.execute_batch("BEGIN IMMEDIATE").unwrap();
+        while std::time::Instant::now() < deadline {
+            source.execute_batch(INCREMENT).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            source.execute_batch("COMMIT").unwrap();
+            commit_count += 1;
+            // Far shorter than the sleeps of SQLite's busy handler.
+            std::thread::sleep(std::time::Duration::from_micros(20));
+            if source.execute_batch("BEGIN IMMEDIATE").is_err() {
+                break;
+            }
+        }
+        commit_count
+    });
+    expect_success(fixture.build_store_command("import", &DIRECT_IMPORT)).await;
+    let commit_count = writer.await.unwrap();
+    let restored_path = restore_tenant(&fixture, "acme").await;
+    assert_eq!(
+        summarize_items(&restored_path),
+        (1, commit_count, commit_count)
+    );
+}
+
+#[tokio::test]
+async fn follower_ignores_a_cutover_that_precedes_it() {
+    for is_replica_late in [false, true] {
+        let fixture = Fixture::new().await;
+        let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+        let path = fixture.get_path("source.db").display().to_string();
+        expect_success(build_command(&["cutover", &path])).await;
+        let fence_txid = writer.record_state("");
+        expect_success(build_command(&["cutover", "--undo", &path])).await;
+        let undo_txid = writer.record_state(INCREMENT);
+        if !is_replica_late {
+            writer.write_file(0, fence_txid, fence_txid);
+        }
+        let (mut follower, output) = FollowProcess::start(&fixture).await;
+        if is_replica_late {
+            writer.write_file(0, fence_txid, fence_txid);
+            follower.wait_for_output("ignoring a cutover").await;
+        } else {
+            assert!(output.contains("ignoring a cutover"), "{output}");
+        }
+        writer.write_file(0, undo_txid, undo_txid);
+        run_cutover(&fixture, "source.db", &mut writer).await;
+        assert!(follower.wait_for_exit().await);
+        let restored_path = restore_tenant(&fixture, "acme").await;
+        assert_eq!(summarize_items(&restored_path), (300, 1, 1));
+    }
+}
+
+#[tokio::test]
+async fn import_does_not_resume_from_another_replica_with_the_same_headers() {
+    let fixture = Fixture::new().await;
+    let mut other = ReplicaWriter::new(&fixture, "other.db", "replica");
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "intended");
+    for (writer, value) in [(&mut other, 1), (&mut writer, 2)] {
+        let txid = writer.record_state(&format!("UPDATE items SET value = {value}"));
+        writer.set_timestamps(1000);
+        writer.write_file(0, 1, 1);
+        writer.write_file(0, txid, txid);
+    }
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    follower.child.kill().await.unwrap();
+    let restored_path = fixture.round_trip("acme", "intended").await;
+    assert_eq!(summarize_items(&restored_path), (300, 2, 2));
+}
+
+/// Stalls an import's PUT requests to keys with `key_part`. The result waits for the first.
+fn stall_puts(fixture: &Fixture, key_part: &str) -> impl Future<Output = ()> {
+    let fault = (Fault::new(FaultKind::Stall).with_method("PUT")).with_client("test");
+    (fixture.store).set_faults(vec![fault.with_key_contains(key_part).with_count(u64::MAX)]);
+    let check_count = move || async move {
+        Ok((fixture.store.get_faults()[0].count < Some(u64::MAX)).then_some(()))
+    };
+    async move { (wait_until("a request stalls", TIMEOUT, check_count).await).unwrap() }
+}
+
+async fn wait_for_checkpoint(fixture: &Fixture) {
+    let options = StoreOptions::for_stand_in("s3://test", &fixture.location.endpoint);
+    let store = Store::connect(&options, Default::default()).unwrap();
+    let key = TenantBucket::new(&store, &"acme".parse().unwrap()).format_key("import");
+    let read_checkpoint = || async { Ok(store.get(&key, Priority::Commit).await?) };
+    (wait_until("the import has a checkpoint", TIMEOUT, read_checkpoint).await).unwrap();
+}
+
+#[tokio::test]
+async fn undo_cancels_the_activation_of_a_killed_import() {
+    let fixture = Fixture::new().await;
+    let path = fixture.get_path("source.db");
+    let source = create_database(&path, "PRAGMA journal_mode = WAL", 10);
+    // The import waits for this lock after its checkpoint.
+    source.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let mut import = FollowProcess::spawn(&fixture, &DIRECT_IMPORT);
+    wait_for_checkpoint(&fixture).await;
+    let stall = stall_puts(&fixture, "/manifest");
+    source.execute_batch("COMMIT").unwrap();
+    stall.await;
+    import.child.kill().await.unwrap();
+
+    let mut undo = build_command(&["cutover", "--undo", path.to_str().unwrap()]);
+    undo.env_clear();
+    expect_failure(undo, "may yet create tenant acme").await;
+    let mut undo = build_command(&["cutover", "--undo", path.to_str().unwrap()]);
+    undo.envs([
+        ("AWS_ACCESS_KEY_ID", "undo"),
+        ("AWS_SECRET_ACCESS_KEY", "test"),
+    ]);
+    expect_success(undo).await;
+    Connection::open(&path)
+        .unwrap()
+        .execute_batch(INCREMENT)
+        .unwrap();
+    fixture.store.set_faults(Vec::new());
+    expect_success(fixture.build_store_command("import", &DIRECT_IMPORT)).await;
+    let restored_path = restore_tenant(&fixture, "acme").await;
+    assert_eq!(summarize_items(&restored_path), (10, 1, 1));
+
+    // The tenant of a finished import does not hinder an undo, and `--all` does not take it for done.
+    expect_success(build_command(&[
+        "cutover",
+        "--undo",
+        path.to_str().unwrap(),
+    ]))
+    .await;
+    fs::create_dir(fixture.get_path("all")).unwrap();
+    std::os::unix::fs::symlink(&path, fixture.get_path("all/acme.db")).unwrap();
+    let import_all = fixture.build_store_command("import", &["--all", "all", "--cutover"]);
+    expect_failure(import_all, "has not been cut over").await;
+}
+
+#[tokio::test]
+async fn follower_settles_or_reports_an_activation_with_an_unknown_outcome() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    let stall = stall_puts(&fixture, "/manifest");
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    stall.await;
+    let process_id = rustix::process::Pid::from_raw(follower.child.id().unwrap() as i32).unwrap();
+    rustix::process::kill_process(process_id, rustix::process::Signal::INT).unwrap();
+    follower.wait_for_output("tenant acme may yet appear").await;
+    assert!(!follower.wait_for_exit().await);
+
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    let fault = Fault::new(FaultKind::AccessDenied).with_method("PUT");
+    (fixture.store).set_faults(vec![fault.with_key_contains("/manifest").with_count(1)]);
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    follower.wait_for_output("will not appear").await;
+    assert!(!follower.wait_for_exit().await);
+    expect_no_tenant(&fixture).await;
+}
+
+#[tokio::test]
+async fn cutover_keeps_the_wal_until_litestream_has_read_it() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", ".source.db-litestream");
+    let path = fixture.get_path("source.db");
+    let mut command = Command::from(build_command(&["cutover", path.to_str().unwrap()]));
+    let mut cutover = (command.stdout(Stdio::piped()).kill_on_drop(true).spawn()).unwrap();
+    let mut output = BufReader::new(cutover.stdout.take().unwrap()).lines();
+    assert!(
+        output
+            .next_line()
+            .await
+            .unwrap()
+            .unwrap()
+            .contains("refuses writes")
+    );
+    let source = Connection::open(&path).unwrap();
+    source
+        .busy_timeout(std::time::Duration::from_millis(200))
+        .unwrap();
+    let is_busy = source.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0));
+    assert_eq!(is_busy, Ok(true));
+
+    let wal = fs::read(fixture.get_path("source.db-wal")).unwrap();
+    writer.wal_salts = u64::from_be_bytes(wal[16..24].try_into().unwrap());
+    writer.wal_end_offset = wal.len() as u64;
+    writer.commit("");
+    assert!(cutover.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn interrupted_first_upload_is_continued() {
+    let fixture = Fixture::new().await;
+    let path = fixture.get_path("source.db");
+    let _source = create_database(&path, "PRAGMA journal_mode = WAL", 36_000);
+    // The first checkpoint has 32 MiB, and leaves 3 MB.
+    let stall = stall_puts(&fixture, "/acme/import");
+    let mut import = FollowProcess::spawn(&fixture, &DIRECT_IMPORT);
+    stall.await;
+    import.child.kill().await.unwrap();
+    fixture.store.set_faults(Vec::new());
+    let first_bytes = fixture.store.get_stats().bytes_received;
+    expect_success(fixture.build_store_command("import", &DIRECT_IMPORT)).await;
+    let second_bytes = fixture.store.get_stats().bytes_received - first_bytes;
+    assert!(
+        (1 << 20..8 << 20).contains(&second_bytes),
+        "the runs uploaded {first_bytes} and {second_bytes} bytes"
+    );
+    let restored_path = restore_tenant(&fixture, "acme").await;
+    assert_eq!(summarize_items(&restored_path), (36_000, 0, 0));
+}
+
+#[tokio::test]
+async fn directory_marker_does_not_fail_the_listing_of_replicas() {
+    let fixture = Fixture::new().await;
+    let writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let bytes = fs::read(writer.write_file(0, 1, 1)).unwrap();
+    let file_name = format!("0000/{:016x}-{:016x}.ltx", 1, 1);
+    for (key, body) in [
+        (format!("acme/{file_name}"), bytes.clone()),
+        (format!("acme-2/{file_name}"), bytes),
+        ("acme/".to_owned(), Vec::new()),
+    ] {
+        let url = format!(
+            "{}/replicas/prod/{key}",
+            fixture.location.endpoint.trim_end_matches('/')
+        );
+        let request = (build_http_client(TIMEOUT).put(url)).header("content-length", body.len());
+        let response = request.body(body).send().await;
+        response.unwrap().error_for_status().unwrap();
+    }
+    let arguments = ["--all", "s3://replicas/prod", "--json"];
+    let report = expect_json(fixture.build_store_command("import", &arguments)).await;
+    assert_eq!(report["imported_count"], 2);
 }
 
 #[tokio::test]

@@ -13,11 +13,12 @@ const PAGE_BYTES: usize = 4096;
 
 pub struct ReplicaWriter {
     source_path: PathBuf,
-    directory: PathBuf,
+    pub directory: PathBuf,
     /// The database and the timestamp at each TXID. TXID 0 is an empty file.
     states: Vec<(Vec<u8>, u64)>,
     /// The WAL offset that files reach. They have no WAL position if it is 0.
     pub wal_end_offset: u64,
+    pub wal_salts: u64,
 }
 
 impl ReplicaWriter {
@@ -31,6 +32,7 @@ impl ReplicaWriter {
             directory: fixture.get_path(replica_name),
             states: vec![(Vec::new(), 0)],
             wal_end_offset: 0,
+            wal_salts: 1,
         };
         writer.commit("PRAGMA journal_mode = WAL");
         writer
@@ -54,6 +56,11 @@ impl ReplicaWriter {
         self.states.len() - 1
     }
 
+    /// Gives every TXID the same time in later files.
+    pub fn set_timestamps(&mut self, timestamp_ms: u64) {
+        (self.states.iter_mut()).for_each(|state| state.1 = timestamp_ms);
+    }
+
     /// Runs `sql`, and leaves its pages out of every later file.
     pub fn lose_commit(&mut self, sql: &str) {
         self.record_state(sql);
@@ -75,9 +82,10 @@ impl ReplicaWriter {
             bytes.extend((field as u32).to_be_bytes());
         }
         let (txids, wal_end) = ([min_txid as u64, max_txid as u64], self.wal_end_offset);
+        let wal_salts = self.wal_salts * wal_end.min(1);
         for field in txids
             .into_iter()
-            .chain([*timestamp_ms, 0, wal_end, 0, wal_end.min(1)])
+            .chain([*timestamp_ms, 0, wal_end, 0, wal_salts])
         {
             bytes.extend(field.to_be_bytes());
         }

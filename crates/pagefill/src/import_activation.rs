@@ -1,0 +1,97 @@
+//! Settles the activations that an import has sent without learning their outcome.
+//!
+//! A store can apply a request after its sender has ended. If the cutover has been undone by then,
+//! source and tenant both accept writes.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use pagefill_format::{Epoch, TenantName};
+use pagefill_storage::{BackupReport, IncrementalImport, LayerStack, StorageError, TenantBucket};
+use pagefill_store::{Store, StoreOptions, Tuning};
+use serde::{Deserialize, Serialize};
+
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What another process needs to cancel an activation. It has no credentials.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Activation {
+    store: String,
+    store_endpoint: Option<String>,
+    store_instance_credentials: bool,
+    pub tenant: TenantName,
+    reservation: (Epoch, u64),
+}
+
+impl Activation {
+    /// Ensures that the store never applies the activation from now on. Returns whether the tenant exists.
+    pub async fn cancel(&self) -> Result<bool> {
+        let options = StoreOptions {
+            store: self.store.clone(),
+            store_endpoint: self.store_endpoint.clone(),
+            store_instance_credentials: self.store_instance_credentials,
+            ..StoreOptions::default()
+        };
+        let bucket = TenantBucket::new(&Store::connect(&options, Tuning::default())?, &self.tenant);
+        let cancel = IncrementalImport::cancel_activation(&bucket, self.reservation);
+        let result = tokio::time::timeout(CANCELLATION_TIMEOUT, cancel).await;
+        Ok(result.with_context(|| format!("{} has not answered", self.store))??)
+    }
+}
+
+/// Sends the activations of one command, and keeps those whose outcome is unknown.
+pub struct Activator<'a> {
+    options: &'a StoreOptions,
+    unsettled: Mutex<Vec<Activation>>,
+}
+
+impl<'a> Activator<'a> {
+    pub fn new(options: &'a StoreOptions) -> Self {
+        let unsettled = Mutex::default();
+        Self { options, unsettled }
+    }
+
+    pub fn describe_activation(&self, import: &IncrementalImport) -> Activation {
+        Activation {
+            store: self.options.store.clone(),
+            store_endpoint: self.options.store_endpoint.clone(),
+            store_instance_credentials: self.options.store_instance_credentials,
+            tenant: import.get_tenant().clone(),
+            reservation: import.get_reservation(),
+        }
+    }
+
+    pub async fn activate_tenant(
+        &self,
+        import: &IncrementalImport,
+        stack: &LayerStack,
+    ) -> Result<BackupReport, StorageError> {
+        let activation = self.describe_activation(import);
+        self.unsettled.lock().unwrap().push(activation.clone());
+        let result = import.activate(stack).await;
+        if !matches!(result, Err(StorageError::CreationUnknown { .. })) {
+            (self.unsettled.lock().unwrap()).retain(|other| *other != activation);
+        }
+        result
+    }
+
+    /// Cancels the activations whose outcome is unknown, and prints each outcome.
+    pub async fn settle_activations(self) {
+        let settle = async |activation: Activation| {
+            let tenant = &activation.tenant;
+            match activation.cancel().await {
+                Ok(true) => eprintln!("Tenant {tenant} has been created."),
+                Ok(false) => {
+                    eprintln!("Tenant {tenant} has not been created, and will not appear.")
+                }
+                Err(error) => eprintln!(
+                    "error: tenant {tenant} may yet appear ({error:#}); before `pagefill cutover --undo`, \
+                     run this import again until it reports the tenant or follows its replica"
+                ),
+            }
+        };
+        join_all(self.unsettled.into_inner().unwrap().into_iter().map(settle)).await;
+    }
+}
