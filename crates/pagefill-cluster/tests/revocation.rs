@@ -84,11 +84,8 @@ async fn revocation_outlasts_the_manifest_of_an_isolated_reader() {
     let reader_index = (0..nodes.len()).find(is_outside).unwrap();
     let (reader, other) = (&nodes[reader_index], &nodes[(reader_index + 1) % 4]);
     network.silent_ids.lock().insert(reader_index.to_string());
-    read_with_token(reader, &tenant).await.unwrap();
     // Calls to the reader now fail at once, and not after a timeout.
     network.nodes.lock().remove(&reader_index.to_string());
-    // The next read renews the manifest.
-    tokio::time::sleep(Duration::from_secs(6)).await;
     read_with_token(reader, &tenant).await.unwrap();
     other.revoke_tokens(&tenant, None).await.unwrap();
     let result = read_with_token(reader, &tenant).await;

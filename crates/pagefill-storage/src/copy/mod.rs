@@ -28,8 +28,8 @@ use crate::{
 };
 
 const TENANT_CONCURRENCY: usize = 256;
-/// The write version, which `pagefill-cluster` defines.
-const VERSION_KEY: &str = "cluster/version";
+/// The write version and the retired keys, which `pagefill-cluster` defines.
+const CLUSTER_RECORD_KEYS: [&str; 2] = ["cluster/version", "cluster/keys"];
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CopyError {
@@ -185,21 +185,18 @@ impl BucketCopy {
         (update_cluster_settings(&self.destination, copy_retention).await).map(drop)
     }
 
-    async fn copy_write_version(&self) -> Result<(), StorageError> {
+    async fn copy_object(&self, key: &str) -> Result<(), StorageError> {
         let (source, copied) = tokio::try_join!(
             biased;
-            self.source.get(VERSION_KEY, Priority::Commit),
-            self.destination.get(VERSION_KEY, Priority::Commit),
+            self.source.get(key, Priority::Commit),
+            self.destination.get(key, Priority::Commit),
         )?;
         let (copied_bytes, version) = copied.map(|copied| (copied.bytes, copied.version)).unzip();
         if let Some(source) = source.filter(|source| Some(&source.bytes) != copied_bytes.as_ref()) {
             self.check_claim().await?;
-            (self.destination.replace(
-                VERSION_KEY,
-                source.bytes,
-                version.as_ref(),
-                Priority::Commit,
-            ))
+            (self
+                .destination
+                .replace(key, source.bytes, version.as_ref(), Priority::Commit))
             .await?;
         }
         Ok(())
@@ -264,7 +261,9 @@ impl BucketCopy {
     /// Brings every tenant's copy up to a state from after the start of the call.
     pub async fn run_round(&self) -> Result<CopyReport, StorageError> {
         self.copy_retention(false).await?;
-        self.copy_write_version().await?;
+        for key in CLUSTER_RECORD_KEYS {
+            self.copy_object(key).await?;
+        }
         self.verified_layers.lock().clear();
         let (mut tenants, copied_tenants) = tokio::try_join!(biased; list_all_names(&self.source), list_all_names(&self.destination))?;
         tenants.extend(copied_tenants);

@@ -211,3 +211,13 @@ async fn copy_never_writes_to_a_bucket_that_is_not_its_own() {
     );
     promoted.check_backup().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_has_the_record_of_retired_keys() {
+    let (app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let (key, record) = ("cluster/keys", r#"{"retired": ["0000abcd"]}"#);
+    app.store.put(key, record.into(), PRIORITY).await.unwrap();
+    run_round(&claim_copy(&app.store, &destination).await.unwrap()).await;
+    let copied = destination.get(key, PRIORITY).await.unwrap();
+    assert_eq!(copied.unwrap().bytes, record);
+}
