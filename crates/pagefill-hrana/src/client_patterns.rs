@@ -1,8 +1,8 @@
 //! Requests by which libSQL clients would lose state or errors, or try to leave a lost stream.
 
 use crate::lexer::{
-    StatementKind, classify_statement, is_full_rollback, split_statements, split_tokens,
-    starts_with_keywords,
+    StatementKind, classify_statement, is_any_keyword, is_full_rollback, split_statements,
+    split_tokens, starts_with_keywords,
 };
 use crate::pragma::PragmaKind;
 use crate::{
@@ -37,13 +37,15 @@ fn list_statements(request: &StreamRequest) -> impl Iterator<Item = &str> {
     })
 }
 
-/// Parses the argument of a pragma as SQLite parses a boolean.
-fn parse_flag(statement: &str) -> bool {
+fn get_pragma_argument(statement: &str) -> &str {
     let mut tokens = split_tokens(statement).skip_while(|token| !matches!(*token, "=" | "("));
     let value = tokens.find(|token| !matches!(*token, "=" | "(" | "+"));
-    let value = value
-        .unwrap_or_default()
-        .trim_matches(['"', '\'', '`', '[', ']']);
+    (value.unwrap_or_default()).trim_matches(['"', '\'', '`', '[', ']'])
+}
+
+/// Parses the argument of a pragma as SQLite parses a boolean.
+fn parse_flag(statement: &str) -> bool {
+    let value = get_pragma_argument(statement);
     value.parse().is_ok_and(|number: u64| number != 0)
         || ["on", "yes", "true"]
             .iter()
@@ -115,6 +117,22 @@ pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState
         request_index: index,
         is_setting: !name.is_empty(),
         error: Error::new("STREAM_STATE_DISCARDED", message),
+    })
+}
+
+/// If the only statement of `requests` sets `auto_vacuum`, returns its request's index and whether
+/// it turns that on. To turn it on or off takes a VACUUM on the same stream.
+pub fn find_lone_auto_vacuum(requests: &[StreamRequest]) -> Option<(usize, bool)> {
+    let mut statements = (requests.iter().enumerate())
+        .flat_map(|(index, request)| list_statements(request).map(move |sql| (index, sql)));
+    let (index, sql) = statements.next()?;
+    let is_auto_vacuum = matches!(
+        classify_statement(sql),
+        StatementKind::Pragma { name, kind: PragmaKind::Write } if name.eq_ignore_ascii_case("auto_vacuum")
+    );
+    (is_auto_vacuum && statements.next().is_none()).then(|| {
+        let modes = ["1", "2", "full", "incremental"];
+        (index, is_any_keyword(get_pragma_argument(sql), &modes))
     })
 }
 

@@ -39,7 +39,7 @@ pub use allocation_guard::{SQL_THREAD_STACK_BYTES, admit_allocation};
 pub use buffered_writes::BufferedWrites;
 pub use client_patterns::{
     DiscardedState, answer_expired_stream, answer_rollback, find_discarded_state,
-    make_transaction_atomic,
+    find_lone_auto_vacuum, make_transaction_atomic,
 };
 pub use counters::Counters;
 pub use error::{CommitState, Error, FileFailure, LostResult};

@@ -6,7 +6,7 @@
 
 use super::Session;
 use crate::lexer::{StatementKind, classify_statement, split_statements};
-use crate::{Error, StreamRequest, StreamResponse, StreamResult};
+use crate::{Error, StreamRequest, StreamResponse, StreamResult, find_lone_auto_vacuum};
 
 /// The index of a request, and for a batch that of the step.
 pub(super) type Position = (usize, Option<usize>);
@@ -69,6 +69,9 @@ impl Session {
             if *request == Close && !is_last_end {
                 self.fail_uncommitted_writes(&mut results);
             }
+            if *request == Close && !self.is_closed {
+                self.fail_pending_auto_vacuum(&requests[..index], &mut results);
+            }
             self.position = (index, None);
             let result = self.execute_request(request);
             results.push(result.map_err(|error| self.charge_error(error)).into());
@@ -92,6 +95,21 @@ impl Session {
             }
         });
         [first, last].map(|is_end| is_end == Some(true))
+    }
+
+    /// Fails a lone `PRAGMA auto_vacuum` whose mode waits on the connection for a VACUUM.
+    fn fail_pending_auto_vacuum(&self, requests: &[StreamRequest], results: &mut [StreamResult]) {
+        let read_mode = |connection: &rusqlite::Connection| {
+            Ok(connection.pragma_query_value(None, "auto_vacuum", |row| row.get::<_, bool>(0))?)
+        };
+        if let Some((index, is_enabled)) = find_lone_auto_vacuum(requests)
+            && find_error(&results[index]).is_none()
+            && self.executor.run_queries(read_mode) == Ok(!is_enabled)
+        {
+            let message = "PRAGMA auto_vacuum has no effect, because the client closes its stream \
+                           right after it; send it in one script with VACUUM";
+            results[index] = Err(create_error(message)).into();
+        }
     }
 
     fn fail_uncommitted_writes(&mut self, results: &mut [StreamResult]) {

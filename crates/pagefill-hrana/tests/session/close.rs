@@ -135,3 +135,21 @@ fn session_that_has_changed_a_temporary_header_is_not_reused() {
         assert_eq!(session.reset(), is_reusable, "{schema}");
     }
 }
+
+#[test]
+fn lone_auto_vacuum_pragma_fails_only_if_it_has_no_effect() {
+    let database = Database::new();
+    for (script, expected_code, expected_mode) in [
+        ("PRAGMA auto_vacuum = NONE", "OK", "0"),
+        ("PRAGMA auto_vacuum = FULL", DISCARDED, "0"),
+        ("PRAGMA auto_vacuum = FULL; VACUUM", "OK", "1"),
+        ("PRAGMA auto_vacuum = 2", "OK", "2"),
+        ("PRAGMA auto_vacuum = 0", DISCARDED, "2"),
+    ] {
+        let requests = [StreamRequest::Sequence(script.into()), Close];
+        let codes = list_request_codes(&mut database.open_session(), &requests);
+        assert_eq!(codes, [expected_code, "OK"], "{script}");
+        let mode = query_text(&mut database.open_session(), "PRAGMA auto_vacuum");
+        assert_eq!(mode, expected_mode, "{script}");
+    }
+}

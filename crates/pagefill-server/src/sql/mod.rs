@@ -10,6 +10,7 @@ mod tenant;
 #[cfg(test)]
 mod tests;
 mod websocket;
+mod websocket_barrier;
 mod websocket_drain;
 mod websocket_flow;
 mod websocket_output;

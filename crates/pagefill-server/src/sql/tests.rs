@@ -187,9 +187,12 @@ struct Client(WebSocketStream<MaybeTlsStream<TcpStream>>);
 
 impl Client {
     async fn receive_message(&mut self) -> Value {
-        match self.0.next().await.unwrap().unwrap() {
-            Message::Close(frame) => json!({"close_code": u16::from(frame.unwrap().code)}),
-            message => serde_json::from_str(message.to_text().unwrap()).unwrap(),
+        loop {
+            return match self.0.next().await.unwrap().unwrap() {
+                Message::Ping(_) => continue,
+                Message::Close(frame) => json!({"close_code": u16::from(frame.unwrap().code)}),
+                message => serde_json::from_str(message.to_text().unwrap()).unwrap(),
+            };
         }
     }
 

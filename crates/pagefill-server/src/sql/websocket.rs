@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::MAX_REQUEST_BYTES;
 use super::json::parse_json;
 use super::tenant::Tenant;
+use super::websocket_barrier::Barrier;
 use super::websocket_drain::{Drain, QUIET_INTERVAL};
 use super::websocket_flow::FlowControl;
 use super::websocket_output::{Outgoing, Responder, SEND_TIMEOUT, write_message, write_messages};
@@ -49,6 +50,7 @@ enum ClientMessage {
 pub(super) struct SocketState {
     pub state: AppState,
     pub tenant: TenantName,
+    pub barrier: Barrier,
     pub drain: Drain,
     pub flow: FlowControl,
     /// The token of the last `hello` that succeeded.
@@ -126,6 +128,7 @@ async fn serve_socket(
 ) {
     let (mut sink, mut source) = socket.split();
     let socket = Arc::new(SocketState {
+        barrier: Barrier::default(),
         drain: Drain::default(),
         flow: FlowControl::new(state.backend.buffers.clone(), tenant.clone()),
         token: Mutex::default(),
@@ -206,6 +209,7 @@ impl Connection {
                 Some(Ok(Message::Text(text))) => text,
                 Some(Ok(Message::Ping(_))) => continue,
                 Some(Ok(Message::Pong(payload))) => {
+                    self.socket.barrier.record_pong(&payload);
                     has_seen_drain |= drain.is_started() && payload == DRAIN_PING;
                     continue;
                 }

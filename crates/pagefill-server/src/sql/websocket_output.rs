@@ -52,6 +52,11 @@ impl Responder {
         }
     }
 
+    pub async fn send_ping(&self, payload: Vec<u8>) {
+        let ping = Outgoing::Control(Message::Ping(payload.into()));
+        let _is_disconnected = self.outgoing.send(ping).await;
+    }
+
     /// Sends a JSON response or an error. Waits while the client is not reading.
     pub async fn send_result(self, result: Result<&str, &Error>) {
         let request_id = self.request_id;

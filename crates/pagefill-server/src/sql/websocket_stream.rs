@@ -8,11 +8,11 @@ use std::time::Duration;
 use pagefill_cluster::Grant;
 use pagefill_hrana::{
     Access, Error, LostResult, PipelineRequest, StreamEffects, StreamRequest, StreamResponse,
-    answer_rollback, find_discarded_state,
+    answer_rollback, find_discarded_state, find_lone_auto_vacuum,
 };
 use tokio::io::AsyncBufReadExt;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::stream::{BackendStream, Cursor, RawResult, report_spool_error};
 use super::websocket::SocketState;
@@ -96,27 +96,17 @@ pub(super) async fn serve_stream(
             Err(_) => task.send_keepalive().await,
         }
         drop(idle_transaction);
-        if let [
-            Job {
-                operation: Operation::Pipeline(request),
-                effects,
-                ..
-            },
-        ] = &queued_jobs[..]
-            && effects.may_modify_connection
-            && is_setting(request)
-        {
-            let receive = jobs.recv_many(&mut queued_jobs, MAX_PIPELINE_LENGTH);
-            _ = timeout(CLOSE_TIMEOUT, receive).await;
+        if let [job] = &queued_jobs[..] {
+            let next_job = tokio::select! {
+                biased;
+                next_job = jobs.recv() => next_job,
+                () = task.wait_for_close(job) => jobs.try_recv().ok(),
+            };
+            queued_jobs.extend(next_job);
         }
         task.run_jobs(queued_jobs.into()).await;
     }
     task.stream.close(task.grant).await;
-}
-
-/// A BEGIN does not wait, as that would delay every transaction.
-fn is_setting(request: &StreamRequest) -> bool {
-    find_discarded_state(std::slice::from_ref(request)).is_some_and(|state| state.is_setting)
 }
 
 /// Once a request has been lost, every later one fails: otherwise the rest of a transaction could
@@ -155,6 +145,28 @@ struct StreamTask {
 }
 
 impl StreamTask {
+    /// If `job` only prepares its stream for later statements, gives a `close_stream` that was sent
+    /// with it the time to arrive. Clients that close after each statement use a new stream for each.
+    async fn wait_for_close(&mut self, job: &Job) {
+        let Operation::Pipeline(request) = &job.operation else {
+            return;
+        };
+        let (requests, effects) = (std::slice::from_ref(request), job.effects);
+        let state = (effects.may_modify_connection || effects.may_open_transaction)
+            .then(|| find_discarded_state(requests))
+            .flatten();
+        let is_lone_statement = state.is_some()
+            || (effects.statement_count == 1 && find_lone_auto_vacuum(requests).is_some());
+        let deadline = Instant::now() + CLOSE_TIMEOUT;
+        if is_lone_statement && self.stream.baton.is_none() {
+            self.socket.barrier.wait_for_messages(&job.responder).await;
+        }
+        // A BEGIN waits no longer, as that would delay every transaction.
+        if state.is_some_and(|state| state.is_setting) {
+            sleep_until(deadline).await;
+        }
+    }
+
     async fn run_jobs(&mut self, mut jobs: VecDeque<Job>) {
         while let Some(mut job) = jobs.pop_front() {
             if job.grant != self.grant {

@@ -256,3 +256,43 @@ async fn commit_is_read_behind_large_requests_that_wait_for_it() {
         assert_eq!(get_outcome(&client.receive_message().await), "ok");
     }
 }
+
+#[tokio::test]
+async fn lone_statement_fails_if_the_close_was_sent_before_the_pong() {
+    let server = Server::start(Authenticator::disabled());
+    for sql in [
+        "BEGIN",
+        "PRAGMA foreign_keys = OFF",
+        "PRAGMA auto_vacuum = FULL",
+    ] {
+        let mut client = open_client(&server, None).await;
+        client.open_stream(2).await;
+        client.send_message(create_execute(2, sql)).await;
+        // The ping is left unread, as by a client that has sent both messages and whose second is late.
+        let MaybeTlsStream::Plain(socket) = client.0.get_ref() else {
+            panic!("the test server has no TLS");
+        };
+        socket.peek(&mut [0]).await.unwrap();
+        let close = json!({"type": "close_stream", "stream_id": 2});
+        let response = client.exchange_message(create_request(3, close)).await;
+        assert_eq!(get_outcome(&response), "STREAM_STATE_DISCARDED", "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn version_1_reports_state_and_writes_that_its_close_discards() {
+    let server = Server::start(Authenticator::disabled());
+    let steps = ["BEGIN", "CREATE TABLE t (a)"].map(|sql| json!({"stmt": {"sql": sql}}));
+    for (path, body) in [
+        ("execute", json!({"stmt": {"sql": "BEGIN"}})),
+        (
+            "execute",
+            json!({"stmt": {"sql": "PRAGMA foreign_keys = OFF"}}),
+        ),
+        ("batch", json!({"batch": {"steps": steps}})),
+    ] {
+        let (status, response) = server.post(&format!("/t/acme/v1/{path}"), &[], body).await;
+        assert_eq!(status, 400, "{response:?}");
+        assert_eq!(response[0]["code"], "STREAM_STATE_DISCARDED");
+    }
+}
