@@ -5,6 +5,7 @@ group with the inner INSERT, and the server rolls back both. `--control` inserts
 """
 
 from clients_common import build_python_command, create_tenant, run_client, start_cluster
+
 from harness import BugFound, Cluster, run_case
 
 CLIENT_SOURCE = """

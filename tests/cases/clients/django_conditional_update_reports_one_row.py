@@ -5,6 +5,7 @@ unnoticed and the credit commits. `--control` leaves `atomic()` out.
 """
 
 from clients_common import build_python_command, create_tenant, run_client, start_cluster
+
 from harness import BugFound, Cluster, run_case
 
 CLIENT_SOURCE = """

@@ -10,6 +10,7 @@ import threading
 import time
 
 from clients_common import build_python_command, create_tenant, start_cluster
+
 from harness import BugFound, Cluster, run_case
 
 CLIENT_SOURCE = """

@@ -6,6 +6,7 @@ The server runs the UPDATE, changes 0 rows and answers 200. `loaddata` always ru
 """
 
 from clients_common import build_python_command, create_tenant, run_client, start_cluster
+
 from harness import BugFound, Cluster, run_case
 
 CLIENT_SOURCE = """

@@ -11,6 +11,7 @@ import sys
 import time
 
 from clients_common import build_node_command, create_tenant, start_cluster, start_nginx
+
 from harness import BugFound, Cluster, run_case
 
 CLIENT_SOURCE = """

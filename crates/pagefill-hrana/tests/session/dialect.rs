@@ -147,3 +147,44 @@ fn journal_mode_can_be_read_without_write_access() {
     run_script(&mut session, "BEGIN READONLY");
     assert_eq!(query_text(&mut session, "PRAGMA journal_mode"), "memory");
 }
+
+#[test]
+fn write_that_calls_changes_late_is_applied_once() {
+    for (sql, expected) in [
+        (
+            "UPDATE OR FAIL t SET name = name || iif(id = 2, changes(), '+')",
+            "a+,b2",
+        ),
+        (
+            "INSERT INTO t (name) VALUES ('c') RETURNING changes()",
+            "a,b,c",
+        ),
+        (
+            "INSERT OR IGNORE INTO t (name) SELECT iif(id = 2, changes(), 'c') FROM t",
+            "a,b,c,2",
+        ),
+        (
+            "INSERT OR IGNORE INTO t (name) VALUES ('c'), (changes())",
+            "a,b,c,2",
+        ),
+        (
+            "UPDATE t SET name = name || '+' WHERE id = 1 RETURNING changes()",
+            "a+,b",
+        ),
+        (
+            "DELETE FROM t WHERE id = (SELECT min(id) FROM t) RETURNING changes()",
+            "b",
+        ),
+    ] {
+        let database = Database::new();
+        let (mut first, mut second) = (database.open_session(), database.open_session());
+        run_script(&mut first, "UPDATE t SET name = name");
+        second.set_counters(first.get_counters());
+        run_script(&mut second, &format!("BEGIN; {sql}; COMMIT"));
+        assert_eq!(
+            query_text(&mut second, "SELECT group_concat(name) FROM t"),
+            expected,
+            "{sql}"
+        );
+    }
+}
