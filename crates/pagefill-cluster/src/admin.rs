@@ -25,6 +25,7 @@ use crate::{
 };
 
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 const PEER_RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(100);
 const HANDOVER_CONCURRENCY: usize = 64;
@@ -180,7 +181,9 @@ impl Node {
 
     /// Moves every tenant off a server, which takes no new one until it restarts.
     pub async fn drain_node(&self, node_id: &str) -> Result<(), RequestError> {
-        let members = self.get_members();
+        // The cached members may lack the running process. Without the store, they have to do.
+        let members = timeout(LISTING_TIMEOUT, self.peers.registry.read_members()).await;
+        let members = (members.ok().and_then(Result::ok)).unwrap_or_else(|| self.get_members());
         let unknown =
             || ErrorKind::InvalidRequest.with_message(format!("no server has node id {node_id:?}"));
         // The record of a dead process may be listed beside the running one's.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::{RequestId, Txid};
-use pagefill_hrana::{Intent, StreamRequest, classify_requests};
-use pagefill_sqlite::{Connection, MissStatistics, Workload};
+use pagefill_hrana::{Intent, StreamRequest};
+use pagefill_sqlite::{MissStatistics, Workload};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
     request_lease::RequestLease,
     request_log::log_slow_request,
     streams::{Baton, report_expired_stream},
-    workload::{self, may_read_after_commit},
+    workload::{may_read_after_commit, parse_workload},
 };
 
 /// What a follower has done with a read while its group was confirming the state.
@@ -47,22 +47,6 @@ impl From<ConfirmationError> for GateError {
     }
 }
 
-pub(crate) fn parse_workload(
-    requests: &[u8],
-    connection: Option<&Connection>,
-) -> Result<Arc<Workload>, RequestError> {
-    let requests: Vec<StreamRequest> = serde_json::from_slice(requests)
-        .map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
-    let stored_sql = connection
-        .map(|connection| connection.session.get_stored_sql())
-        .unwrap_or_default();
-    Ok(Arc::new(Workload {
-        intent: classify_requests(&requests),
-        requests,
-        stored_sql,
-    }))
-}
-
 /// Resumes the pipeline's stream, or checks that there is room for one that it may leave open.
 async fn create_owner_job(
     replica: &Arc<Replica>,
@@ -73,8 +57,7 @@ async fn create_owner_job(
 ) -> Result<Job, RequestError> {
     let connection = owner.streams.resume(&pipeline.baton)?;
     let stored_sql = (connection.as_ref()).map(|connection| connection.session.get_stored_sql());
-    let workload =
-        workload::parse_workload(&pipeline.requests, stored_sql.unwrap_or_default()).await?;
+    let workload = parse_workload(&pipeline.requests, stored_sql.unwrap_or_default()).await?;
     if connection.is_none()
         && workload.intent != Intent::ReadOnly
         && !matches!(workload.requests.last(), Some(StreamRequest::Close))
@@ -270,7 +253,7 @@ impl Node {
         pipeline: &Pipeline,
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RequestError> {
-        let workload = workload::parse_workload(&pipeline.requests, Default::default()).await?;
+        let workload = parse_workload(&pipeline.requests, Default::default()).await?;
         {
             let mut follower = replica.follower.lock();
             (follower.is_owner_needed, follower.last_use) = (true, Instant::now());

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     ErrorKind, Node, RequestError,
-    execution::{GateError, check_expiry, parse_workload, wait_for_dependency},
+    execution::{GateError, check_expiry, wait_for_dependency},
     idempotency::AttemptGuard,
     message::{Attempt, Pipeline, Reply, Route},
     owner::{DURABILITY_TIMEOUT, Owner},
@@ -22,6 +22,7 @@ use crate::{
     request_lease::RequestLease,
     streams::Baton,
     takeover::TakeoverCause,
+    workload::parse_workload,
 };
 
 /// A read is run again when the volume or its owner changes under it.
@@ -242,11 +243,11 @@ impl Node {
         let open = || self.open_replica(tenant, Priority::Urgent);
         let acquire = async |replica: Arc<Replica>| {
             replica.follower.lock().last_use = Instant::now();
-            let workload = prefetch
-                .as_ref()
-                .map(|requests| parse_workload(requests, None))
-                .transpose()?;
             let _permits = self.admit_request(&replica, 0)?;
+            let workload = match &prefetch {
+                Some(requests) => Some(parse_workload(requests, Default::default()).await?),
+                None => None,
+            };
             let has_request = workload
                 .as_ref()
                 .is_some_and(|workload| workload.intent != Intent::ReadOnly);

@@ -5,7 +5,7 @@ use std::{future::ready, time::Duration};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use pagefill_format::{Epoch, NodeIdentity, Ownership, TenantName};
-use pagefill_hrana::{Intent, PipelineRequest, classify_requests};
+use pagefill_hrana::{Intent, PipelineRequest};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
     request_lease::LeaseGrantor,
     request_log::log_rerouted_request,
     streams::Baton,
+    workload::encode_requests,
 };
 
 /// Passing over a standby or a later candidate makes another server open the tenant. That adds load
@@ -406,15 +407,14 @@ impl Node {
             .map(Baton::decode)
             .transpose()?
             .unwrap_or_default();
-        let requests = serde_json::to_vec(&request.requests)
-            .map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
+        let (requests, intent) = encode_requests(request.requests).await?;
         let pipeline = Pipeline {
-            requests: requests.into(),
+            requests,
             baton,
             grant: grant.into(),
         };
         if baton.stream.is_none()
-            && classify_requests(&request.requests) == Intent::ReadOnly
+            && intent == Intent::ReadOnly
             && let Some(body) = self.route_read(tenant, &pipeline).await?
         {
             return Ok(body);

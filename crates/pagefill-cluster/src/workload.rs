@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefill_hrana::{StoredSql, StreamRequest, classify_requests};
+use pagefill_hrana::{Intent, StoredSql, StreamRequest, classify_requests};
 use pagefill_sqlite::Workload;
 use pagefill_storage::run_blocking;
 
@@ -38,6 +38,16 @@ fn check_sql_size(
     }
 }
 
+/// Returns the JSON encoding of `requests`, and their intent on a new stream.
+pub(crate) async fn encode_requests(
+    requests: Vec<StreamRequest>,
+) -> Result<(Bytes, Intent), RequestError> {
+    let json = serde_json::to_vec(&requests)
+        .map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
+    let workload = create_workload(requests, StoredSql::default(), json.len()).await?;
+    Ok((json.into(), workload.intent))
+}
+
 /// `stored_sql` is what earlier requests of the stream have stored.
 pub(crate) async fn parse_workload(
     json: &Bytes,
@@ -70,4 +80,55 @@ pub(crate) async fn may_read_after_commit(workload: &Arc<Workload>) -> bool {
     let workload = workload.clone();
     let predict = move || pagefill_hrana::may_read_after_commit(&workload.requests);
     run_parser(sql_bytes, predict).await
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefill_hrana::SqlSource;
+
+    use super::*;
+
+    fn create_references(count: usize) -> Vec<StreamRequest> {
+        let source = SqlSource {
+            sql: None,
+            sql_id: Some(1),
+        };
+        let requests = [
+            StreamRequest::Sequence(source.clone()),
+            StreamRequest::Describe(source),
+        ];
+        requests.into_iter().cycle().take(count).collect()
+    }
+
+    #[tokio::test]
+    async fn stored_sql_counts_once_for_each_reference() {
+        let sql = format!("SELECT 1 -- {}", "x".repeat(1 << 20));
+        let store = StreamRequest::StoreSql { sql_id: 1, sql };
+        let mut stored_sql = StoredSql::default();
+        stored_sql.apply_request(&store);
+        for (reference_count, is_accepted) in [(255, true), (256, false)] {
+            let references = create_references(reference_count);
+            let json = serde_json::to_vec(&references).unwrap().into();
+            let result = parse_workload(&json, stored_sql.clone()).await;
+            assert_eq!(result.is_ok(), is_accepted);
+            let result = encode_requests([vec![store.clone()], references].concat()).await;
+            assert_eq!(result.is_ok(), is_accepted);
+        }
+    }
+
+    #[test]
+    fn small_request_with_much_stored_sql_needs_a_blocking_thread() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.max_blocking_threads(1).build().unwrap();
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || receiver.recv());
+        let _context = runtime.enter();
+        let sql = format!("SELECT 1 -- {}", "x".repeat(10_000));
+        let store = StreamRequest::StoreSql { sql_id: 1, sql };
+        for (reference_count, is_inline) in [(2, true), (100, false)] {
+            let requests = [vec![store.clone()], create_references(reference_count)].concat();
+            let result = futures::FutureExt::now_or_never(encode_requests(requests));
+            assert_eq!(result.is_some(), is_inline);
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use pagefill_hrana::{
     Batch, BufferedWrites, Error, Stmt, StreamRequest, find_discarded_state,
@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::http::Authorized;
 use super::stream::{BackendStream, report_invalid_response};
+use crate::buffer_budget::{Reservation, attach_reservation};
 use crate::{ApiError, AppState};
 
 #[derive(Deserialize)]
@@ -48,7 +49,7 @@ pub(super) async fn serve_batch(
     let result = run_request(state, request, |BatchRequest { batch }| {
         StreamRequest::Batch { batch }
     });
-    let mut result = match result.await? {
+    let (mut result, reservation) = match result.await? {
         Ok(result) => result,
         error => return Ok(create_response(error)),
     };
@@ -77,7 +78,7 @@ pub(super) async fn serve_batch(
             steps.retain(|_| is_original.next() == Some(true));
         }
     }
-    Ok(create_response(Ok(result)))
+    Ok(create_response(Ok((result, reservation))))
 }
 
 /// Returns the `result` field of the request's response.
@@ -85,7 +86,7 @@ async fn run_request<T>(
     state: AppState,
     request: Authorized<T>,
     convert_body: impl FnOnce(T) -> StreamRequest,
-) -> Result<Result<Value, Error>, ApiError> {
+) -> Result<Result<(Value, Option<Reservation>), Error>, ApiError> {
     let mut stream = BackendStream {
         backend: state.backend,
         tenant: request.tenant,
@@ -98,25 +99,26 @@ async fn run_request<T>(
         .await?
         .into_iter()
         .next();
-    match result
-        .ok_or_else(|| report_invalid_response("it has no result"))?
-        .into_result()
-    {
+    let mut result = result.ok_or_else(|| report_invalid_response("it has no result"))?;
+    let reservation = result.reservation.take();
+    match result.into_result() {
         Ok(_) if let Some(state) = discarded_state => Ok(Err(state.error)),
         Ok(json) => {
             let mut response: Value =
                 serde_json::from_str(json.get()).map_err(report_invalid_response)?;
-            Ok(Ok(response["result"].take()))
+            Ok(Ok((response["result"].take(), reservation)))
         }
         Err(error) => Ok(Err(error)),
     }
 }
 
-fn create_response(result: Result<Value, Error>) -> Response {
+fn create_response(result: Result<(Value, Option<Reservation>), Error>) -> Response {
     match result {
-        Ok(mut result) => {
+        Ok((mut result, reservation)) => {
             copy_blob_fields(&mut result, "base64", "value");
-            Json(json!({"result": result})).into_response()
+            let json = json!({"result": result}).to_string().into();
+            let headers = [(header::CONTENT_TYPE, "application/json")];
+            (headers, attach_reservation(json, reservation)).into_response()
         }
         Err(error) => (StatusCode::BAD_REQUEST, Json(error)).into_response(),
     }

@@ -31,6 +31,7 @@ async fn unread_responses_count_toward_the_budget_of_their_tenant() {
     let sql = format!("SELECT {LARGE_VALUE}");
     for (path, body) in [
         ("v3/pipeline", create_pipeline(&sql)),
+        ("v1/execute", json!({"stmt": {"sql": sql}})),
         (
             "v3/cursor",
             json!({"batch": {"steps": [{"stmt": {"sql": sql}}]}}),
