@@ -1,10 +1,6 @@
 //! Group commit: turns an owner's changes into the entries that its replica group makes durable.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagefill_format::{
@@ -15,7 +11,7 @@ use pagefill_protocol::{Entry, Event, MAX_IN_FLIGHT_COUNT};
 use pagefill_storage::{run_blocking, upload_layer};
 use pagefill_store::Priority;
 use pagefill_volume::{Change, Volume};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{ErrorKind, Node, RequestError, owner::Owner, replica::Replica, shipping::PageSet};
 
@@ -26,6 +22,9 @@ const GROUP_INTERVAL: Duration = Duration::from_millis(8);
 const REPLICATED_PIPELINE_DEPTH: usize = 4;
 /// A larger entry is uploaded as a layer of its own, which it then names.
 const MAX_RESIDENT_BYTES: u64 = 4 << 20;
+/// While the store is down, a replicated entry up to this size travels with its pages instead.
+const MAX_OUTAGE_RESIDENT_BYTES: u64 = MAX_UNSTORED_BYTES;
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// So few pages compress faster than a switch of threads.
 const MAX_INLINE_ENCODING_PAGE_COUNT: usize = 16;
 
@@ -109,11 +108,11 @@ pub(crate) fn get_upload_allowance(byte_count: u64) -> Duration {
 }
 
 /// The pages of a large entry, over the volume as a layout hint.
-struct EntrySource(BTreeMap<PageNumber, Bytes>, Arc<Volume>);
+struct EntrySource(PageSet, Arc<Volume>);
 
 impl PageSource for EntrySource {
     fn read_page(&self, page_number: PageNumber) -> Result<Vec<u8>, String> {
-        self.0
+        (self.0.pages)
             .get(&page_number)
             .map_or_else(|| self.1.read_page(page_number), |page| Ok(page.to_vec()))
     }
@@ -175,6 +174,7 @@ impl Owner {
     /// Also returns whether the layer is resident.
     async fn encode_layer(
         &self,
+        node: &Node,
         replica: &Replica,
         changes: &[Arc<Change>],
     ) -> Option<(LayerImage, bool)> {
@@ -189,7 +189,8 @@ impl Owner {
         if page_set.pages.len() <= MAX_INLINE_ENCODING_PAGE_COUNT {
             return Some((page_set.encode_resident_layer(epoch, page_size), true));
         }
-        if page_size.to_byte_count(page_set.pages.len() as u64) <= MAX_RESIDENT_BYTES {
+        let byte_count = page_size.to_byte_count(page_set.pages.len() as u64);
+        if byte_count <= MAX_RESIDENT_BYTES {
             return Some((
                 run_blocking(move || page_set.encode_resident_layer(epoch, page_size)).await,
                 true,
@@ -199,9 +200,9 @@ impl Owner {
             first_txid,
             last_txid,
             page_count,
-            pages,
+            ..
         } = page_set;
-        let source = Arc::new(EntrySource(pages, replica.volume.clone()));
+        let source = Arc::new(EntrySource(page_set, replica.volume.clone()));
         let upload = || {
             // The layout hint changes between attempts, and with it the bytes.
             let (id, source) = (
@@ -215,7 +216,7 @@ impl Owner {
                     first_txid,
                     page_count,
                     page_size,
-                    source.0.keys().collect(),
+                    source.0.pages.keys().collect(),
                     source,
                 )
                 .with_older_divisions(divisions)
@@ -228,7 +229,20 @@ impl Owner {
                 &|_, _| {},
             )
         };
-        Some((replica.retry_forever(upload).await, false))
+        let wait_for_outage = async {
+            let has_store_failed =
+                || !node.bucket_lease.is_live() || replica.last_store_error.lock().is_some();
+            while !(self.commits.lock().is_replicated && has_store_failed()) {
+                sleep(OUTAGE_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_outage, if byte_count <= MAX_OUTAGE_RESIDENT_BYTES => {}
+            layer = replica.retry_forever(upload) => return Some((layer, false)),
+        }
+        let encode = move || source.0.encode_resident_layer(epoch, page_size);
+        Some((run_blocking(encode).await, true))
     }
 
     /// Waits until the last entry, which was formed at `formed_at`, may be followed by another.
@@ -282,7 +296,7 @@ impl Owner {
                     total_bytes,
                 });
             }
-            let (layer, is_resident) = self.encode_layer(&replica, &changes).await.unzip();
+            let (layer, is_resident) = self.encode_layer(&node, &replica, &changes).await.unzip();
             let entry = Entry {
                 txid,
                 byte_count,

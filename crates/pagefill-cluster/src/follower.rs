@@ -278,17 +278,13 @@ impl Node {
             && self.peers.get_silence(owner).is_zero()
             && last_update_at
                 .is_some_and(|time| time.elapsed() < HEARTBEAT_INTERVAL + CHECK_INTERVAL);
-        if !is_known_alive
-            && self
-                .peers
-                .probe(owner, IDLE_FAILURE_TIMEOUT)
-                .await
-                .is_none()
-        {
-            let has_failed = self.confirm_owner_failure(replica, owner).await;
-            return has_failed.then_some(TakeoverCause::Demand { has_request: false });
-        }
-        None
+        let has_failed = !is_known_alive
+            && match self.peers.probe(owner, IDLE_FAILURE_TIMEOUT).await {
+                // Without outgoing connections it cannot pass the tenant on by itself.
+                Some(load) => load.is_cut_off,
+                None => self.confirm_owner_failure(replica, owner).await,
+            };
+        has_failed.then_some(TakeoverCause::Demand { has_request: false })
     }
 
     /// Follows the log, stands by or takes over as the log's ownership calls for, and closes an unused replica.

@@ -17,7 +17,7 @@ use pagefill_storage::{Log, LogHead, StorageError};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
-use crate::{Node, replica::Replica, takeover::Takeover};
+use crate::{Node, replica::Replica, shared_wait::SharedWaits, takeover::Takeover};
 
 const YIELD_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -43,6 +43,14 @@ struct PendingSeal {
     outcome: oneshot::Sender<bool>,
 }
 
+/// This server's part as a peer in a replicated epoch.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplicatedRole {
+    pub epoch: Epoch,
+    pub owner: MemberId,
+    pub has_unstored_entries: bool,
+}
+
 struct State {
     machine: Machine<Payload>,
     replica: Weak<Replica>,
@@ -58,6 +66,8 @@ struct State {
     durable_txid: Txid,
     /// The last epoch that another server began to end, and when.
     last_fence: Option<(Epoch, Instant)>,
+    /// The last replicated epoch whose owner has called this server, and that owner.
+    replicated_owner: Option<(Epoch, MemberId)>,
     timer: Option<Duration>,
 }
 
@@ -100,6 +110,8 @@ pub(crate) struct GroupDriver {
     pub tenant: TenantName,
     node: Weak<Node>,
     state: Mutex<State>,
+    /// The waits of `Node::wait_until_writable`.
+    pub write_checks: SharedWaits<()>,
 }
 
 impl Node {
@@ -118,8 +130,10 @@ impl Node {
                 stored: Default::default(),
                 durable_txid: Txid::ZERO,
                 last_fence: None,
+                replicated_owner: None,
                 timer: None,
             }),
+            write_checks: SharedWaits::default(),
         };
         let mut drivers = self.drivers.lock();
         drivers
@@ -158,6 +172,17 @@ impl GroupDriver {
         if let Some(route) = route.filter(|route| route.position.slot != Slot::MAX) {
             log.record_proof(route.position);
         }
+    }
+
+    /// Returns `None` once that epoch is known to have ended.
+    pub fn get_replicated_role(&self) -> Option<ReplicatedRole> {
+        let state = self.state.lock();
+        let ((epoch, owner), status) = (state.replicated_owner?, state.machine.get_status());
+        (epoch == status.epoch).then_some(ReplicatedRole {
+            epoch,
+            owner,
+            has_unstored_entries: status.unstored_count > 0,
+        })
     }
 
     /// Returns for how long a seal has been undecided, unless it is waiting for a member's entries.
@@ -247,6 +272,14 @@ impl GroupDriver {
                     .is_none_or(|(last_epoch, _)| last_epoch <= epoch)
             {
                 state.last_fence = Some((epoch, Instant::now()));
+            }
+            if let GroupRequest::Append {
+                epoch,
+                is_replicated: true,
+                ..
+            } = request
+            {
+                state.replicated_owner = state.replicated_owner.max(Some((epoch, sender)));
             }
             let token = state.generate_id();
             state.requests.insert(token, reply_sender);

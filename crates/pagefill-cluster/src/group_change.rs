@@ -32,6 +32,8 @@ const SPREAD_PER_MEMBER: Duration = Duration::from_millis(10);
 /// An owner that reaches neither peer may be the one that is cut off, so without a waiting commit
 /// it gives its standby this long to take over.
 const ISOLATION_DELAY: Duration = Duration::from_secs(5);
+/// The store counts as writable for this long after a test write, which covers the choice of a group.
+const WRITE_CHECK_VALIDITY: Duration = Duration::from_secs(2);
 /// How long a draining server waits for each owner to replace it.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -263,6 +265,7 @@ impl Owner {
         let (mut epoch, mut defect_start) = (None, None);
         let (mut settle_at, mut improve_at) = (Instant::now(), Instant::now());
         let mut members = node.members.subscribe();
+        let mut writable_at: Option<Instant> = None;
         loop {
             if epoch.replace(self.get_epoch()) != epoch {
                 node.announce_route(&replica);
@@ -310,16 +313,26 @@ impl Owner {
                 };
                 self.replication.planned_move.lock().take_if(is_refused);
                 Some(peers)
-            } else if defect.is_none()
-                && Instant::now() >= improve_at
-                && may_grow
-                && !self.replication.is_move_planned()
-            {
+            } else if defect.is_none() && Instant::now() >= improve_at && may_grow {
                 improve_at = Instant::now() + HEARTBEAT_INTERVAL;
-                node.find_better_group(tenant, size, &current).await
+                // A move can take hours, and its target may be the standby.
+                let keeps_move = |better: &GroupPeers| {
+                    better.standby == current.standby || !self.replication.is_move_planned()
+                };
+                (node.find_better_group(tenant, size, &current).await).filter(keeps_move)
             } else {
                 None
             };
+            // A replicated group works without the store, and its seal would stop it until the store
+            // returns. The peer may have recovered by then.
+            if peers.is_some()
+                && replica.log.lock_head().state.may_have_unshipped_tail()
+                && writable_at.is_none_or(|time| time.elapsed() > WRITE_CHECK_VALIDITY)
+            {
+                node.wait_until_writable(&replica).await;
+                writable_at = Some(Instant::now());
+                continue;
+            }
             // A level that was set meanwhile began a new epoch.
             if let Some(peers) = peers.filter(|_| epoch == Some(self.get_epoch())) {
                 let ownership = node.create_ownership(peers, durability);

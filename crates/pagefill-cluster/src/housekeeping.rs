@@ -117,6 +117,7 @@ impl Node {
 
     /// Returns the answer to a ping, or `None` if this server is stalled. It takes no tenant's lock.
     pub(crate) fn report_load(&self) -> Option<Load> {
+        self.bucket_lease.record_ping();
         let (load, measured_at) = *self.load.lock();
         let is_running = measured_at.is_none_or(|time| time.elapsed() <= MAX_LOAD_AGE);
         is_running.then(|| Load {

@@ -4,7 +4,10 @@
 //! successor that cannot reach a member writes a revocation there, and waits for the lease to end.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -34,6 +37,10 @@ const MAX_CLOCK_GAIN: Duration = Duration::from_millis(2);
 pub(crate) struct BucketLease {
     /// It has its own connection, which stays open when an overloaded store accepts no new ones.
     pub store: Store,
+    /// For test writes, which would otherwise wait behind the tenant's own uploads.
+    pub probe_store: Store,
+    /// Whether a peer has pinged this server since its lease lapsed and a peer last answered it.
+    pub is_pinged_without_lease: AtomicBool,
     /// When the last successful listing was sent.
     start: Mutex<Option<LeaseStart>>,
     /// Whether this server lacks the store while others have it. It then leaves tenants to them.
@@ -44,9 +51,15 @@ impl BucketLease {
     pub fn new(store: &Store) -> Result<Self, StoreError> {
         Ok(Self {
             store: store.create_isolated_handle()?,
+            probe_store: store.create_isolated_handle()?,
+            is_pinged_without_lease: false.into(),
             start: Mutex::default(),
             is_cut_off: watch::Sender::default(),
         })
+    }
+
+    pub fn record_ping(&self) {
+        self.is_pinged_without_lease.store(!self.is_live(), Relaxed);
     }
 
     pub fn is_live(&self) -> bool {
@@ -130,6 +143,7 @@ impl Node {
             sleep(READ_LEASE).await;
         }
         *self.bucket_lease.start.lock() = Some(start);
+        (self.bucket_lease.is_pinged_without_lease).store(false, Relaxed);
         if !self.store.has_unanswered_gets() {
             (self.bucket_lease.is_cut_off).send_if_modified(std::mem::take);
         }

@@ -119,7 +119,8 @@ struct StandbyLink {
 }
 
 impl Owner {
-    /// Returns the next batch of hot pages, if one is due, and whether it leaves none unreported.
+    /// Returns the next batch of hot pages, if one is due, and whether the standby then has every
+    /// page that was hot when it was named.
     async fn take_hot_pages(
         &self,
         replica: &Replica,
@@ -225,7 +226,11 @@ impl Owner {
             state.is_loaded() && report.missing_page_count <= planned.max_missing_page_count
         });
         *self.replication.standby.lock() = Some(state);
-        if is_move_due && let Err(error) = self.hand_over(node, replica, &standby).await {
+        // Without the store, a handover would stop the writes of a replicated tenant and then fail.
+        if is_move_due
+            && node.has_store_access()
+            && let Err(error) = self.hand_over(node, replica, &standby).await
+        {
             tracing::warn!(tenant = %replica.tenant, %error, "abandoning a move");
             *self.replication.planned_move.lock() = None;
         }

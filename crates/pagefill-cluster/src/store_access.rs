@@ -3,9 +3,13 @@
 //! A move costs the store a seal, a fill and a new standby. So slowness never causes one: the store
 //! must answer nothing here, while it answers the same request elsewhere.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 use pagefill_format::{NodeIdentity, TenantName};
 use pagefill_storage::TenantBucket;
 use pagefill_store::{Priority, Store};
@@ -31,8 +35,12 @@ const SAMPLED_PEER_COUNT: usize = 6;
 /// A peer's probe must be answered within `CHECK_INTERVAL`, and this server's not within this.
 const OWNER_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 
+fn format_probe_key(store: &Store, tenant: &TenantName) -> String {
+    TenantBucket::new(store, tenant).format_key("access-check")
+}
+
 async fn probe_write(store: &Store, tenant: &TenantName, probe_timeout: Duration) -> bool {
-    let key = TenantBucket::new(store, tenant).format_key("access-check");
+    let key = format_probe_key(store, tenant);
     matches!(
         timeout(probe_timeout, store.probe_write(&key)).await,
         Ok(Ok(()))
@@ -67,6 +75,45 @@ impl Node {
         }
     }
 
+    /// Returns once the store takes writes to the tenant's prefix from this server, or from a peer
+    /// to which it can pass the tenant on. Concurrent calls share their requests.
+    pub(crate) async fn wait_until_writable(self: &Arc<Self>, replica: &Arc<Replica>) {
+        let create_wait = || {
+            let (node, replica) = (self.clone(), replica.clone());
+            async move {
+                let write = async {
+                    let key = format_probe_key(&node.store, &replica.tenant);
+                    let probe = async || Ok(node.store.probe_write(&key).await?);
+                    replica.retry_forever(probe).await
+                };
+                let ask_peer = async {
+                    loop {
+                        sleep(OWNER_PROBE_TIMEOUT).await;
+                        if let Some(peer) = node.find_successor(&replica).await
+                            && node.can_peer_write(&replica.tenant, &peer).await
+                        {
+                            break;
+                        }
+                    }
+                };
+                // A standby's seal follows a read of the log's end, which shares this round trip.
+                let is_standby = replica.is_current_standby(&node.identity);
+                let read = OptionFuture::from(is_standby.then(|| replica.probe_log()));
+                tokio::select! {
+                    biased;
+                    _ = join(write, read) => {}
+                    () = ask_peer => {}
+                }
+            }
+        };
+        replica.driver.write_checks.join_wait((), create_wait).await
+    }
+
+    async fn can_peer_write(&self, tenant: &TenantName, peer: &NodeIdentity) -> bool {
+        let request = TenantRequest::ProbeWrite.address(tenant);
+        matches!(self.peers.call_live(peer, request).await, Ok(Reply::Done))
+    }
+
     /// Reads a key under a random prefix, so that the failure of one prefix proves nothing.
     async fn probe_read(&self, probe_timeout: Duration) -> bool {
         let key = format!("{:02x}/access-check", fastrand::u8(..));
@@ -81,8 +128,9 @@ impl Node {
         }
     }
 
-    /// Returns whether at least half of the sampled peers that answer `check` have the store.
-    async fn have_peers_access<F>(&self, check: impl FnMut(NodeIdentity) -> F) -> bool
+    /// Returns whether at least half of the sampled peers that answer `check` have the store, or
+    /// `None` if none answers.
+    async fn have_peers_access<F>(&self, check: impl FnMut(NodeIdentity) -> F) -> Option<bool>
     where
         F: Future<Output = Option<bool>>,
     {
@@ -91,7 +139,7 @@ impl Node {
         let checks = peers.into_iter().take(SAMPLED_PEER_COUNT).map(check);
         let answers: Vec<_> = join_all(checks).await.into_iter().flatten().collect();
         let access_count = answers.iter().filter(|has_access| **has_access).count();
-        access_count > 0 && 2 * access_count >= answers.len()
+        (!answers.is_empty()).then_some(2 * access_count >= answers.len())
     }
 
     /// Returns whether the store fails this server and not most others. A lapsed lease alone may
@@ -105,7 +153,11 @@ impl Node {
                     .has_store_access,
             )
         };
-        self.have_peers_access(has_lease).await
+        let have_access = self.have_peers_access(has_lease).await;
+        let is_pinged = &self.bucket_lease.is_pinged_without_lease;
+        is_pinged.fetch_and(have_access.is_none(), Relaxed);
+        // A server that is reached and reaches nothing has lost its outgoing connections.
+        have_access.unwrap_or_else(|| is_pinged.load(Relaxed))
             && !self.probe_read(CHECK_INTERVAL).await
             && !self.bucket_lease.is_live()
     }
@@ -118,7 +170,7 @@ impl Node {
         };
         self.store.has_unanswered_gets()
             && !self.probe_read(OWNER_PROBE_TIMEOUT).await
-            && self.have_peers_access(can_read).await
+            && self.have_peers_access(can_read).await == Some(true)
             && self.store.has_unanswered_gets()
     }
 
@@ -181,10 +233,8 @@ impl Node {
     async fn is_alone_without_prefix(&self, replica: &Replica, successor: &NodeIdentity) -> bool {
         let tenant = &replica.tenant;
         for _ in 0..CHECK_COUNT {
-            let request = TenantRequest::ProbeWrite.address(tenant);
-            let reply = self.peers.call_live(successor, request).await;
-            if !matches!(reply, Ok(Reply::Done))
-                || probe_write(&self.store, tenant, OWNER_PROBE_TIMEOUT).await
+            if !self.can_peer_write(tenant, successor).await
+                || probe_write(&self.bucket_lease.probe_store, tenant, OWNER_PROBE_TIMEOUT).await
                 || !replica.is_stalled()
             {
                 return false;

@@ -1,13 +1,13 @@
 //! Decides when this server takes a tenant over, and ends an owner's tenure by handover or by a final seal.
 
 mod data_loss;
+mod successor_requests;
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
 use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
 use pagefill_protocol::{Event, SealMode};
-use pagefill_storage::{Log, StorageError, TenantBucket};
+use pagefill_storage::StorageError;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -25,8 +25,8 @@ const RETAKE_BACKOFF: Duration = Duration::from_secs(5);
 /// A request waits this long for a member of a replicated epoch to answer.
 const MISSING_TAIL_TIMEOUT: Duration = Duration::from_secs(2);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(12);
-const RECOVERY_CONCURRENCY: usize = 32;
-const RECOVERY_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// While a takeover waits for the store, it checks this often whether the owner has returned.
+const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TakeoverCause {
@@ -42,6 +42,17 @@ pub(crate) struct Takeover {
     epoch: Epoch,
     cause: TakeoverCause,
     started_at: Instant,
+}
+
+impl Replica {
+    fn report_seal_timeout(&self) -> RequestError {
+        let cause = (self.last_store_error.lock().clone())
+            .unwrap_or_else(|| "the object store has not answered".to_owned());
+        ErrorKind::Unavailable.with_message(format!(
+            "cannot take over tenant {} in {SEAL_TIMEOUT:?}: {cause}",
+            self.tenant
+        ))
+    }
 }
 
 impl Node {
@@ -86,12 +97,7 @@ impl Node {
                 return Err(replica.report_missing_tail());
             }
             if started_at.elapsed() >= SEAL_TIMEOUT {
-                let cause = (replica.last_store_error.lock().clone())
-                    .unwrap_or_else(|| "the object store has not answered".to_owned());
-                return Err(ErrorKind::Unavailable.with_message(format!(
-                    "cannot take over tenant {} in {SEAL_TIMEOUT:?}: {cause}",
-                    replica.tenant
-                )));
+                return Err(replica.report_seal_timeout());
             }
             _ = timeout(MISSING_TAIL_TIMEOUT, role_changed).await;
         }
@@ -143,6 +149,40 @@ impl Node {
         );
     }
 
+    /// Returns whether the takeover is still due once its seal can be stored.
+    ///
+    /// A replicated group works without the store, and a takeover would stop it until the store returns.
+    async fn wait_to_succeed(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        route: &Route,
+        cause: TakeoverCause,
+    ) -> Result<bool, RequestError> {
+        let is_working_group = route
+            .ownership
+            .as_ref()
+            .is_some_and(|ownership| ownership.is_replicated && ownership.owner != self.identity);
+        if !is_working_group {
+            return Ok(true);
+        }
+        let wait_for_owner = async {
+            loop {
+                sleep(OWNER_CHECK_INTERVAL).await;
+                if matches!(cause, TakeoverCause::Demand { .. })
+                    && !self.should_succeed(replica, route).await
+                {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_until_writable(replica) => Ok(true),
+            () = wait_for_owner => Ok(false),
+            () = sleep(SEAL_TIMEOUT) => Err(replica.report_seal_timeout()),
+        }
+    }
+
     /// Takes over if `cause` calls for it, and returns the newest route either way.
     pub(crate) async fn acquire_ownership(
         self: &Arc<Self>,
@@ -168,9 +208,16 @@ impl Node {
                         self.should_succeed(replica, &route).await && !replica.driver.is_yielding()
                     }
                 };
-            let is_declining = self.is_cut_off()
-                || (self.is_draining() && route.get_owner() != Some(&self.identity));
-            if !is_due || is_declining || replica.closing.is_cancelled() {
+            let is_declining = || {
+                self.is_cut_off()
+                    || (self.is_draining() && route.get_owner() != Some(&self.identity))
+                    || replica.closing.is_cancelled()
+            };
+            if !is_due
+                || is_declining()
+                || !self.wait_to_succeed(replica, &route, cause).await?
+                || is_declining()
+            {
                 return Ok(replica.get_route());
             }
             self.begin_takeover(replica, &route, cause);
@@ -200,50 +247,6 @@ impl Node {
                 unix_ms: self.store.get_unix_time_ms(),
                 takeover_ms,
             });
-        }
-    }
-
-    /// Has some server take over if the owner has failed, and forgets the entries of `epoch` once it has ended.
-    pub(crate) async fn request_successor(self: &Arc<Self>, tenant: &TenantName, epoch: Epoch) {
-        let current_epoch = match self.request_owner(tenant, None, false).await {
-            Ok(()) => Ok(self
-                .get_route(tenant)
-                .map_or(epoch, |route| route.position.epoch)),
-            // A deletion is a seal too, but a missing manifest proves none.
-            Err(error) if error.kind == ErrorKind::TenantNotFound => {
-                let bucket = TenantBucket::new(&self.store, tenant);
-                Log::read_current_epoch(bucket).await.map_err(Into::into)
-            }
-            Err(error) => Err(error),
-        };
-        let current_epoch = match current_epoch {
-            Ok(current_epoch) => current_epoch,
-            Err(error) => {
-                return tracing::warn!(%tenant, %epoch, %error, "commits are waiting for an owner");
-            }
-        };
-        // An owner or candidate follows its own log head.
-        let driver = self.get_driver(tenant);
-        if self.find_owner(tenant).is_none() && !driver.get_status().is_sealing {
-            driver.handle_event(Event::EpochBegun(current_epoch));
-        }
-        self.wal.release_entries(tenant, current_epoch, 0);
-    }
-
-    /// Sees to it that the entries which an earlier process left in the write-ahead log reach the bucket.
-    pub(crate) async fn ship_recovered_entries(
-        self: Arc<Self>,
-        mut recovered: Vec<(TenantName, Epoch)>,
-    ) {
-        self.joined.cancelled().await;
-        while !recovered.is_empty() {
-            sleep(RECOVERY_RETRY_DELAY.mul_f64(0.5 + fastrand::f64())).await;
-            recovered.retain(|(tenant, epoch)| self.wal.find_epoch(tenant) == Some(*epoch));
-            stream::iter(&recovered)
-                .for_each_concurrent(RECOVERY_CONCURRENCY, |(tenant, epoch)| {
-                    self.request_successor(tenant, *epoch)
-                })
-                .await;
         }
     }
 }

@@ -36,17 +36,50 @@ use crate::{
 const MARK_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-#[derive(Default)]
-struct State {
+/// `W` is who waits for a write.
+struct State<W = Arc<GroupDriver>> {
     /// The processes of which the log has lost no entry, oldest first.
     incarnations: Vec<u64>,
     /// Each tenant's entries that are not released.
     runs: BTreeMap<TenantName, Run>,
-    /// What the next batch holds, and who waits for it.
-    queue: Vec<(Run, Arc<GroupDriver>)>,
+    /// The first index in `runs` that the next batch holds, and who waits for it. It holds no
+    /// entry itself, so a stalled disk keeps none in memory that is in the bucket.
+    queue: BTreeMap<TenantName, ((Epoch, u64), W)>,
 }
 
-impl State {
+impl<W> Default for State<W> {
+    fn default() -> Self {
+        Self {
+            incarnations: Vec::new(),
+            runs: BTreeMap::new(),
+            queue: BTreeMap::new(),
+        }
+    }
+}
+
+impl<W> State<W> {
+    fn queue_run(&mut self, run: Run, waiter: W) {
+        let queued = self.queue.get(&run.tenant).map(|(start, _)| *start);
+        let start = queued.filter(|(epoch, _)| *epoch == run.epoch);
+        let start = start.unwrap_or((run.epoch, run.first_index));
+        self.queue.insert(run.tenant.clone(), (start, waiter));
+        self.add_run(run);
+    }
+
+    fn release_entries(&mut self, tenant: &TenantName, epoch: Epoch, entry_count: u64) {
+        let btree_map::Entry::Occupied(mut entry) = self.runs.entry(tenant.clone()) else {
+            return;
+        };
+        let run = entry.get_mut();
+        if (run.epoch, run.first_index + run.entries.len() as u64) <= (epoch, entry_count) {
+            entry.remove();
+        } else if run.epoch == epoch && run.first_index < entry_count {
+            run.entries
+                .drain(..(entry_count - run.first_index) as usize);
+            run.first_index = entry_count;
+        }
+    }
+
     /// A gap means that the entries before it are in the bucket, and so does a later epoch.
     fn add_run(&mut self, run: Run) {
         match self.runs.get_mut(&run.tenant) {
@@ -58,6 +91,26 @@ impl State {
             }
             _ => _ = self.runs.insert(run.tenant.clone(), run),
         }
+    }
+
+    /// Returns the queued entries that have not been released.
+    fn take_queue(&mut self) -> Vec<(Run, W)> {
+        let copy_unwritten = |(tenant, ((epoch, first_index), driver)): (_, ((_, u64), _))| {
+            let run = self.runs.get(&tenant).filter(|run| run.epoch == epoch)?;
+            let first_index = first_index.max(run.first_index);
+            let entries = run.entries[(first_index - run.first_index) as usize..].to_vec();
+            Some((
+                Run {
+                    tenant,
+                    epoch,
+                    first_index,
+                    entries,
+                },
+                driver,
+            ))
+        };
+        let queue = std::mem::take(&mut self.queue);
+        queue.into_iter().filter_map(copy_unwritten).collect()
     }
 
     fn copy_snapshot(&self) -> (Option<Vec<u64>>, Vec<Run>) {
@@ -86,7 +139,7 @@ impl WriteAheadLog {
         incarnation: u64,
     ) -> (LogFiles, Vec<LogPosition>) {
         let (mut files, batches) = LogFiles::open(directory, log_id, byte_count, incarnation);
-        let mut recovered = State::default();
+        let mut recovered: State = State::default();
         for batch in batches.into_iter().flatten() {
             recovered
                 .incarnations
@@ -129,26 +182,15 @@ impl WriteAheadLog {
             first_index,
             entries,
         };
-        let mut state = self.state.lock();
-        state.add_run(run.clone());
-        state.queue.push((run, driver));
+        self.state.lock().queue_run(run, driver);
         self.batch_due.notify_one();
     }
 
     /// Forgets the first `entry_count` entries of `epoch`, and all those of earlier epochs.
     pub fn release_entries(&self, tenant: &TenantName, epoch: Epoch, entry_count: u64) {
-        let mut state = self.state.lock();
-        let btree_map::Entry::Occupied(mut entry) = state.runs.entry(tenant.clone()) else {
-            return;
-        };
-        let run = entry.get_mut();
-        if (run.epoch, run.first_index + run.entries.len() as u64) <= (epoch, entry_count) {
-            entry.remove();
-        } else if run.epoch == epoch && run.first_index < entry_count {
-            run.entries
-                .drain(..(entry_count - run.first_index) as usize);
-            run.first_index = entry_count;
-        }
+        self.state
+            .lock()
+            .release_entries(tenant, epoch, entry_count);
     }
 
     /// Returns the entries that the earlier process `incarnation` persisted in `epoch`, if that is known.
@@ -172,6 +214,16 @@ impl WriteAheadLog {
             stored_count: first_index,
             durable_txid: Txid::ZERO,
         })
+    }
+
+    /// Returns each tenant of which the log holds entries, with their epoch.
+    pub fn list_epochs(&self) -> Vec<(TenantName, Epoch)> {
+        let state = self.state.lock();
+        (state
+            .runs
+            .values()
+            .map(|run| (run.tenant.clone(), run.epoch)))
+        .collect()
     }
 
     /// Returns the epoch of the tenant's entries, if the log holds any.
@@ -228,10 +280,8 @@ impl Node {
         let (marks, unwritten_marks) = watch::channel(mark);
         self.spawn(self.clone().run_log_writer(files, marks));
         self.spawn(Self::run_marks(mark_writer, unwritten_marks));
-        let tenants = (self.wal.state.lock().runs.values())
-            .map(|run| (run.tenant.clone(), run.epoch))
-            .collect();
-        self.spawn(self.clone().ship_recovered_entries(tenants));
+        self.spawn(self.clone().ship_recovered_entries(self.wal.list_epochs()));
+        self.spawn(self.clone().run_witness_watch());
         Ok(())
     }
 
@@ -240,11 +290,11 @@ impl Node {
             self.wal.batch_due.notified().await;
             let (queue, snapshot) = {
                 let mut state = self.wal.state.lock();
-                if state.queue.is_empty() {
+                let queue = state.take_queue();
+                if queue.is_empty() {
                     continue;
                 }
-                let snapshot = files.needs_snapshot().then(|| state.copy_snapshot());
-                (std::mem::take(&mut state.queue), snapshot)
+                (queue, files.needs_snapshot().then(|| state.copy_snapshot()))
             };
             let (incarnations, runs) = snapshot
                 .unwrap_or_else(|| (None, queue.iter().map(|(run, _)| run.clone()).collect()));
@@ -382,6 +432,21 @@ mod tests {
             []
         );
         assert_eq!(wal.donate_entries(&tenant, EPOCH, INCARNATION - 1), None);
+    }
+
+    #[test]
+    fn released_entries_leave_memory_while_the_writer_is_stalled() {
+        let (mut state, runs) = (State::default(), [0, 1, 2].map(create_run));
+        let payloads = runs
+            .each_ref()
+            .map(|run| Arc::downgrade(&run.entries[0].payload));
+        runs.into_iter().for_each(|run| state.queue_run(run, ()));
+        state.release_entries(&"app".parse().unwrap(), EPOCH, 2);
+        assert_eq!(payloads.map(|payload| payload.strong_count()), [0, 0, 1]);
+        let [(run, ())] = &state.take_queue()[..] else {
+            panic!("expected one run");
+        };
+        assert_eq!((run.first_index, run.entries.len()), (2, 1));
     }
 
     #[test]

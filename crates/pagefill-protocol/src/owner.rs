@@ -46,6 +46,8 @@ struct Link {
     /// The `stored_count` and `durable_txid` that the peer has been told.
     progress: (u64, Txid),
     notify_at: Option<Duration>,
+    /// The earliest time at which to ask for the entries that the peer has received.
+    poll_at: Duration,
     /// The newest round of reads that began before a call was sent, answered, and granted.
     sent_round: u64,
     answered_round: u64,
@@ -84,6 +86,7 @@ impl Owner {
             persisted_count: 0,
             progress: (0, txid),
             notify_at: None,
+            poll_at: Duration::ZERO,
             sent_round: 0,
             answered_round: 0,
             granted_round: 0,
@@ -254,7 +257,15 @@ impl Owner {
         }
     }
 
-    fn call_peers<P: Clone>(&mut self, last_round: u64, member: &Member<P>, step: &mut Step<P>) {
+    fn call_peers<P: Clone>(
+        &mut self,
+        last_round: u64,
+        is_overdue: bool,
+        member: &Member<P>,
+        step: &mut Step<P>,
+    ) {
+        // A peer answers entries only after its sync, and they are shipped only once one has answered.
+        let is_polling = is_overdue && self.count_announced_entries(member) < member.entry_count;
         let (progress, is_announcing) = (
             (member.stored_count, member.durable_txid),
             self.group.has_witness(),
@@ -268,6 +279,7 @@ impl Owner {
             if link.calls[call_index].is_some() {
                 continue;
             }
+            let is_poll_due = is_polling && step.is_due(link.poll_at);
             let mut is_notice_due = || {
                 let delay = match self.group.is_replicated && link.progress.1 < progress.1 {
                     true => DURABLE_NOTICE_DELAY,
@@ -279,6 +291,7 @@ impl Owner {
             };
             let is_due = first_index < member.entry_count
                 || link.sent_round < self.renewal_round
+                || is_poll_due
                 || (is_announcing && link.progress != progress && is_notice_due());
             if !is_due || link.retry_at.is_some_and(|time| !step.is_due(time)) {
                 continue;
@@ -289,6 +302,7 @@ impl Owner {
                 tail: member.get_tail(first_index, MAX_BATCH_BYTES),
             };
             (link.sent_round, link.notify_at) = (last_round, None);
+            link.poll_at = step.now.time + PERSISTENCE_TIMEOUT;
             link.calls[call_index] = Some(Call {
                 token: step.call(link.peer, request),
                 sent_at: step.now.time,
@@ -310,10 +324,11 @@ impl Owner {
         if head.entry_count > self.sent_count {
             (self.sent_count, self.next_slot) = (head.entry_count, head.position.slot);
         }
-        if self.group.is_replicated && self.count_persisted_entries(member, step) {
+        let is_overdue = self.group.is_replicated && self.count_persisted_entries(member, step);
+        if is_overdue {
             self.flush_count = member.entry_count;
         }
-        self.call_peers(last_round, member, step);
+        self.call_peers(last_round, is_overdue, member, step);
         if self.sealing.is_none() {
             self.ship_entries(head, member, step);
         }

@@ -40,7 +40,7 @@ const TYPICAL_BYTES_PER_S: f64 = 10e6;
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval between late hedges doubles up to this.
 const MAXIMUM_HEDGE_INTERVAL: Duration = Duration::from_secs(1);
-/// After this many failed attempts, a slow link no longer extends a `Bulk` call's timeout.
+/// After this many failed attempts, a slow link no longer extends a call's timeout.
 const MAXIMUM_SLOW_FAILURE_COUNT: u32 = 3;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 /// Bounds the delay after an outage. A call keeps its permit between retries, so the lanes'
@@ -277,9 +277,9 @@ impl Request {
                 () = sleep_until(next_attempt_at.min(deadline)) => None,
             };
             let now = Instant::now();
-            // `Bulk` calls share their link with many others, and no client waits for them.
+            // These calls share their link with many others, so a repetition would only slow them.
             if reply.is_none()
-                && self.priority == Priority::Bulk
+                && (self.priority == Priority::Bulk || self.is_bulk_upload())
                 && !attempts.is_empty()
                 && failure_count < MAXIMUM_SLOW_FAILURE_COUNT
             {
@@ -408,8 +408,9 @@ impl Request {
         compute_transfer_allowance(self.size)
     }
 
+    /// Returns whether the request is a segment of an import, a copy or a large commit.
     fn is_bulk_upload(&self) -> bool {
-        self.priority == Priority::Bulk
+        matches!(self.priority, Priority::Bulk | Priority::Commit)
             && self.operation == Operation::Put
             && self.size > SMALL_REQUEST_BYTES
     }

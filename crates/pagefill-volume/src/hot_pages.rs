@@ -17,6 +17,7 @@ impl Volume {
     pub fn reset_hot_page_reports(&self) {
         let mut hot_set = self.hot_set.lock();
         hot_set.unreported = hot_set.list_pages();
+        hot_set.initial = hot_set.unreported.clone();
         hot_set.sent.clear();
     }
 
@@ -31,7 +32,8 @@ impl Volume {
         }
     }
 
-    /// Returns some of the hot pages that no earlier batch held, and whether more are due. It reads the disk.
+    /// Returns some of the hot pages that no earlier batch held, and whether some of those
+    /// from the last `reset_hot_page_reports` are still due. It reads the disk.
     pub fn take_hot_page_batch(&self) -> (PageBatch, bool) {
         self.record_hot_siblings();
         let ((new_pages, reused_pages), has_more) = {
@@ -40,7 +42,7 @@ impl Volume {
             let mut hot_set = self.hot_set.lock();
             let pages = hot_set.take_unreported(max_count, is_changed).into_iter();
             let pages = pages.partition(|page| hot_set.sent.insert(*page));
-            (pages, !hot_set.unreported.is_empty())
+            (pages, !hot_set.initial.is_empty())
         };
         let mut batch = self.read_page_batch(new_pages);
         batch.add_page_numbers(reused_pages);

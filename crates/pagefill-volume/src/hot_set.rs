@@ -24,6 +24,8 @@ pub(crate) struct HotSet {
     older: VecDeque<RoaringBitmap>,
     /// Pages that entered the current generation and were not yet reported to the standby.
     pub unreported: RoaringBitmap,
+    /// The pages that were hot when the standby was named, and that no batch has taken yet.
+    pub initial: RoaringBitmap,
     /// Reported pages that have stayed in the set, so that the standby has their contents.
     pub sent: RoaringBitmap,
     /// Notified when pages become unreported.
@@ -83,8 +85,13 @@ impl HotSet {
         max_count: usize,
         is_changed: impl Fn(PageNumber) -> bool,
     ) -> Vec<PageNumber> {
-        let mut pages = Vec::from_iter(self.unreported.iter().take(max_count));
-        self.unreported.remove_smallest(pages.len() as u64);
+        // The initial pages go first, since a busy tenant adds others faster than they are reported.
+        self.initial &= &self.unreported;
+        let later_pages = (self.unreported.iter()).filter(|page| !self.initial.contains(*page));
+        let mut pages = Vec::from_iter(self.initial.iter().chain(later_pages).take(max_count));
+        let taken = RoaringBitmap::from_iter(&pages);
+        self.unreported -= &taken;
+        self.initial -= taken;
         pages.retain(|page| {
             let is_ready = self.resumed.remove(*page) || !is_changed(*page);
             self.deferred.extend((!is_ready).then_some(*page));
@@ -118,6 +125,20 @@ impl HotSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn initial_pages_are_reported_before_later_ones() {
+        let mut hot_set = HotSet {
+            capacity: 1000,
+            ..HotSet::default()
+        };
+        hot_set.record_pages(100..104);
+        hot_set.initial = hot_set.unreported.clone();
+        hot_set.record_pages(1..50);
+        assert_eq!(hot_set.take_unreported(3, |_| false), [100, 101, 102]);
+        assert_eq!(hot_set.take_unreported(3, |_| false), [103, 1, 2]);
+        assert!(hot_set.initial.is_empty());
+    }
 
     #[test]
     fn hot_set_keeps_reused_pages_within_capacity() {

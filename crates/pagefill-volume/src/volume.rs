@@ -90,9 +90,10 @@ impl Volume {
         });
         let tenant = log.bucket.tenant.clone();
         let presence = presence.await.filter(|presence| presence.tenant == tenant);
-        if presence.is_some() {
+        if let Some(presence) = &presence {
             let window = log.lock_head().manifest.tail_length_hint;
             log.catch_up(window.into(), Priority::Urgent).await?;
+            log.check_mark(presence.mark)?;
         }
         let (base, presence) = {
             let head = log.lock_head();

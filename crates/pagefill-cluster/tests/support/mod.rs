@@ -34,6 +34,8 @@ pub struct Network {
     pub messages: Mutex<Vec<(String, Bytes)>>,
     /// Calls to and from these servers never end.
     pub silent_ids: Mutex<BTreeSet<String>>,
+    /// Calls from these servers never end.
+    pub ids_without_egress: Mutex<BTreeSet<String>>,
     /// Calls to these servers arrive 20 to 70 ms late.
     pub slow_ids: Mutex<BTreeSet<String>>,
     /// Calls to and from these servers are delivered at the given time at the earliest.
@@ -60,7 +62,8 @@ impl Transport for NodeTransport {
         let node = node.ok_or(CallError::NotSent)?;
         (network.messages.lock()).push((address.to_owned(), message.clone()));
         let is_silent = |id| network.silent_ids.lock().contains(id);
-        if is_silent(address) || is_silent(&self.id) {
+        let lacks_egress = network.ids_without_egress.lock().contains(&self.id);
+        if is_silent(address) || is_silent(&self.id) || lacks_egress {
             return std::future::pending().await;
         }
         let get_stall_end = |id| network.stall_ends.lock().get(id).copied();

@@ -9,7 +9,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use pagefill_format::{Epoch, LogRecord, LogState, Position, Slot};
+use pagefill_format::{Epoch, HistoryMark, LogRecord, LogState, Position, Slot};
 use pagefill_store::Priority;
 
 use crate::{Log, StorageError, reachability::END_OF_LOG};
@@ -47,6 +47,19 @@ impl Log {
     pub fn record_stored_entries(&self, epoch: Epoch, entry_count: u64) {
         let proofs = &mut self.lock_head().proofs;
         proofs.entry_count = proofs.entry_count.max((epoch, entry_count));
+    }
+
+    /// Fails if the log's current epoch has passed through `mark` and now ends before it. The caller
+    /// had `mark` before its last `catch_up`. A copy of a bucket begins an epoch of its own.
+    pub fn check_mark(&self, mark: HistoryMark) -> Result<(), StorageError> {
+        let head = self.lock_head();
+        let state = &head.state;
+        let is_same_epoch =
+            state.ownership.is_some() && !state.is_deleted && state.epoch_nonce == mark.epoch_nonce;
+        match is_same_epoch && mark.txid > state.txid {
+            true => Err(self.report_gap(&head)),
+            false => Ok(()),
+        }
     }
 
     /// Returns whether `catch_up` has found the end of the log less than `age` ago.

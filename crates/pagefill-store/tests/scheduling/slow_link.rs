@@ -23,6 +23,16 @@ async fn uploads_that_share_a_slow_link_are_each_sent_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn segments_of_a_large_commit_that_share_a_slow_link_are_each_sent_once() {
+    let (network, store) = create_store(2.5);
+    let upload = |_| store.put("a/a", CONTENTS.slice(..SEGMENT_BYTES), Commit);
+    for result in join_all((0..16).map(upload)).await {
+        result.unwrap();
+    }
+    assert_eq!(network.lock().request_count, 16);
+}
+
+#[tokio::test(start_paused = true)]
 async fn stalled_upload_is_hedged_promptly_once_others_show_a_fast_link() {
     let (network, store) = create_store(1000.0);
     upload_segments(&store, 1).await.unwrap();

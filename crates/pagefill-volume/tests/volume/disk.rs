@@ -158,3 +158,20 @@ async fn mutated_presence_file_is_safe() {
         server.volume.close(false).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn disk_that_is_ahead_of_the_log_proves_a_lost_record() {
+    let mut owner = create_owner(1000).await;
+    let last_position = owner.position;
+    owner.commit_small_writes(1).await;
+    let server = Server::start_follower(&owner, &Disk::new()).await;
+    server.check_filled_file(&owner).await;
+    server.volume.close(true).await;
+    owner.delete_record(last_position).await;
+    let log = open_log(&owner.store, &owner.name).await.unwrap();
+    let result =
+        pagefill_volume::Volume::open(server.directory.clone(), log.into(), Default::default())
+            .await;
+    let error = result.err().expect("the open fails");
+    assert!(error.to_string().contains("is missing"), "{error}");
+}

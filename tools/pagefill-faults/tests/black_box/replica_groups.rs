@@ -282,6 +282,27 @@ async fn replicated_commit_waits_for_every_disk_or_the_bucket() -> Result<()> {
     scenario.finish().await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn replicated_commits_go_to_the_bucket_while_both_peers_disks_stall() -> Result<()> {
+    let scenario = start_scenario(3, "replicated").await?;
+    let [owner, peers @ ..] = commit_without_bucket(&scenario).await?;
+    scenario.set_store_faults(&[]).await?;
+    scenario.run_actions(&["checkpoint"]).await?;
+    // A later notice of that progress would tell the owner what the peers have received.
+    sleep(WAIT_DURATION).await;
+    let set_disk_states = |state| {
+        (peers.iter())
+            .try_for_each(|&index| scenario.deployment.interposers[index].set_disk_state(state))
+    };
+    set_disk_states(DiskState::StalledSyncs)?;
+    let client = scenario.deployment.build_client(owner);
+    for _ in 0..3 {
+        scenario.compare_result(INSERT, client.execute(TENANT, INSERT).await)?;
+    }
+    set_disk_states(DiskState::Healthy)?;
+    scenario.finish().await
+}
+
 async fn check_hot_read(durability: &str, freezes_owner: bool) -> Result<()> {
     let mut scenario = start_scenario(3, durability).await?;
     // Nothing shows when the standby has every hot page, so each attempt gives it more time.

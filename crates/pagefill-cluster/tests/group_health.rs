@@ -1,0 +1,198 @@
+//! A member that cannot work is replaced, and a group that works is left alone. Time is virtual.
+
+#[allow(dead_code)]
+#[path = "support/crashes.rs"]
+mod crashes;
+#[allow(dead_code)]
+mod support;
+
+use std::time::Duration;
+
+use crashes::{Cluster, SETTLING_TIME, STALL_DURATION};
+use pagefill_format::{Durability, LogState};
+use pagefill_storage::{Log, TenantBucket};
+use pagefill_store::{Priority, Store};
+use tokio::time::{Instant, sleep, timeout};
+
+const INSERT: &str = "INSERT INTO item VALUES (1)";
+
+impl Cluster {
+    /// Reads the bucket without any server.
+    async fn read_log_state(&self) -> LogState {
+        let store = Store::from_object_store(self.network.bucket.clone(), Default::default());
+        let log = Log::open_current(TenantBucket::new(&store, &self.tenant), Priority::Commit);
+        log.await.unwrap().lock_head().state.clone()
+    }
+
+    async fn stop_store(&self) {
+        (0..self.processes.len()).for_each(|index| self.set_store_delay(index, STALL_DURATION));
+        sleep(SETTLING_TIME).await;
+    }
+
+    fn stall_server(&self, index: usize, duration: Duration) {
+        let address = self.processes[index].address.clone();
+        (self.network.stall_ends.lock()).insert(address, Instant::now() + duration);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_without_outgoing_connections_leaves_its_groups() {
+    for (durability, role) in [
+        (Durability::Bucket, 0),
+        (Durability::Replicated, 0),
+        (Durability::Replicated, 2),
+    ] {
+        let cluster = Cluster::start(4, durability).await;
+        let group = cluster.get_group(0).await;
+        let (failed, router) = (group[role], group[1]);
+        let address = cluster.processes[failed].address.clone();
+        cluster.network.ids_without_egress.lock().insert(address);
+        cluster.set_store_delay(failed, STALL_DURATION);
+        sleep(4 * SETTLING_TIME).await;
+        assert!(!cluster.get_node(failed).is_ready());
+        assert!(!cluster.get_group(router).await.contains(&failed));
+        cluster.insert_rows(router, 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_member_does_not_end_a_replicated_epoch_in_a_store_outage() {
+    for (role, stall_ms) in [(0, 300), (0, 4000), (1, 4000)] {
+        let cluster = Cluster::start(3, Durability::Replicated).await;
+        let group = cluster.get_group(0).await;
+        cluster.stop_store().await;
+        cluster.insert_rows(group[2], 1).await;
+        cluster.stall_server(group[role], Duration::from_millis(stall_ms));
+        cluster.insert_rows(group[2], 1).await;
+        sleep(SETTLING_TIME).await;
+        for index in group {
+            cluster.insert_rows(index, 1).await;
+        }
+        assert_eq!(cluster.count_rows(group[1]).await.unwrap(), 5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_commit_in_a_store_outage_is_durable_on_the_members() {
+    let mut cluster = Cluster::start(3, Durability::Replicated).await;
+    let group = cluster.get_group(0).await;
+    cluster.stop_store().await;
+    let large_insert = "INSERT INTO item VALUES (randomblob(6000000))";
+    for sql in [large_insert, INSERT] {
+        let insert = timeout(SETTLING_TIME, cluster.execute(group[0], sql));
+        insert.await.unwrap().unwrap();
+    }
+    cluster.crash_servers(&group);
+    for index in group {
+        let wal_directory = cluster.get_wal_directory(index);
+        cluster.start_server(index, Some(&wal_directory)).await;
+    }
+    let response = cluster
+        .execute(0, "SELECT sum(length(body)) FROM item")
+        .await;
+    assert!(response.unwrap().contains("6000001"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_upload_of_a_large_commit_moves_no_tenant() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    let epoch = cluster.get_status(owner).await.epoch;
+    let set_put_delay = |delay| {
+        let store = &cluster.network.stores.lock()[&cluster.processes[owner].address];
+        store.config_mut(|config| config.wait_put_per_call = delay);
+    };
+    // Only the segments that are sent at first are slow.
+    set_put_delay(Duration::from_secs(20));
+    let end_delay = async {
+        sleep(Duration::from_millis(500)).await;
+        set_put_delay(Duration::ZERO);
+    };
+    let insert = cluster.execute(
+        owner,
+        "INSERT INTO item VALUES (randomblob(15000000)), (randomblob(15000000))",
+    );
+    tokio::join!(insert, end_delay).0.unwrap();
+    assert_eq!(cluster.get_status(owner).await.epoch, epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_tenant_is_regrouped_after_the_loss_of_its_owner_and_standby() {
+    let cluster = Cluster::start(6, Durability::Replicated).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    cluster.insert_rows(owner, 1).await;
+    sleep(3 * SETTLING_TIME).await;
+    cluster.crash_servers(&[owner, standby]);
+    sleep(4 * SETTLING_TIME).await;
+    cluster.crash_servers(&[witness]);
+    let survivor = (0..6).find(|index| ![owner, standby, witness].contains(index));
+    assert_eq!(cluster.count_rows(survivor.unwrap()).await.unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn witness_ships_soon_after_the_loss_of_the_owner_and_the_standby() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    cluster.insert_rows(owner, 3).await;
+    let txid = cluster.get_status(owner).await.txid;
+    assert!(cluster.read_log_state().await.txid < txid);
+    cluster.crash_servers(&[owner, standby]);
+    sleep(2 * SETTLING_TIME).await;
+    assert_eq!(cluster.read_log_state().await.txid, txid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_tenant_gets_a_loaded_standby() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    let fill =
+        "WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 8000)
+        INSERT INTO item SELECT zeroblob(3000) FROM series";
+    cluster.execute(owner, fill).await.unwrap();
+    sleep(SETTLING_TIME).await;
+    // Each round uses more pages than one batch reports.
+    for round in 0..150 {
+        if round == 20 {
+            cluster.crash_servers(&[standby]);
+        }
+        let first_id = round * 500 % 8000;
+        let sql = format!(
+            "SELECT sum(length(body)) FROM item WHERE rowid BETWEEN {first_id} AND {first_id} + 500"
+        );
+        cluster.execute(owner, &sql).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    let status = cluster.get_status(owner).await;
+    assert!(
+        status.standby_has_hot_pages && status.standby != Some(standby.to_string()),
+        "{status:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_gets_a_witness_while_it_is_being_moved() {
+    let mut cluster = Cluster::start(1, Durability::Replicated).await;
+    let source = cluster.get_node(0).clone();
+    for name in ["b", "c", "d"] {
+        source.create_tenant(&name.parse().unwrap()).await.unwrap();
+    }
+    let fill = "CREATE TABLE note AS WITH RECURSIVE series (n) AS
+        (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 2000) SELECT randomblob(3000) FROM series";
+    let tenants = ["app", "b", "c", "d"].map(|name| name.parse().unwrap());
+    for tenant in &tenants {
+        support::execute_sql(&source, tenant, fill).await.unwrap();
+        let snapshot = source.run_operation(tenant, pagefill_cluster::Operation::Snapshot);
+        snapshot.await.unwrap();
+    }
+    cluster.start_server(1, None).await;
+    // The target of a move then never finishes its fill, and keeps its bucket lease.
+    cluster.network.stores.lock()[&cluster.processes[1].address]
+        .config_mut(|config| config.wait_get_per_byte = Duration::from_millis(1));
+    sleep(12 * SETTLING_TIME).await;
+    cluster.start_server(2, None).await;
+    sleep(SETTLING_TIME).await;
+    for tenant in &tenants {
+        let status = source.get_tenant_status(tenant).await.unwrap();
+        assert!(status.witness.is_some(), "{status:?}");
+    }
+}
