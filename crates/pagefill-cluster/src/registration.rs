@@ -1,12 +1,15 @@
 //! Joining and leaving the cluster, and the checks that a server must pass to be a member.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use pagefill_format::NodeIdentity;
 use pagefill_storage::Notice;
 use pagefill_store::{Priority, StoreError};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Lane, Node, StartError, VersionRange,
@@ -29,6 +32,9 @@ const FOREIGN_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A server of any version empties its revocation prefix every 0.8 s.
 const NOTICE_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The last covers three store requests of a server, each at its timeout of 10 s.
+const SLOW_NOTICE_PROBE_TIMEOUTS: [Duration; 2] =
+    [Duration::from_secs(12), Duration::from_secs(32)];
 
 impl Node {
     pub(crate) fn get_members(&self) -> Arc<[NodeIdentity]> {
@@ -89,13 +95,42 @@ impl Node {
         Ok(running.map(|(server, _)| server.id.clone()).collect())
     }
 
+    /// Returns `servers` without those whose address refuses connections or belongs to a newer server.
+    async fn exclude_stopped_servers<'a>(
+        &self,
+        servers: &[&'a NodeIdentity],
+    ) -> Result<Vec<&'a NodeIdentity>, StoreError> {
+        let listing = self.peers.registry.read_records().await?;
+        let check_server = async |server: &&'a NodeIdentity| {
+            let is_replaced = listing.iter().any(|(_, record)| {
+                record.versions != VersionRange::UNNEGOTIATED
+                    && record.identity.address == server.address
+            });
+            let connect = timeout(DUPLICATE_TIMEOUT, TcpStream::connect(&server.address));
+            let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
+            let is_stopped =
+                is_replaced || (connect.await).is_ok_and(|result| result.is_err_and(is_refused));
+            (!is_stopped).then_some(*server)
+        };
+        let results = join_all(servers.iter().map(check_server)).await;
+        Ok(results.into_iter().flatten().collect())
+    }
+
     /// Fails if a server of version 1 is running on this bucket, and deletes the records of the others.
     async fn check_version_1_servers(&self, listing: &Listing) -> Result<(), StartError> {
         let (keys, servers): (Vec<_>, Vec<_>) = (listing.iter())
             .filter(|(_, record)| record.versions == VersionRange::UNNEGOTIATED)
             .map(|(key, record)| (key.clone(), &record.identity))
             .unzip();
-        let node_ids = self.find_running_servers(&servers).await?;
+        let mut node_ids = self.find_running_servers(&servers).await?;
+        // A server whose store requests are slow misses a short probe.
+        for probe_timeout in SLOW_NOTICE_PROBE_TIMEOUTS {
+            if servers.is_empty() || !node_ids.is_empty() {
+                break;
+            }
+            let candidates = self.exclude_stopped_servers(&servers).await?;
+            node_ids = self.probe_notices(&candidates, probe_timeout).await?;
+        }
         match node_ids.is_empty() {
             true => Ok(self.store.delete(&keys, Priority::Commit).await?),
             false => Err(StartError::Version1Running { node_ids }),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use futures::future::join_all;
 use pagefill_store::{Priority, Store, StoreOptions};
 use pagefill_testkit::{Cluster, HranaClient, Server, StoreLocation, wait_until};
@@ -122,10 +123,27 @@ async fn node_id_of_a_live_server_is_refused_and_a_replaced_server_exits() {
 
 #[tokio::test]
 async fn server_of_version_1_is_refused_while_it_runs() {
+    check_refusal_of_version_1(Duration::ZERO).await;
+}
+
+#[tokio::test]
+async fn server_of_version_1_is_refused_while_its_store_is_slow() {
+    check_refusal_of_version_1(Duration::from_secs(5)).await;
+}
+
+async fn check_refusal_of_version_1(store_delay: Duration) {
     let fixture = Fixture::new().await;
     let store = connect_store(&fixture.location);
     // All that a server of version 1, with node id "a" and incarnation 1, does while it is idle.
-    let record_key = "nodes/a,1,AWEBAXIDaDox";
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let record = [
+        b"\x01a\x01\x01r",
+        &[address.len() as u8][..],
+        address.as_bytes(),
+    ]
+    .concat();
+    let record_key = &format!("nodes/a,1,{}", BASE64_URL_SAFE_NO_PAD.encode(record))[..];
     (store
         .put(record_key, Default::default(), Priority::Commit)
         .await)
@@ -133,6 +151,9 @@ async fn server_of_version_1_is_refused_while_it_runs() {
     let poll_revocations = async {
         loop {
             let keys = list_keys(&store, "revocations/0000000000000001/").await;
+            if !keys.is_empty() {
+                tokio::time::sleep(store_delay).await;
+            }
             store.delete(&keys, Priority::Commit).await.unwrap();
             tokio::time::sleep(Duration::from_millis(800)).await;
         }
@@ -149,6 +170,7 @@ async fn server_of_version_1_is_refused_while_it_runs() {
     assert_eq!(list_keys(&store, "nodes/").await, [record_key]);
     assert_eq!(list_keys(&store, "cluster/").await, [""; 0]);
 
+    drop(listener);
     server.start().await.unwrap();
     assert!(
         !list_keys(&store, "nodes/")
