@@ -13,5 +13,5 @@
 - **Tests:** `migration::cutover_keeps_the_wal_until_litestream_has_read_it`,
   `import::import_without_write_permission_leaves_no_files_beside_the_source`. The first case now allows the
   last `litestream sync` to fail, as it does on a read-only file with an empty WAL.
-- **Cost:** `cutover` waits for Litestream's timer, up to 1 s; the whole pause was 1.85 and 2.11 s in two runs
+- **Cost:** `cutover` waits for Litestream's timer, up to 1 s; the whole pause was 1.2 to 2.5 s in six runs, against 0.8 to 1.2 s earlier,
   on a busy machine. With a custom `meta-path` it can only warn.
