@@ -13,8 +13,6 @@ use std::time::{Duration, Instant};
 pub const SQL_THREAD_STACK_BYTES: usize = 64 << 20;
 /// The usual stack of a program's main thread, for which SQLite's own limits are made.
 const MAX_ALLOCATING_STACK_BYTES: usize = 8 << 20;
-/// The progress handler gets this long to end the statement, which spares a read's transaction.
-const GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// After a refusal SQLite may allocate for this long, to roll back.
 const REFUSAL_INTERVAL: Duration = Duration::from_millis(100);
 /// The clock is read each time that this much was allocated.
@@ -78,7 +76,7 @@ pub(crate) fn clear_deadline() {
     update_state(|state| state.deadline = None);
 }
 
-/// Calls `run`, in which allocations fail some time after `deadline`. Also returns why one has failed.
+/// Calls `run`, in which allocations fail after `deadline`. Also returns why one has failed.
 pub(crate) fn guard_allocations<T>(
     deadline: Option<Instant>,
     run: impl FnOnce() -> T,
@@ -95,7 +93,6 @@ pub(crate) fn guard_allocations<T>(
     }
 
     let _outer = OuterState(STATE.get());
-    let deadline = deadline.and_then(|deadline| deadline.checked_add(GRACE_PERIOD));
     update_state(|state| (state.deadline, state.refusal) = (deadline, None));
     (run(), STATE.get().refusal)
 }

@@ -75,6 +75,8 @@ pub enum FileFailure {
     LockTimeout(String),
     /// A page could not be written because of a limit, so the transaction cannot commit.
     Full(String),
+    /// The statement was overdue and has lost the write lock, so the transaction cannot commit.
+    Overdue(String),
     Other(String),
 }
 
@@ -84,6 +86,7 @@ impl FileFailure {
         | Self::StaleSnapshot(cause)
         | Self::LockTimeout(cause)
         | Self::Full(cause)
+        | Self::Overdue(cause)
         | Self::Other(cause)) = self;
         cause
     }

@@ -50,6 +50,8 @@ pub(crate) struct Sandbox {
     /// Makes every commit fail: the second guard, after `sqlite3_stmt_readonly`, against writes.
     pub is_commit_denied: bool,
     pub deadline: Option<Instant>,
+    /// Present while a statement runs: when it is overdue, as no progress callback has ended it.
+    pub hard_deadline: Option<Instant>,
     pub pacer: Pacer,
     pub should_stop: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     pub denial_reason: Option<String>,

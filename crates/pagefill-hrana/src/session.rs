@@ -4,6 +4,7 @@ mod close;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 
 use bytesize::ByteSize;
 use rusqlite::Connection;
@@ -130,6 +131,16 @@ impl Session {
     /// Returns a flag that is set while every write statement of the transaction is a DELETE.
     pub fn share_delete_flag(&self) -> Arc<AtomicBool> {
         self.executor.has_only_deletes.clone()
+    }
+
+    /// Returns a function, for other threads, that tells whether a statement is running although its
+    /// timeout has passed. Neither a progress callback nor an allocation has been able to stop it.
+    pub fn share_overdue_check(&self) -> Box<dyn Fn() -> bool + Send> {
+        let sandbox = self.executor.sandbox.clone();
+        Box::new(move || {
+            let deadline = sandbox.try_lock().and_then(|sandbox| sandbox.hard_deadline);
+            deadline.is_some_and(|deadline| Instant::now() > deadline)
+        })
     }
 
     /// Returns the rows that statements have read and written since the previous call.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use parking_lot::Mutex;
@@ -30,6 +30,8 @@ use crate::{
     Access, Changes, Col, DescribeParam, DescribeResult, Error, FileFailure, Limits, Stmt, Value,
 };
 
+/// The progress handler gets this long to end a statement, which spares a read's transaction.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
 const STATEMENT_CACHE_CAPACITY: usize = 64;
 /// Longer statements are rarely repeated, and their programs are large.
 const MAX_CACHED_SQL_BYTES: usize = 16 << 10;
@@ -147,7 +149,8 @@ impl Executor {
         });
         // Only the outermost RELEASE commits, and only the commit hook knows which that is.
         self.sandbox.lock().is_commit_denied |= lost_violation.is_some();
-        if kind == StatementKind::End && is_full_rollback(sql) {
+        let is_rollback = kind == StatementKind::End && is_full_rollback(sql);
+        if is_rollback {
             self.sandbox.lock().was_in_transaction = false;
         }
         if let StatementKind::Pragma {
@@ -161,13 +164,11 @@ impl Executor {
         if suspends_foreign_keys {
             (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         }
-        let was_modified = self.sandbox.lock().is_connection_modified;
         let result = self.run_guarded(|| {
             self.run_on_current_schema(&rewrite_statement(sql, kind), kind, stmt, sink)
         });
-        // EXPLAIN of a temporary object's definition creates nothing.
-        if kind == StatementKind::Read {
-            self.sandbox.lock().is_connection_modified = was_modified;
+        if is_rollback && result.is_ok() {
+            (self.take_file_failure)();
         }
         if suspends_foreign_keys {
             // This sets a flag, and fails only for an unknown option.
@@ -269,13 +270,19 @@ impl Executor {
     /// an error: `integrity_check` reports it as corruption, and virtual tables replace its code.
     fn check_file_failure(&self) -> Result<(), Error> {
         let failure = match self.file_failure.take() {
-            failure @ Some(FileFailure::Read(_) | FileFailure::Full(_)) => failure,
+            failure @ Some(
+                FileFailure::Read(_) | FileFailure::Full(_) | FileFailure::Overdue(_),
+            ) => failure,
             failure => (self.take_file_failure)().or(failure),
         };
         let result = match &failure {
             Some(FileFailure::Read(cause)) => Err(Error::new(
                 "SQLITE_IOERR",
                 format!("disk I/O error: {cause}"),
+            )),
+            Some(FileFailure::Overdue(cause)) => Err(Error::new(
+                "SQLITE_INTERRUPT",
+                format!("interrupted: {cause}"),
             )),
             Some(FileFailure::Full(cause)) => Err(Error::new(
                 "SQLITE_FULL",
@@ -434,15 +441,18 @@ impl Executor {
 
     /// Calls `run` under the limits that SQLite's allocator enforces.
     fn run_guarded<T>(&self, run: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-        let sandbox = self.sandbox.lock();
+        let mut sandbox = self.sandbox.lock();
         // VACUUM commits without the commit hook, and the others are never interrupted.
         let may_fail_late = !matches!(
             sandbox.activity,
             Activity::Vacuum | Activity::TransactionControl
         );
         let deadline = sandbox.deadline.filter(|_| may_fail_late);
+        let deadline = deadline.and_then(|deadline| deadline.checked_add(GRACE_PERIOD));
+        sandbox.hard_deadline = deadline;
         drop(sandbox);
         let (result, refusal) = guard_allocations(deadline, run);
+        self.sandbox.lock().hard_deadline = None;
         result.map_err(|error| match refusal {
             Some(Refusal::Timeout) => Error::new("SQLITE_INTERRUPT", "interrupted"),
             Some(Refusal::Stack) => Error::new(
@@ -461,8 +471,8 @@ impl Executor {
     fn finish_activity<T>(&self, result: Result<T, Error>, is_write: bool) -> Result<T, Error> {
         let file_result = self.check_file_failure();
         let is_transaction_invalid = match (&file_result, &result) {
-            // A write may have gone on without a page. After a failed write, so may anything.
-            (Err(error), _) => is_write || error.code == "SQLITE_FULL",
+            // A write may have gone on without a page. After other failures, nothing can commit.
+            (Err(error), _) => is_write || error.code != "SQLITE_IOERR",
             // The interrupt may have come after the statement's last change.
             (_, Err(error)) => is_write && error.code == "SQLITE_INTERRUPT",
             _ => false,
@@ -493,6 +503,8 @@ impl Executor {
     }
 
     fn start_activity(&self, activity: Activity) {
+        // A rollback can fail to write back pages, which the file discards anyway.
+        (self.take_file_failure)();
         self.file_failure.take();
         self.is_snapshot_stale.set(false);
         let mut sandbox = self.sandbox.lock();

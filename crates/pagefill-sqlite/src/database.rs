@@ -1,7 +1,7 @@
 //! Connections to one volume, and the execution of a request on one of them.
 
 use std::sync::{
-    Arc,
+    Arc, Weak,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -55,6 +55,8 @@ pub trait WriteAdmission: Send + Sync {
 pub struct WriteAccess {
     pub(crate) generation: u64,
     lock: Arc<tokio::sync::Mutex<()>>,
+    /// The file of the latest request that has held `lock`.
+    holder: Arc<Mutex<Weak<Mutex<LiveFile>>>>,
     admission: Option<Arc<dyn WriteAdmission>>,
 }
 
@@ -63,6 +65,7 @@ impl WriteAccess {
         Self {
             generation: volume.get_generation(),
             lock: Arc::default(),
+            holder: Arc::default(),
             admission: None,
         }
     }
@@ -83,8 +86,19 @@ impl WriteAccess {
         (self.admission.as_ref()).map_or(Ok(()), |admission| admission.admit_write(stage))
     }
 
-    /// Waits, in arrival order, until no other transaction writes.
+    pub(crate) fn set_holder(&self, file: Weak<Mutex<LiveFile>>) {
+        *self.holder.lock() = file;
+    }
+
+    /// Waits, in arrival order, until no other transaction writes. A statement that is stuck in a
+    /// function call past its timeout loses the lock here.
     pub async fn lock(&self) -> Result<WriteGuard, FileError> {
+        let holder = self.holder.lock().upgrade();
+        // A file is locked while it waits for a page or for this lock, and both waits end.
+        if let Some(mut file) = holder.as_ref().and_then(|holder| holder.try_lock()) {
+            file.release_overdue_lock();
+        }
+        drop(holder);
         tokio::time::timeout(LOCK_TIMEOUT, self.lock.clone().lock_owned())
             .await
             .map_err(|_| FileError::LockTimeout(LOCK_TIMEOUT))
@@ -198,6 +212,8 @@ impl Database {
         });
         match session {
             Ok(mut session) => {
+                file.lock().handle = Arc::downgrade(&file);
+                file.lock().is_overdue = session.share_overdue_check();
                 file.lock().has_only_deletes = session.share_delete_flag();
                 let shared = file.clone();
                 let get_version = move || shared.lock().dependency.reveal_snapshot_txid().get();

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -12,6 +12,7 @@ use pagefill_format::{PageNumber, btree::is_interior_page};
 use pagefill_hrana::FileFailure;
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Volume, VolumeError};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
@@ -49,6 +50,10 @@ pub(crate) enum LockState {
 }
 
 pub(crate) struct LiveFile {
+    /// The file itself, by which the write lock names its holder.
+    pub handle: Weak<Mutex<Self>>,
+    /// Whether the session's running statement has resisted its timeout.
+    pub is_overdue: Box<dyn Fn() -> bool + Send>,
     volume: Arc<Volume>,
     /// SQLite's caches are valid in this generation of the volume only.
     pub generation: u64,
@@ -81,6 +86,8 @@ pub(crate) struct LiveFile {
 impl LiveFile {
     pub fn new(volume: Arc<Volume>, misses: MissResolver, max_transaction_bytes: u64) -> Self {
         Self {
+            handle: Weak::new(),
+            is_overdue: Box::new(|| false),
             generation: volume.get_generation(),
             volume,
             max_transaction_bytes,
@@ -106,7 +113,23 @@ impl LiveFile {
 
     pub fn start_request(&mut self) {
         self.take_failure();
+        if let Some(access) = self
+            .write_access
+            .as_ref()
+            .filter(|_| self.write_guard.is_some())
+        {
+            access.set_holder(self.handle.clone());
+        }
         self.dependency.start_request(self.transaction.is_some());
+    }
+
+    /// Releases the write lock of an overdue statement, which then can neither read nor commit. A
+    /// request that has committed keeps it, as its changes must be submitted before any other.
+    pub fn release_overdue_lock(&mut self) {
+        if self.write_guard.is_some() && self.changes.is_empty() && (self.is_overdue)() {
+            (self.last_error, self.has_failed_read) = (Some(FileError::Overdue), true);
+            self.write_guard = None;
+        }
     }
 
     pub fn take_changes(&mut self) -> Vec<Arc<Change>> {
@@ -116,8 +139,10 @@ impl LiveFile {
 
     pub fn take_failure(&mut self) -> Option<FileFailure> {
         let error = self.last_error.take()?;
+        let has_failed_read = std::mem::take(&mut self.has_failed_read);
         let create_failure = match error {
-            _ if std::mem::take(&mut self.has_failed_read) => FileFailure::Read,
+            FileError::Overdue => FileFailure::Overdue,
+            _ if has_failed_read => FileFailure::Read,
             FileError::StaleSnapshot => FileFailure::StaleSnapshot,
             FileError::LockTimeout(_) => FileFailure::LockTimeout,
             FileError::QuotaExceeded(_) | FileError::TransactionTooLarge(_) => FileFailure::Full,
@@ -133,6 +158,7 @@ impl LiveFile {
             .ok_or(FileError::NotOwner)?;
         if self.write_guard.is_none() {
             self.write_guard = Some(block_on(access.lock())?);
+            access.set_holder(self.handle.clone());
         }
         if self.lock_state == LockState::Yielded {
             let is_newest = require_transaction(&mut self.transaction)?

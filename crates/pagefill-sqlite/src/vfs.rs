@@ -33,6 +33,8 @@ pub enum FileError {
     StaleSnapshot,
     #[error("another transaction has held the write lock for {0:?}")]
     LockTimeout(Duration),
+    #[error("the statement has run past statement-timeout, and has lost the write lock")]
+    Overdue,
     #[error("this server does not own the tenant")]
     NotOwner,
     #[error("{0}")]

@@ -1,6 +1,7 @@
 //! A request depends on exactly the commits that it could tell were missing. None becomes durable here.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
 
 use pagefill_hrana::{Access, Limits, Stmt, StreamRequest, classify_requests};
 use pagefill_sqlite::{
@@ -82,6 +83,10 @@ impl Tenant {
 }
 
 async fn run_on_tenant(test: impl FnOnce(Tenant) + Send + 'static) {
+    run_with_limits(Limits::default(), test).await
+}
+
+async fn run_with_limits(limits: Limits, test: impl FnOnce(Tenant) + Send + 'static) {
     let (directory, store) = (TempDir::new().unwrap(), Store::new_in_memory());
     let (path, name) = (directory.path().join("source.db"), "app".parse().unwrap());
     let source = rusqlite::Connection::open(&path).unwrap();
@@ -97,7 +102,7 @@ async fn run_on_tenant(test: impl FnOnce(Tenant) + Send + 'static) {
     let volume = Volume::open(directory.path().join("volume"), log.into(), Arc::default());
     let volume = volume.await.unwrap();
     let options = DatabaseOptions {
-        limits: Limits::default(),
+        limits,
         max_transaction_bytes: 1 << 20,
         is_run_ahead_disabled: false,
     };
@@ -334,6 +339,52 @@ async fn failed_and_ineffective_statements_conflict_only_if_their_results_change
             assert_eq!(outcome.get_code(), expected_code, "{statement}");
             assert_eq!(tenant.execute(connection, "ROLLBACK").get_code(), "OK");
         }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_that_resists_its_timeout_loses_the_write_lock_and_its_transaction() {
+    let limits = Limits {
+        statement_timeout: Duration::from_secs(1),
+        ..Limits::default()
+    };
+    let runtime = tokio::runtime::Handle::current();
+    run_with_limits(limits, move |tenant| {
+        let (stuck, other) = (&mut tenant.connect(), &mut tenant.connect());
+        let ((start_sender, started), (end_sender, end)) = (mpsc::channel(), mpsc::channel::<()>());
+        // This stands for a built-in function that neither allocates nor calls back.
+        stuck.session.set_data_version_source(Box::new(move || {
+            start_sender.send(()).unwrap();
+            end.recv().map_or(0, |()| 1)
+        }));
+        let outcome = std::thread::scope(|scope| {
+            let thread = scope.spawn(|| {
+                let _runtime = runtime.enter();
+                let script = "BEGIN; DELETE FROM b WHERE id = 1; PRAGMA data_version; COMMIT";
+                tenant.execute(stuck, script)
+            });
+            started.recv().unwrap();
+            std::thread::sleep(Duration::from_millis(2100));
+            let other_outcome = tenant.execute(other, "DELETE FROM b WHERE id = 2");
+            drop(end_sender);
+            assert_eq!(
+                (other_outcome.get_code(), other_outcome.commit_count),
+                ("OK", 1)
+            );
+            thread.join().unwrap()
+        });
+        assert_eq!(
+            (outcome.get_code(), outcome.commit_count),
+            ("SQLITE_INTERRUPT", 0)
+        );
+        assert_eq!(outcome.results[3]["error"]["code"], "TRANSACTION_ABORTED");
+        let outcome = tenant.execute(stuck, "ROLLBACK; SELECT id FROM b WHERE id < 3");
+        let rows = &outcome.results[1]["response"]["result"]["rows"];
+        assert_eq!(
+            *rows,
+            serde_json::json!([[{"type": "integer", "value": "1"}]])
+        );
     })
     .await;
 }

@@ -1,7 +1,7 @@
 //! A statement's result must agree with what SQLite has done.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -40,10 +40,11 @@ fn statement_that_goes_on_after_a_nested_rollback_aborts_the_transaction() {
 #[test]
 fn describe_that_ends_the_transaction_aborts_it() {
     let database = Database::new();
-    let has_failed = Arc::new(AtomicBool::new(false));
-    let flag = has_failed.clone();
+    // The file is asked before and after each statement, and fails when this count runs out.
+    let remaining_count = Arc::new(AtomicU32::new(u32::MAX));
+    let count = remaining_count.clone();
     let take_failure =
-        move || (flag.swap(false, Relaxed)).then(|| FileFailure::Full("quota".into()));
+        move || (count.fetch_sub(1, Relaxed) == 0).then(|| FileFailure::Full("quota".into()));
     let mut session = Session::new(
         database.connect(),
         Limits::default(),
@@ -51,7 +52,7 @@ fn describe_that_ends_the_transaction_aborts_it() {
     )
     .unwrap();
     assert_eq!(list_codes(&mut session, &["BEGIN", INSERT]), ["OK"; 2]);
-    has_failed.store(true, Relaxed);
+    remaining_count.store(1, Relaxed);
     let requests = [
         StreamRequest::Describe(INSERT.into()),
         create_request(INSERT),

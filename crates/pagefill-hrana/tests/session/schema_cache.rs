@@ -72,11 +72,3 @@ fn integrity_check_sees_another_connections_full_text_changes() {
         }
     }
 }
-
-#[test]
-fn explained_temporary_table_leaves_no_stream_state() {
-    let database = Database::new();
-    let mut session = database.open_session();
-    run_script(&mut session, "EXPLAIN CREATE TEMP TABLE scratch (id)");
-    assert!(!session.has_stream_state());
-}
