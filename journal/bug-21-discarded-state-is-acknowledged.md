@@ -3,7 +3,7 @@
 - **Found by:** model-run checks of the known issues and of related data paths.
 - **Cases:** `tests/cases/known/discarded_stream_state_is_not_reported.py`,
   `tests/cases/siblings_data/unfinished_transaction_is_acknowledged.py`,
-  `tests/cases/siblings_data/websocket_refused_begin_autocommits.py`.
+  `tests/cases/siblings_data/websocket_refused_begin_autocommits.py` (also `--expired-token`).
 - **Symptom:** a lone BEGIN or pragma succeeded in `v1/execute`, or over WebSocket if `close_stream` came
   late. `BEGIN; INSERT` and a close succeeded and stored nothing. After a refused BEGIN on a WebSocket, the
   rest autocommitted.
@@ -16,7 +16,9 @@
   sent. A refused request now fails its stream, like a lost one.
 - **Tests:** `close::writes_that_a_close_rolls_back_fail`, and
   `lone_statement_fails_if_the_close_was_sent_before_the_pong` and
-  `version_1_reports_state_and_writes_that_its_close_discards` in the server's `websocket_failures`.
+  `version_1_reports_state_and_writes_that_its_close_discards` in the server's `websocket_failures`, with
+  `statements_after_a_refused_or_failed_begin_do_not_autocommit` and
+  `transaction_with_a_statement_whose_token_was_refused_cannot_commit`.
 - **Cost:** one round trip for a lone BEGIN on a new WebSocket stream, or 1 s once for a client that ignores
   pings. Django's `loaddata`, which sends the pragma to `v1/execute`, now fails; its migrations do not send
   it.

@@ -119,7 +119,7 @@ struct Failure {
 /// The statements that end a failure.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Recovery {
-    /// No transaction was open before the request that failed.
+    /// No transaction was open, and no pragma or temporary object was among the failed requests.
     BeginOrRollback,
     Rollback,
     /// The stream's pragmas or temporary objects are lost.
@@ -172,6 +172,8 @@ impl StreamTask {
             if job.grant != self.grant {
                 (self.grant, self.grant_checked_at) = (job.grant, None);
             }
+            let needs_rollback =
+                job.effects.may_modify_connection || matches!(job.operation, Operation::Refuse(_));
             let result = match self.intercept_job(&job).await {
                 Some(result) => result,
                 None => match job.operation {
@@ -199,6 +201,9 @@ impl StreamTask {
                     }
                 },
             };
+            if needs_rollback {
+                self.require_rollback();
+            }
             job.responder.is_in_transaction =
                 self.transaction.is_some() || self.unfinished_cursor.is_some();
             job.responder.send_result(result.as_deref()).await;
@@ -324,6 +329,9 @@ impl StreamTask {
                 Err(error) => {
                     let error = Error::from(error);
                     self.record_failure(error.clone());
+                    if effects.iter().any(|effects| effects.may_modify_connection) {
+                        self.require_rollback();
+                    }
                     self.fail_requests(zip(responders, rollback_responses), &error)
                         .await;
                 }
@@ -479,6 +487,15 @@ impl StreamTask {
             "the statement was not run, because an earlier one of its stream failed; send ROLLBACK. The cause: {cause}"
         );
         self.record_failure(Error::new("TRANSACTION_ABORTED", message));
+    }
+
+    /// Keeps a BEGIN from ending the failure, as it may have been sent to follow a pragma that was lost.
+    fn require_rollback(&mut self) {
+        if let Some(failure) = &mut self.failure
+            && failure.recovery == Recovery::BeginOrRollback
+        {
+            failure.recovery = Recovery::Rollback;
+        }
     }
 
     fn record_failure(&mut self, error: Error) {

@@ -100,6 +100,18 @@ async fn stream_that_has_lost_its_pragmas_or_temporary_objects_stays_expired() {
 }
 
 #[tokio::test]
+async fn transaction_does_not_begin_without_the_pragma_that_was_sent_before_it() {
+    let server = Server::start(Authenticator::disabled());
+    for scripts in [&[FOREIGN_KEYS_OFF][..], &["SELECT 1", FOREIGN_KEYS_OFF]] {
+        let mut client = open_client(&server, None).await;
+        *server.backend.next_error.lock() = Some(ErrorKind::Unavailable);
+        for script in scripts.iter().chain(&["BEGIN"]) {
+            assert_eq!(get_outcome(&client.run_script(script).await), "UNAVAILABLE");
+        }
+    }
+}
+
+#[tokio::test]
 async fn rollback_succeeds_as_the_first_request_after_expiry() {
     let server = Server::start(Authenticator::disabled());
     let mut client = open_client(&server, None).await;
@@ -111,16 +123,16 @@ async fn rollback_succeeds_as_the_first_request_after_expiry() {
 #[tokio::test]
 async fn statements_after_a_refused_or_failed_begin_do_not_autocommit() {
     let server = Server::start(Authenticator::disabled());
-    for (stmt, expected) in [
-        (json!({"sql_id": 404}), "SQL_ID_NOT_FOUND"),
-        (json!({"sql": "BEGIN IMMEDIATELY"}), "SQLITE_ERROR"),
+    for (stmt, expected, recovery_sql) in [
+        (json!({"sql_id": 404}), "SQL_ID_NOT_FOUND", "ROLLBACK"),
+        (json!({"sql": "BEGIN IMMEDIATELY"}), "SQLITE_ERROR", "BEGIN"),
     ] {
         let mut client = open_client(&server, None).await;
         let request = json!({"type": "execute", "stream_id": 1, "stmt": stmt});
         assert_eq!(get_outcome(&client.send_request(request).await), expected);
         let expected_outcomes = [
             ("INSERT INTO t VALUES (1)", "TRANSACTION_ABORTED"),
-            ("BEGIN", "ok"),
+            (recovery_sql, "ok"),
         ];
         client.assert_outcomes(&expected_outcomes).await;
         assert_eq!(client.query_integer("SELECT count(*) FROM t").await, "0");
