@@ -169,6 +169,13 @@ impl Sandbox {
                     is_temporary,
                 );
             }
+            // It would return the counter of whichever pooled connection runs it.
+            (ffi::SQLITE_READ, [Some(table), ..])
+                if table.eq_ignore_ascii_case("pragma_data_version") =>
+            {
+                return self
+                    .deny("pragma_data_version is not allowed; use PRAGMA data_version".into());
+            }
             // Creating a temporary object inserts into the temporary schema table.
             (ffi::SQLITE_INSERT, [.., Some("temp")]) if self.activity != Activity::Describe => {
                 self.is_connection_modified = true;

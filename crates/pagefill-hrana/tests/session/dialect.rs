@@ -188,3 +188,13 @@ fn write_that_calls_changes_late_is_applied_once() {
         );
     }
 }
+
+#[test]
+fn data_version_of_a_pooled_connection_is_not_exposed() {
+    let database = Database::new();
+    let sql = "SELECT * FROM Pragma_Data_Version()";
+    assert_eq!(
+        get_error_code(&mut database.open_session(), sql),
+        "SQLITE_AUTH"
+    );
+}
