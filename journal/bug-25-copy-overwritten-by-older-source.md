@@ -21,4 +21,4 @@ The source's history must contain the epoch in which the copy ended, with the sa
 
 ## Cost
 
-One more read in each round for an unchanged tenant whose log has a tail. If more than 1,024 epochs have begun since the last round, `history` no longer has the evidence, and only the position is compared.
+That of [bug 99](bug-99-copy-misses-lost-record.md). If more than 1,024 epochs have begun since the last round, `history` no longer has the evidence, and only the position is compared.

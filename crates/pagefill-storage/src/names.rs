@@ -53,7 +53,17 @@ async fn list_listed_names(store: &Store) -> Result<BTreeSet<TenantName>, Storag
 pub async fn list_all_names(store: &Store) -> Result<BTreeSet<TenantName>, StorageError> {
     let stored = list_stored_names(store, |_| true, Priority::Commit);
     let (stored, listed) = tokio::try_join!(biased; stored, list_listed_names(store))?;
-    Ok(&stored | &listed)
+    // Without a manifest, such a name holds only what an interrupted copy of `2c31e40` left.
+    let keep_with_manifest = |name: TenantName| async move {
+        let key = TenantBucket::new(store, &name).format_key("manifest");
+        Ok::<_, StorageError>(store.get(&key, Priority::Commit).await?.map(|_| name))
+    };
+    let checks = stream::iter(&stored - &listed).map(keep_with_manifest);
+    let unlisted: Vec<_> = (checks.buffer_unordered(LISTING_CONCURRENCY).try_collect()).await?;
+    Ok(listed
+        .into_iter()
+        .chain(unlisted.into_iter().flatten())
+        .collect())
 }
 
 /// Lists a name that neither listing has, if its manifest or its layers call for that.

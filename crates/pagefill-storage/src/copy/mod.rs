@@ -231,9 +231,11 @@ impl BucketCopy {
     }
 
     /// Deletes what the manifests of `tenants` in the copy no longer reach, after one grace period.
+    /// The sweep requests of `failed_tenants` stay, and their errors are not reported again.
     async fn collect_garbage(
         &self,
         tenants: BTreeSet<TenantName>,
+        failed_tenants: &BTreeSet<TenantName>,
     ) -> Vec<(TenantName, StorageError)> {
         let found: Vec<_> = stream::iter(tenants)
             .map(|tenant| async move {
@@ -245,12 +247,17 @@ impl BucketCopy {
             .await;
         stream::iter(found)
             .map(|(found, bucket)| async move {
+                let has_failed = failed_tenants.contains(&bucket.tenant);
                 let delete = async {
                     let (garbage, manifest) = found?;
                     garbage.delete().await?;
-                    withdraw_sweep_request(&bucket, &manifest).await
+                    match has_failed {
+                        true => Ok(()),
+                        false => withdraw_sweep_request(&bucket, &manifest).await,
+                    }
                 };
-                (delete.await.err()).map(|error| (bucket.tenant.clone(), error))
+                (delete.await.err().filter(|_| !has_failed))
+                    .map(|error| (bucket.tenant.clone(), error))
             })
             .buffer_unordered(TENANT_CONCURRENCY)
             .filter_map(std::future::ready)
@@ -287,13 +294,13 @@ impl BucketCopy {
         }
         self.copy_retention(report.failures.is_empty()).await?;
         collected.extend(list_deleted_tenants(&self.destination).await?);
-        for (tenant, _) in &report.failures {
-            // Its next round needs what this one has copied.
-            collected.remove(tenant);
-        }
-        report
+        let failed_tenants = report
             .failures
-            .extend(self.collect_garbage(collected).await);
+            .iter()
+            .map(|(tenant, _)| tenant.clone())
+            .collect();
+        let failures = self.collect_garbage(collected, &failed_tenants).await;
+        report.failures.extend(failures);
         report.copied_bytes = std::mem::take(&mut self.copied_bytes.lock());
         Ok(report)
     }

@@ -85,10 +85,13 @@ impl BucketCopy {
         Ok(self.destination.put(key, bytes, Priority::Bulk).await?)
     }
 
+    /// It never overwrites, because a fork or a later writer may have verified the segment meanwhile.
     async fn copy_segment(&self, key: String) -> Result<(), StorageError> {
         let _permit = self.permits.segments.acquire().await;
-        self.write_object(&key, self.read_segment(&key).await?)
-            .await
+        let bytes = self.read_segment(&key).await?;
+        *self.copied_bytes.lock() += bytes.len() as u64;
+        self.destination.create(&key, bytes, Priority::Bulk).await?;
+        Ok(())
     }
 
     /// Another tenant's copy may depend on the segment, so one reply is not enough to overwrite it.
@@ -113,7 +116,9 @@ impl BucketCopy {
             return Ok(());
         }
         match self.read_layer(destination, descriptor, page_size).await {
-            Err(StorageError::Corrupt { .. } | StorageError::Format(_)) => {
+            Ok(()) => {}
+            Err(error @ StorageError::Store(StoreError::Unavailable { .. })) => return Err(error),
+            Err(_) => {
                 let source = TenantBucket::new(&self.source, &destination.tenant);
                 self.read_layer(&source, descriptor, page_size).await?;
                 stream::iter(list_segment_keys(&source, descriptor).into_iter().map(Ok))
@@ -121,7 +126,6 @@ impl BucketCopy {
                     .await?;
                 self.read_layer(destination, descriptor, page_size).await?;
             }
-            result => result?,
         }
         self.verified_layers.lock().insert(descriptor.id);
         Ok(())

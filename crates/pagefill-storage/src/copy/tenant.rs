@@ -4,7 +4,7 @@
 //! copy has no tail, and the records of its restore points can be copied in any order, since no reader
 //! of the previous manifest looks at them. A cluster that starts on the copy finds no owner.
 
-use futures::future::OptionFuture;
+use futures::{TryStreamExt, future::OptionFuture};
 use pagefill_format::{
     Discontinuity, Durability, EpochEnd, LogRecord, LogState, Manifest, Position, Seal, Slot,
     Successor, TenantLifecycle, TenantName,
@@ -18,8 +18,8 @@ use super::{
 };
 use crate::{
     Log, RestoreTarget, StorageError, TenantBucket, compaction::MIN_TAIL_LENGTH_HINT,
-    deletion::apply_deletion, history::History, replay::correct_timestamp,
-    restore_plan::RestorePlan, rollback::record_discontinuity,
+    deletion::apply_deletion, history::History, reachability::END_OF_LOG,
+    replay::correct_timestamp, restore_plan::RestorePlan, rollback::record_discontinuity,
 };
 
 pub(super) struct TenantOutcome {
@@ -75,7 +75,7 @@ async fn build_tombstone(source: &TenantBucket) -> Result<Option<Manifest>, Stor
 }
 
 impl BucketCopy {
-    /// Returns whether the source has not changed since `copied` was written, in two reads of its log.
+    /// Returns whether the source has not changed since `copied` was written, in one listing of its log.
     async fn is_current(
         &self,
         source: &TenantBucket,
@@ -83,18 +83,23 @@ impl BucketCopy {
     ) -> Result<bool, StorageError> {
         let last_point = copied.restore_points.last();
         let end = last_point.and_then(|point| Some(point.discontinuity?.previous_end));
+        let last = end.and_then(|end| find_previous_position(&copied.state, end));
+        let mut has_last_record = false;
         if let Some(end) = end {
-            let may_have_tail = copied.state.durability == Durability::Replicated
-                && self.target == RestoreTarget::Latest;
-            if may_have_tail
-                || Log::read_record(source, end, Priority::Bulk)
-                    .await?
-                    .is_some()
+            if copied.state.durability == Durability::Replicated
+                && self.target == RestoreTarget::Latest
             {
                 return Ok(false);
             }
+            let mut pages = source.list_records(last.unwrap_or(end)..END_OF_LOG, Priority::Bulk);
+            while let Some(records) = pages.try_next().await? {
+                if records.iter().any(|(position, _)| *position >= end) {
+                    return Ok(false);
+                }
+                has_last_record |= records.iter().any(|(position, _)| Some(*position) == last);
+            }
         }
-        // The slot may have been collected, but then the manifest has changed.
+        // Records may have been collected, but then the manifest has changed.
         let manifest = source.read_existing_manifest(Priority::Bulk).await?;
         let end = end.filter(|_| manifest.lifecycle == TenantLifecycle::Active);
         let has_same_nonce = |end: &EpochEnd| end.mark.epoch_nonce == manifest.state.epoch_nonce;
@@ -102,16 +107,8 @@ impl BucketCopy {
             return Ok(false);
         }
         let end = end.unwrap_or(manifest.state.position);
-        if compute_floor(&manifest, end) != copied.state.position {
-            return Ok(false);
-        }
-        // The source may have lost its last records.
-        match find_previous_position(&copied.state, end).filter(|_| end > manifest.state.position) {
-            Some(last) => Ok(Log::read_record(source, last, Priority::Bulk)
-                .await?
-                .is_some()),
-            None => Ok(true),
-        }
+        let has_lost_record = end > manifest.state.position && !has_last_record;
+        Ok(compute_floor(&manifest, end) == copied.state.position && !has_lost_record)
     }
 
     /// Returns the copy's manifest for the source's last state, and the history of an active tenant.

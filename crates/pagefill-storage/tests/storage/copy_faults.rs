@@ -310,3 +310,74 @@ async fn failed_read_back_for_a_fork_keeps_the_layer_of_its_origin() {
     invert_bit(&destination, key).await;
     app.read_from(&destination).check_backup().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn lost_record_after_the_copied_end_fails_the_tenant() {
+    let (mut app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    app.commit_small_writes(1).await;
+    run_round(&copy).await;
+    let position = app.position;
+    app.commit_small_writes(3).await;
+    app.delete_record(position).await;
+    expect_failure(&copy, "is missing").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncated_segment_in_the_copy_is_replaced() {
+    let (app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    let key = &app.list_keys("layers/").await[0];
+    let bytes = read_bytes(&app.store, key).await.slice(..10);
+    destination.put(key, bytes, PRIORITY).await.unwrap();
+    run_round(&copy).await;
+    app.read_from(&destination).check_backup().await;
+}
+
+/// A round reads a damaged segment and is suspended, and its successor copies the intact one.
+#[tokio::test(start_paused = true)]
+async fn late_upload_never_replaces_a_verified_segment() {
+    for delay_ms in (5..300).step_by(10) {
+        let (source, destination) = (create_slow_store(LATENCY), create_slow_store(LATENCY));
+        let app = Owner::import(&source, "app", Pages::generate(512, 30), DAY).await;
+        let key = &app.list_keys("layers/").await[0];
+        invert_bit(&source, key).await;
+        let first = claim_copy(&source, &destination).await.unwrap();
+        let mut round = pin!(first.run_round());
+        let is_finished = (timeout(Duration::from_millis(delay_ms), &mut round).await).is_ok();
+        sleep(LATENCY * 2).await;
+        invert_bit(&source, key).await;
+        run_round(&claim_copy(&source, &destination).await.unwrap()).await;
+        if !is_finished {
+            // Its upload arrives, and it stops before its own read-back.
+            _ = timeout(LATENCY * 3 / 2, round).await;
+        }
+        app.read_from(&destination).check_backup().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unlisted_records_without_a_manifest_are_no_tenant() {
+    let (app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let bytes = read_bytes(&app.store, &app.list_keys("log/").await[0]).await;
+    let orphan = TenantBucket::new(&app.store, &parse_name("orphan"));
+    let key = orphan.format_key(format_args!("log/{}", Position::default()));
+    app.store.put(&key, bytes, PRIORITY).await.unwrap();
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    assert_eq!(run_round(&copy).await.tenant_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failing_tenant_leaves_no_layer_in_each_round() {
+    let (mut app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    let position = app.position;
+    app.commit_small_writes(2).await;
+    app.compact(CompactionGoal::Tail).await;
+    app.commit_small_writes(1).await;
+    app.delete_record(position).await;
+    expect_failure(&copy, "does not exist").await;
+    let expected = list_keys(&destination, "/layers/").await;
+    expect_failure(&copy, "does not exist").await;
+    assert_eq!(list_keys(&destination, "/layers/").await, expected);
+}
