@@ -254,11 +254,7 @@ impl Node {
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RequestError> {
         let workload = parse_workload(&pipeline.requests, Default::default()).await?;
-        {
-            let mut follower = replica.follower.lock();
-            (follower.is_owner_needed, follower.last_use) = (true, Instant::now());
-        }
-        replica.follower_wakeup.notify_one();
+        replica.follower.lock().last_use = Instant::now();
         let job = Job {
             replica: replica.clone(),
             owner: None,
@@ -270,8 +266,11 @@ impl Node {
             may_abort: false,
         };
         let confirm = async {
-            let confirmation = replica.driver.confirm_read(replica).await;
-            confirmation.map(|generation| (generation, replica.volume.get_head_txid()))
+            let generation = replica.driver.confirm_read(replica).await?;
+            // After a refusal the router asks for an owner, and would wait for this task's probe.
+            replica.follower.lock().is_owner_needed = true;
+            replica.follower_wakeup.notify_one();
+            Ok((generation, replica.volume.get_head_txid()))
         };
         let early_run =
             (self.run_before_confirmation(job.create_abortable_copy(), pipeline)).map(Ok);

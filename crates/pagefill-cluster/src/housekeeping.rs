@@ -135,6 +135,7 @@ impl Node {
                 self.update_load();
             }
             for replica in self.list_replicas() {
+                replica.log.lock_head().remove_expired_receipts();
                 let request_count = replica.request_count.swap(0, Relaxed);
                 replica
                     .requests_per_second

@@ -35,7 +35,7 @@ use crate::{
     placement::Load,
     rebalancing::IncomingTenants,
     registry::Registry,
-    replica::Replica,
+    replica::{DirectoryLock, Replica},
     request_lease::{LeaseGrantor, RequestLease},
     routes::RouteTable,
     takeover::TakeoverCause,
@@ -100,7 +100,7 @@ pub struct Node {
     pub(crate) wal: WriteAheadLog,
     pub(crate) drivers: Mutex<HashMap<TenantName, Arc<GroupDriver>>>,
     pub(crate) replicas: Mutex<BTreeMap<TenantName, Arc<Replica>>>,
-    pub(crate) directory_locks: Mutex<BTreeMap<TenantName, Weak<tokio::sync::Mutex<()>>>>,
+    pub(crate) directory_locks: Mutex<BTreeMap<TenantName, Weak<DirectoryLock>>>,
     /// What pings report, and when it was measured.
     pub(crate) load: Mutex<(Load, Option<Instant>)>,
     pub(crate) incoming_tenants: Mutex<IncomingTenants>,

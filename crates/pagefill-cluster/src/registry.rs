@@ -25,8 +25,8 @@ pub(crate) struct Registry {
     pub store: Store,
     pub members: watch::Sender<Arc<[NodeIdentity]>>,
     membership: Mutex<Membership>,
-    /// When the last successful listing began. It is locked during a listing.
-    listed_at: tokio::sync::Mutex<Option<Instant>>,
+    /// The last listing's result, and before when a call must have begun to share it. It is locked during a listing.
+    last_listing: tokio::sync::Mutex<Option<(Result<(), StoreError>, Instant)>>,
     /// A lock for each sender that is being verified, so that its messages share one request.
     verifications: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -37,7 +37,7 @@ impl Registry {
             store,
             members: watch::Sender::new([identity.clone()].into()),
             membership: Membership::new(identity).into(),
-            listed_at: Default::default(),
+            last_listing: Default::default(),
             verifications: Mutex::default(),
         }
     }
@@ -62,17 +62,24 @@ impl Registry {
         Ok(listing.collect())
     }
 
-    /// Returns the records as of a listing that began after this call. Concurrent calls share one.
+    /// Returns the records as of a listing that began after this call. Concurrent calls share one, or its failure.
     pub async fn read_records(&self) -> Result<Listing, StoreError> {
         let called_at = Instant::now();
-        let mut listed_at = self.listed_at.lock().await;
-        if listed_at.is_none_or(|time| time <= called_at) {
+        let mut last_listing = self.last_listing.lock().await;
+        if let Some((result, _)) = (last_listing.as_ref()).filter(|(_, time)| called_at < *time) {
+            result.clone()?;
+        } else {
             let started_at = Instant::now();
-            let listing = self.list_records(RECORD_PREFIX).await?;
+            let listing = self
+                .list_records(RECORD_PREFIX)
+                .await
+                .inspect_err(|error| {
+                    *last_listing = Some((Err(error.clone()), Instant::now()));
+                })?;
             let mut membership = self.membership.lock();
             membership.apply_listing(listing, started_at, Instant::now());
             self.publish_members(&membership);
-            *listed_at = Some(started_at);
+            *last_listing = Some((Ok(()), started_at));
         }
         Ok(self.membership.lock().get_listing().clone())
     }

@@ -22,22 +22,44 @@ use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Node, RequestError, admission::RequestLimits, follower::FollowerState, group::GroupDriver,
-    message::Route, owner::Owner,
+    ErrorKind, Node, RequestError, admission::RequestLimits, follower::FollowerState,
+    group::GroupDriver, message::Route, owner::Owner,
 };
 
-/// Requests that arrive within this time of a probe share the next one.
+/// The least time between the starts of two probes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_PROBED_GROWTH: u64 = 16;
 
 type Probe = Shared<BoxFuture<'static, Result<(), StorageError>>>;
 
+/// One probe runs at a time, and all requests that arrive meanwhile share the next. So a slow store
+/// gets no more requests from a tenant, however many of its clients wait.
 #[derive(Default)]
 struct Probes {
     /// Has not sent a request yet.
     next: Option<Probe>,
     last: Option<Probe>,
     last_start: Option<Instant>,
+}
+
+pub(crate) struct FailedOpen {
+    error: RequestError,
+    started_at: Instant,
+    ended_at: Instant,
+}
+
+/// Holds the last failed open, for the requests that wait for the lock.
+pub(crate) type DirectoryLock = tokio::sync::Mutex<Option<FailedOpen>>;
+
+impl FailedOpen {
+    /// Returns whether it answers a request that arrived at `arrived_at`. That a tenant does not
+    /// exist must have been read after that time.
+    fn applies_to(&self, arrived_at: Instant) -> bool {
+        match self.error.kind {
+            ErrorKind::Unavailable => self.ended_at > arrived_at,
+            _ => self.started_at > arrived_at,
+        }
+    }
 }
 
 pub(crate) struct Replica {
@@ -132,9 +154,10 @@ impl Replica {
             .last_start
             .map(|start| start + PROBE_INTERVAL)
             .filter(|start| *start > Instant::now());
+        let running = (probes.last.clone()).filter(|probe| probe.clone().now_or_never().is_none());
         probes
             .next
-            .get_or_insert_with(|| self.clone().spawn_probe(earliest_start))
+            .get_or_insert_with(|| self.clone().spawn_probe(running, earliest_start))
             .clone()
     }
 
@@ -147,8 +170,17 @@ impl Replica {
         OptionFuture::from(probe).await;
     }
 
-    fn spawn_probe(self: Arc<Self>, earliest_start: Option<Instant>) -> Probe {
+    fn spawn_probe(
+        self: Arc<Self>,
+        running: Option<Probe>,
+        earliest_start: Option<Instant>,
+    ) -> Probe {
         let task = tokio::spawn(async move {
+            // Its waiters have waited through the same failure of the store.
+            if let Some(Err(error @ StorageError::Store(_))) = OptionFuture::from(running).await {
+                self.probes.lock().next = None;
+                return Err(error);
+            }
             if let Some(start) = earliest_start {
                 tokio::time::sleep_until(start).await;
             }
@@ -189,7 +221,7 @@ impl Node {
     pub(crate) async fn lock_directory(
         &self,
         tenant: &TenantName,
-    ) -> tokio::sync::OwnedMutexGuard<()> {
+    ) -> tokio::sync::OwnedMutexGuard<Option<FailedOpen>> {
         let lock = {
             let mut locks = self.directory_locks.lock();
             // Often enough to bound the table, and rarely enough for a burst of opens.
@@ -217,10 +249,32 @@ impl Node {
             Some(replica) => return Ok(replica),
             None => {}
         }
-        let _directory = self.lock_directory(tenant).await;
+        let arrived_at = Instant::now();
+        let mut last_failure = self.lock_directory(tenant).await;
         if let Some(replica) = self.find_replica(tenant) {
             return Ok(replica);
         }
+        if let Some(failure) =
+            (last_failure.as_ref()).filter(|failure| failure.applies_to(arrived_at))
+        {
+            return Err(failure.error.clone());
+        }
+        let started_at = Instant::now();
+        let result = self.create_replica(tenant, priority).await;
+        *last_failure = result.clone().err().map(|error| FailedOpen {
+            error,
+            started_at,
+            ended_at: Instant::now(),
+        });
+        result
+    }
+
+    /// The caller holds the lock of the tenant's directory.
+    async fn create_replica(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        priority: Priority,
+    ) -> Result<Arc<Replica>, RequestError> {
         let log = Arc::new(
             Log::open_for_serving(TenantBucket::new(&self.store, tenant), priority).await?,
         );

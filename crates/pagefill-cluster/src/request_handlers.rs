@@ -51,12 +51,18 @@ impl Node {
             })
     }
 
-    /// Runs a request that any server may answer, and refuses it if this one turns out to be cut off from the store.
+    /// Runs a request that any server may answer, and refuses it if this one stops or is cut off from the store.
     pub(crate) async fn run_with_store(
         &self,
         request: impl Future<Output = Result<Reply, RequestError>>,
     ) -> Result<Reply, RequestError> {
-        tokio::select! { biased; result = request => result, () = self.wait_for_cut_off() => Ok(Reply::Refused) }
+        tokio::select! {
+            biased;
+            result = request => result,
+            () = self.wait_for_cut_off() => Ok(Reply::Refused),
+            // A replica that opens from now on runs none of its tasks.
+            () = self.stopping.cancelled() => Ok(Reply::Refused),
+        }
     }
 
     /// Returns once this server is cut off from the store, and a request that needs no store has had time to end.

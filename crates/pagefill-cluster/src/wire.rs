@@ -3,12 +3,13 @@
 //! `Header` and `Rejection` are encoded alike in all protocol versions. From `LEASE_VERSION` on, a
 //! message is followed by an `Option<LeaseTerm>`, and a response by a reading of the lease clock.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagefill_format::{NodeIdentity, RequestId, TenantName, envelope::serialize_value};
 use pagefill_storage::TenantSize;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout_at;
 
 use crate::{
     CallError, ErrorKind, KeyId, Node, RequestError, VersionRange,
@@ -20,6 +21,8 @@ use crate::{
 
 /// The first protocol version in which requests have leases.
 pub(crate) const LEASE_VERSION: u32 = 3;
+/// For this long after its start, a server holds messages until it has joined. Then it rejects them.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -40,7 +43,7 @@ pub(crate) enum Rejection {
     OtherBucket,
     /// The receiver cannot read its bucket to find the sender's record.
     Unverified,
-    /// The receiver's worker threads are not running.
+    /// The receiver's worker threads are not running, or its start has not ended.
     Stalled,
 }
 
@@ -151,11 +154,12 @@ impl Node {
         let sender = header.sender_incarnation;
         self.verify_sender(sender, &message).await?;
         // A server that turns out to be a duplicate must not have taken any tenant.
-        if !matches!(message, Message::Ping | Message::Join | Message::Leave) {
-            let joined = self.stopping.run_until_cancelled(self.joined.cancelled());
-            if !self.joined.is_cancelled() && joined.await.is_none() {
-                return Err(Rejection::WrongIncarnation);
-            }
+        if !self.joined.is_cancelled()
+            && !matches!(message, Message::Ping | Message::Join | Message::Leave)
+        {
+            let joined = timeout_at(self.started_at + JOIN_TIMEOUT, self.joined.cancelled());
+            let result = self.stopping.run_until_cancelled(joined).await;
+            (result.ok_or(Rejection::WrongIncarnation)?).map_err(|_| Rejection::Stalled)?;
         }
         self.dispatch_message(message, term).await
     }
@@ -190,7 +194,13 @@ impl Node {
         term: Option<LeaseTerm>,
     ) -> Result<Response, Rejection> {
         Ok(match message {
-            Message::Ping => Response::Load(self.report_load().ok_or(Rejection::Stalled)?),
+            Message::Ping => {
+                let mut load = self.report_load().ok_or(Rejection::Stalled)?;
+                // It must answer, or a duplicate would take its node id, but no group may choose it.
+                load.is_cut_off |=
+                    !self.joined.is_cancelled() && self.started_at.elapsed() > JOIN_TIMEOUT;
+                Response::Load(load)
+            }
             // Verifying the sender has made it a member, or has excluded it.
             Message::Join | Message::Leave => Response::Done,
             Message::Request(request) => {

@@ -98,20 +98,28 @@ impl Scenario {
         (node.restore_tenant(&self.cluster.tenant, RestoreTarget::Txid(txid))).await
     }
 
-    /// Restores the empty state through the router, which retries after `interlude` has run.
-    async fn retry_restore_after(
-        &self,
-        interlude: impl Future,
-    ) -> Result<Restoration, RequestError> {
+    /// Runs the router's `request`, whose reply is lost, so that it is retried after `interlude`.
+    async fn retry_after<T>(&self, request: impl Future<Output = T>, interlude: impl Future) -> T {
         let held_ids = &self.cluster.network.held_reply_ids;
         held_ids.send_replace([self.cluster.processes[self.router].address.clone()].into());
         let lose_reply = async {
             sleep(SECOND).await;
-            assert_eq!(self.cluster.count_rows(self.owner).await.unwrap(), 0);
             interlude.await;
             held_ids.send_replace([].into());
         };
-        tokio::join!(self.restore(self.router, self.empty_txid), lose_reply).0
+        tokio::join!(request, lose_reply).0
+    }
+
+    /// Restores the empty state through the router, which retries after `interlude`.
+    async fn retry_restore_after(
+        &self,
+        interlude: impl Future,
+    ) -> Result<Restoration, RequestError> {
+        let interlude = async {
+            assert_eq!(self.cluster.count_rows(self.owner).await.unwrap(), 0);
+            interlude.await
+        };
+        (self.retry_after(self.restore(self.router, self.empty_txid), interlude)).await
     }
 
     fn set_owner_put_delay(&self, delay: Duration) {
@@ -296,4 +304,29 @@ async fn retried_restore_reports_its_own_txids_after_another_restore() {
         scenario.retry_restore_after(restore_again).await.unwrap(),
         expected
     );
+}
+
+/// Retries `sql`, which `request_count` clients have sent, after `later_row_count` other writes.
+async fn check_replayed_responses(sql: &str, request_count: usize, later_row_count: usize) {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, owner) = (&scenario.cluster, scenario.owner);
+    let writes = join_all((0..request_count).map(|_| cluster.execute(scenario.router, sql)));
+    let later_writes =
+        join_all((0..100).map(|_| cluster.insert_rows(owner, later_row_count / 100)));
+    for result in scenario.retry_after(writes, later_writes).await {
+        result.unwrap();
+    }
+    let row_count = cluster.count_rows(owner).await.unwrap();
+    assert_eq!(row_count as usize, 1 + request_count + later_row_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_finds_its_receipt_after_more_commits_than_the_log_state_keeps() {
+    check_replayed_responses(INSERT, 1, 3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_replay_a_megabyte_of_responses() {
+    let sql = "INSERT INTO item VALUES (1) RETURNING hex(zeroblob(6000))";
+    check_replayed_responses(sql, 96, 0).await;
 }

@@ -1,35 +1,16 @@
 //! The store calls of tenants that write once a second, in virtual time and on a store without latency.
 
+#[path = "support/call_counts.rs"]
+mod call_counts;
 mod support;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
+use call_counts::CallCounts;
 use pagefill_cluster::Operation;
 use pagefill_format::{Durability, TenantName};
-use parking_lot::Mutex;
 use support::{execute_sql, start_cluster};
 use tokio::time::{interval, sleep};
-use tracing::{Event, Subscriber, field::Field};
-use tracing_subscriber::{Layer, filter::Targets, layer::Context, prelude::*};
-
-/// Counts the store client's calls for tenants' objects, by operation and kind of object.
-#[derive(Clone, Default)]
-struct CallCounts(Arc<Mutex<BTreeMap<String, u64>>>);
-
-impl<S: Subscriber> Layer<S> for CallCounts {
-    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
-        let mut fields = BTreeMap::new();
-        event.record(&mut |field: &Field, value: &dyn std::fmt::Debug| {
-            fields.insert(field.name(), format!("{value:?}").replace('"', ""));
-        });
-        if let (Some(key), Some(operation)) = (fields.get("key"), fields.get("operation"))
-            && let [_, "app", kind, ..] = key.split('/').collect::<Vec<_>>()[..]
-        {
-            let method = operation.trim_start_matches("Conditional");
-            *self.0.lock().entry(format!("{method} {kind}")).or_default() += 1;
-        }
-    }
-}
 
 /// Updates one row and three indexes each second in a table of `row_count` rows of about 450 bytes.
 /// Returns the calls of `commit_count` commits that follow a tenth as many.
@@ -38,11 +19,7 @@ async fn count_calls(
     row_count: u64,
     commit_count: u64,
 ) -> BTreeMap<String, u64> {
-    let counts = CallCounts::default();
-    let filter = Targets::new().with_target("pagefill_store::request", tracing::Level::TRACE);
-    let _subscriber = tracing_subscriber::registry()
-        .with(counts.clone().with_filter(filter))
-        .set_default();
+    let (counts, _subscriber) = CallCounts::start_counting();
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 3).await;
     let (node, tenant): (_, TenantName) = (&nodes[0], "app".parse().unwrap());

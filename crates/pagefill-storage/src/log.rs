@@ -12,6 +12,7 @@
 mod head;
 mod lost_records;
 mod notice;
+mod recent_receipts;
 
 use std::{
     sync::{Arc, OnceLock, Weak},
@@ -204,13 +205,13 @@ impl Log {
             .filter_map(|commit| commit.layer.clone())
             .map(|image| Layer::new(&self.bucket, head.stack.page_size, image))
             .collect::<Result<Vec<_>, _>>()?;
+        let start = (position, head.state.txid);
         head.state.apply(&record)?;
         if !layers.is_empty() {
             Arc::make_mut(&mut head.stack).layers.extend(layers);
         }
-        for commit in record.get_commits() {
-            head.keep_responses(commit.receipts.clone());
-        }
+        let end = (head.state.position, head.state.txid);
+        head.recent_receipts.add_record(&record, start, end);
         self.announce(&head);
         Ok(true)
     }

@@ -1,14 +1,12 @@
 //! What a reader of the log knows, as state without I/O.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefill_format::{LogState, Manifest, Position, Receipt, RequestId, Txid};
+use pagefill_format::{LogState, Manifest, Position, RequestId, Txid};
 
-use super::lost_records::Proofs;
+use super::{lost_records::Proofs, recent_receipts::RecentReceipts};
 use crate::{COLLECTION_GRACE, LayerStack, LeaseStart};
-
-const MAX_RESPONSE_BYTES: usize = 256 << 10;
 
 /// The newest known durable state.
 pub struct LogHead {
@@ -21,8 +19,7 @@ pub struct LogHead {
     pub(super) proofs: Proofs,
     /// When `Log::catch_up` last found the end of the log.
     pub(super) end_found_at: Option<LeaseStart>,
-    responses: VecDeque<(RequestId, Bytes)>,
-    response_bytes: usize,
+    pub(super) recent_receipts: RecentReceipts,
 }
 
 pub enum ReceiptLookup {
@@ -43,21 +40,29 @@ impl LogHead {
             manifest_read_at,
             proofs: Proofs::default(),
             end_found_at: None,
-            responses: VecDeque::new(),
-            response_bytes: 0,
+            recent_receipts: RecentReceipts::default(),
         }
     }
 
     /// Finds out whether a request that was first sent after `min_txid` is in the log.
     pub fn find_receipt(&self, request_id: RequestId, min_txid: Txid) -> ReceiptLookup {
-        if self.state.receipts.iter().any(|(id, _)| *id == request_id) {
-            let response = self.responses.iter().find(|(id, _)| *id == request_id);
-            ReceiptLookup::Applied(response.map(|(_, response)| response.clone()))
-        } else if self.state.receipt_floor_txid <= min_txid {
+        let (state, recent) = (&self.state, &self.recent_receipts);
+        if state.receipts.iter().any(|(id, _)| *id == request_id)
+            || recent.has_receipt(request_id, min_txid)
+        {
+            ReceiptLookup::Applied(recent.find_response(request_id))
+        } else if state.receipt_floor_txid <= min_txid
+            || recent.is_complete(min_txid, state.position)
+        {
             ReceiptLookup::NotApplied
         } else {
             ReceiptLookup::Unknown
         }
+    }
+
+    /// Frees the receipts and responses that no retry needs any more. Applying a record does so too.
+    pub fn remove_expired_receipts(&mut self) {
+        self.recent_receipts.remove_expired_receipts();
     }
 
     /// Returns the number of records after the manifest's floor.
@@ -82,23 +87,5 @@ impl LogHead {
 
     pub(super) fn is_commit_proven(&self, position: Position) -> bool {
         self.proofs.position.epoch == position.epoch && self.proofs.position.slot > position.slot
-    }
-
-    pub(super) fn keep_responses(&mut self, receipts: Vec<Receipt>) {
-        for Receipt {
-            request_id,
-            response,
-        } in receipts
-        {
-            self.response_bytes += response.as_ref().map_or(0, Bytes::len);
-            self.responses
-                .extend(response.map(|response| (request_id, response)));
-        }
-        while self.response_bytes > MAX_RESPONSE_BYTES {
-            self.response_bytes -= self
-                .responses
-                .pop_front()
-                .map_or(0, |(_, response)| response.len());
-        }
     }
 }

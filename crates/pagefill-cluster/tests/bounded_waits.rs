@@ -1,0 +1,104 @@
+//! Requests share their waits for the store, and no wait outlasts its server. Time is virtual.
+
+#[path = "support/crashes.rs"]
+#[allow(dead_code, reason = "no server restarts here")]
+mod crashes;
+#[allow(dead_code, reason = "`crashes` starts the servers")]
+mod support;
+
+use std::time::Duration;
+
+use crashes::{Cluster, STALL_DURATION};
+use futures::future::join_all;
+use pagefill_cluster::{ErrorKind, NodeState};
+use pagefill_format::Durability;
+use support::{execute_sql, start_cluster};
+use tokio::time::{Instant, sleep, timeout};
+
+const READ: &str = "SELECT count(*) FROM sqlite_schema";
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Calls `request` every 10 ms, `count` times. Returns each result and how long it took.
+async fn send_requests<T>(count: u32, request: impl AsyncFn() -> T) -> Vec<(T, Duration)> {
+    let send = async |index| {
+        sleep(index * Duration::from_millis(10)).await;
+        let started_at = Instant::now();
+        (request().await, started_at.elapsed())
+    };
+    join_all((0..count).map(send)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_for_an_absent_tenant_share_their_opens() {
+    let cluster = Cluster::start(1, Durability::Bucket).await;
+    let (node, tenant) = (cluster.get_node(0), "absent".parse().unwrap());
+    let latency = SECOND / 5;
+    cluster.set_store_delay(0, latency);
+    for (result, time) in send_requests(100, async || execute_sql(node, &tenant, READ).await).await
+    {
+        assert_eq!(result.unwrap_err().kind, ErrorKind::TenantNotFound);
+        assert!(time < 5 * latency, "{time:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_wait_for_the_same_open_or_listing_share_its_failure() {
+    let cluster = Cluster::start(1, Durability::Bucket).await;
+    let (node, tenant) = (cluster.get_node(0), "closed".parse().unwrap());
+    node.create_tenant(&tenant).await.unwrap();
+    cluster.set_store_delay(0, STALL_DURATION);
+    let (reads, listings) = tokio::join!(
+        send_requests(8, async || execute_sql(node, &tenant, READ).await.is_err()),
+        send_requests(8, async || node.get_version_status().await.is_err()),
+    );
+    for (has_failed, time) in reads.into_iter().chain(listings) {
+        assert!(has_failed && time < 15 * SECOND, "{time:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_that_is_stuck_in_its_start_holds_up_no_other() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let (network, node) = (&cluster.network, cluster.get_node(0));
+    let start = network.start_node(cluster.directory.path(), "stuck", Default::default());
+    let set_put_delay = |delay| {
+        network.stores.lock()["stuck"].config_mut(|config| config.wait_put_per_call = delay)
+    };
+    let check_others = async {
+        set_put_delay(SECOND / 10);
+        while node.get_version_status().await.unwrap().nodes.len() < 4 {
+            sleep(SECOND / 100).await;
+        }
+        set_put_delay(STALL_DURATION);
+        let nodes = timeout(3 * SECOND, node.list_nodes())
+            .await
+            .unwrap()
+            .unwrap();
+        let stuck = nodes.iter().find(|node| node.id == "stuck").unwrap();
+        assert_eq!(stuck.state, NodeState::Unreachable);
+        timeout(15 * SECOND, node.shut_down()).await.unwrap();
+    };
+    tokio::select! {
+        biased;
+        result = start => panic!("the start ended with {:?}", result.err()),
+        () = check_others => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_is_answered_if_its_server_shuts_down_while_it_opens_the_tenant() {
+    for index in 0..3 {
+        let directory = tempfile::tempdir().unwrap();
+        let (network, nodes) = start_cluster(directory.path(), 3).await;
+        let (node, tenant) = (&nodes[index], "app".parse().unwrap());
+        node.create_tenant(&tenant).await.unwrap();
+        let store = network.stores.lock()[&index.to_string()].clone();
+        store.config_mut(|config| config.wait_get_per_call = 2 * SECOND);
+        let shut_down = async {
+            sleep(SECOND / 4).await;
+            node.shut_down().await;
+        };
+        let read = timeout(5 * SECOND, execute_sql(node, &tenant, READ));
+        tokio::join!(read, shut_down).0.unwrap().unwrap();
+    }
+}

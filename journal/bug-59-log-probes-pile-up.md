@@ -1,0 +1,15 @@
+# Log probes piled up without bound
+
+**Found by** a model-run check of client histories and of overload.
+
+**Cases:** `tests/cases/history/log_probes_livelock_after_partition.py`, `tests/cases/stress/cold_start_under_read_limit_never_recovers.py`, `tests/cases/stress/short_outage_leaves_backlog_of_probes.py`.
+
+**Symptom.** After a partition, a store outage or a cold start, the store stayed at its read limit for minutes or for good, and requests hung.
+
+**Cause.** A replica started a probe every 8 ms while requests arrived, however many were running. Each read a window of slots. They queued behind each other, and so took ever longer and read ever more.
+
+**Fix.** One probe runs at a time. Requests that arrive meanwhile share the next, because a read cannot rely on a probe that began before it. If the store fails the running probe, the next fails with it.
+
+**Tests:** `crates/pagefill-cluster/tests/log_probes.rs`.
+
+**Cost.** A request that needs a probe may wait for two round trips to the store instead of one.
