@@ -9,6 +9,7 @@ mod admin;
 mod admission;
 mod collection;
 mod commit;
+mod crash_limit;
 mod error;
 mod execution;
 mod failure_detector;

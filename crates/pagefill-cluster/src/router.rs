@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     CallError, ErrorKind, Grant, Node, RequestError,
+    crash_limit::TrackedSql,
     message::{Attempt, Pipeline, Reply, Request, Retry, Route, TenantRequest},
     peers::FAILURE_TIMEOUT,
     placement::rank_members,
@@ -104,6 +105,23 @@ impl Node {
         }
     }
 
+    /// `sql` is present if `request` makes `peer` run a client's SQL.
+    async fn call_candidate(
+        &self,
+        peer: &NodeIdentity,
+        request: Request,
+        sql: Option<&TrackedSql<'_>>,
+    ) -> Result<Reply, CallError> {
+        let call = self.peers.call(peer, request);
+        let Some(sql) = sql else {
+            return call.await;
+        };
+        match sql.check_crash_limit().await {
+            Ok(()) => sql.track_call(peer, call).await,
+            Err(error) => Ok(Reply::Failed(error)),
+        }
+    }
+
     /// Sends `request` to the first candidate, and to the next whenever the latest fails, refuses or
     /// falls silent. Earlier calls stay open, and the first useful reply wins. An error ends the
     /// search, but a later candidate's yields to the reply of a first one that was only slow.
@@ -112,6 +130,7 @@ impl Node {
         mut candidates: impl Iterator<Item = NodeIdentity>,
         route: Option<&Route>,
         request: Request,
+        sql: Option<&TrackedSql<'_>>,
     ) -> Result<Option<Reply>, RequestError> {
         let (mut calls, started_at) = (FuturesUnordered::new(), Instant::now());
         let (mut latest, mut candidate_count) = (None::<NodeIdentity>, 0);
@@ -135,7 +154,13 @@ impl Node {
                             first = Some(peer.clone());
                         }
                         let (request, sent_at) = (request.clone(), Instant::now());
-                        async move { (self.peers.call(&peer, request).await, peer, sent_at) }
+                        async move {
+                            (
+                                self.call_candidate(&peer, request, sql).await,
+                                peer,
+                                sent_at,
+                            )
+                        }
                     }),
                     None if calls.is_empty() => return Ok(None),
                     None => {}
@@ -190,9 +215,10 @@ impl Node {
         route: Option<&Route>,
         skipped_count: usize,
         request: TenantRequest,
+        sql: Option<&TrackedSql<'_>>,
     ) -> Result<Option<Reply>, RequestError> {
         let candidates = self.iter_candidates(tenant, route).skip(skipped_count);
-        let calls = self.try_candidates(candidates, route, request.address(tenant));
+        let calls = self.try_candidates(candidates, route, request.address(tenant), sql);
         let Some(route) = route else {
             return calls.await;
         };
@@ -208,6 +234,7 @@ impl Node {
         &self,
         tenant: &TenantName,
         pipeline: &Pipeline,
+        sql: &TrackedSql<'_>,
     ) -> Result<Option<Bytes>, RequestError> {
         let mut rounds = Rounds::new();
         loop {
@@ -218,7 +245,7 @@ impl Node {
                 known_route: route.clone(),
             };
             match self
-                .call_candidates(tenant, route.as_ref(), 0, request)
+                .call_candidates(tenant, route.as_ref(), 0, request, Some(sql))
                 .await?
             {
                 Some(Reply::Response { body, route }) => {
@@ -236,21 +263,19 @@ impl Node {
     pub(crate) async fn request_owner(
         &self,
         tenant: &TenantName,
-        prefetch: Option<&Bytes>,
+        prefetch: Option<&TrackedSql<'_>>,
         skips_owner: bool,
     ) -> Result<(), RequestError> {
         let route = self.get_route(tenant);
-        let prefetch = prefetch
-            .filter(|requests| requests.len() <= MAX_PREFETCH_REQUEST_BYTES)
-            .cloned();
+        let prefetch = prefetch.filter(|sql| sql.requests.len() <= MAX_PREFETCH_REQUEST_BYTES);
         let request = TenantRequest::Acquire {
-            prefetch,
+            prefetch: prefetch.map(|sql| sql.requests.clone()),
             known_route: route.clone(),
         };
         let skipped_count =
             usize::from(skips_owner && route.as_ref().and_then(Route::get_owner).is_some());
         if let Some(Reply::Route(route)) = self
-            .call_candidates(tenant, route.as_ref(), skipped_count, request)
+            .call_candidates(tenant, route.as_ref(), skipped_count, request, prefetch)
             .await?
         {
             self.learn_route(tenant, route);
@@ -264,7 +289,7 @@ impl Node {
         tenant: &TenantName,
         owner: &NodeIdentity,
         route: &Route,
-        prefetch: Option<&Bytes>,
+        prefetch: Option<&TrackedSql<'_>>,
     ) {
         loop {
             self.peers.wait_for_suspicion(owner).await;
@@ -318,7 +343,7 @@ impl Node {
     async fn send_attempts(
         &self,
         tenant: &TenantName,
-        prefetch: Option<&Bytes>,
+        prefetch: Option<&TrackedSql<'_>>,
         grantor: &LeaseGrantor,
         create_request: impl Fn(Attempt) -> TenantRequest,
     ) -> Result<Reply, RequestError> {
@@ -354,10 +379,19 @@ impl Node {
             let Some((receiver, request)) = self.address_owner(tenant, &route, request) else {
                 continue;
             };
-            let reply = tokio::select! {
-                biased;
-                reply = grantor.call(receiver, request) => reply,
-                () = self.wait_for_successor(tenant, receiver, &route, prefetch) => Err(CallError::Lost),
+            let call = async {
+                tokio::select! {
+                    biased;
+                    reply = grantor.call(receiver, request) => reply,
+                    () = self.wait_for_successor(tenant, receiver, &route, prefetch) => Err(CallError::Lost),
+                }
+            };
+            let reply = match prefetch {
+                Some(sql) => match sql.check_crash_limit().await {
+                    Ok(()) => sql.track_call(receiver, call).await,
+                    Err(error) => break error,
+                },
+                None => call.await,
             };
             needs_lookup = true;
             match reply {
@@ -413,9 +447,10 @@ impl Node {
             baton,
             grant: grant.into(),
         };
+        let sql = TrackedSql::new(&pipeline.requests, &self.peers);
         if baton.stream.is_none()
             && intent == Intent::ReadOnly
-            && let Some(body) = self.route_read(tenant, &pipeline).await?
+            && let Some(body) = self.route_read(tenant, &pipeline, &sql).await?
         {
             return Ok(body);
         }
@@ -428,7 +463,7 @@ impl Node {
             pipeline: pipeline.clone(),
             attempt,
         };
-        let (grantor, prefetch) = (LeaseGrantor::new(&self.peers), Some(&pipeline.requests));
+        let (grantor, prefetch) = (LeaseGrantor::new(&self.peers), Some(&sql));
         let result = (self.send_attempts(tenant, prefetch, &grantor, create_request)).await;
         // After any other result, the owner's request table or a new epoch excludes a late attempt.
         if (result.as_ref()).is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown) {

@@ -353,3 +353,29 @@ async fn reads_of_an_owner_that_stays_slow_are_not_copied_to_its_standby() {
     execute_sql(router, &fixture.tenant, SQL).await.unwrap();
     assert!(started_at.elapsed() < Duration::from_millis(120));
 }
+
+#[tokio::test(start_paused = true)]
+async fn request_that_ends_its_server_ends_two_at_most() {
+    for (sql, expected_kind) in [
+        ("SELECT 'fatal'", ErrorKind::Unavailable),
+        (
+            "INSERT INTO item VALUES ('fatal')",
+            ErrorKind::OutcomeUnknown,
+        ),
+    ] {
+        let fixture = Fixture::start().await;
+        let ids = fixture.get_owner_and_standby().await;
+        let router = fixture.list_new_routers(&ids)[0];
+        let harmless_sql = "INSERT INTO item VALUES (1)";
+        execute_sql(router, &fixture.tenant, harmless_sql)
+            .await
+            .unwrap();
+        *fixture.network.fatal_text.lock() = Some("'fatal'");
+        let result = execute_sql(router, &fixture.tenant, sql).await;
+        assert_eq!(fixture.network.nodes.lock().len(), fixture.nodes.len() - 2);
+        assert_eq!(result.unwrap_err().kind, expected_kind, "{sql}");
+        execute_sql(router, &fixture.tenant, harmless_sql)
+            .await
+            .unwrap();
+    }
+}

@@ -44,6 +44,8 @@ pub struct Network {
     pub control_delay: Mutex<Duration>,
     /// The data lane's replies to these servers are held, and are lost once the id is removed.
     pub held_reply_ids: watch::Sender<BTreeSet<String>>,
+    /// A server that receives a message with this text ends: it is removed from `nodes`.
+    pub fatal_text: Mutex<Option<&'static str>>,
     pub bucket: Arc<InMemory>,
     /// Each server's path to the shared store.
     pub stores: Mutex<BTreeMap<String, Arc<ThrottledStore<Arc<InMemory>>>>>,
@@ -77,6 +79,12 @@ impl Transport for NodeTransport {
         let control_delay = *network.control_delay.lock();
         if lane == Lane::Control && !control_delay.is_zero() {
             tokio::time::sleep(control_delay).await;
+        }
+        let is_fatal = |text: &str| String::from_utf8_lossy(&message).contains(text);
+        if network.fatal_text.lock().is_some_and(is_fatal) {
+            network.nodes.lock().remove(address);
+            network.ids_without_egress.lock().insert(address.to_owned());
+            return Err(CallError::Lost);
         }
         let reply = node.handle_message(message).await;
         let mut held_ids = network.held_reply_ids.subscribe();
