@@ -102,17 +102,17 @@ async fn slow_upload_of_a_large_commit_moves_no_tenant() {
         let store = &cluster.network.stores.lock()[&cluster.processes[owner].address];
         store.config_mut(|config| config.wait_put_per_call = delay);
     };
-    // Only the segments that are sent at first are slow.
-    set_put_delay(Duration::from_secs(20));
-    let end_delay = async {
-        sleep(Duration::from_millis(500)).await;
-        set_put_delay(Duration::ZERO);
+    // The segments are slow, and so are any copies of them, which would follow after 11 s.
+    let delay_segments = async {
+        for (delay_s, duration_ms) in [(19, 500), (0, 10_500), (19, 1000), (0, 0)] {
+            set_put_delay(Duration::from_secs(delay_s));
+            sleep(Duration::from_millis(duration_ms)).await;
+        }
     };
-    let insert = cluster.execute(
-        owner,
-        "INSERT INTO item VALUES (randomblob(15000000)), (randomblob(15000000))",
-    );
-    tokio::join!(insert, end_delay).0.unwrap();
+    let sql = "INSERT INTO item SELECT randomblob(10000000) FROM (VALUES (1), (2), (3), (4), (5))";
+    tokio::join!(biased; delay_segments, cluster.execute(owner, sql))
+        .1
+        .unwrap();
     assert_eq!(cluster.get_status(owner).await.epoch, epoch);
 }
 
@@ -150,17 +150,16 @@ async fn busy_tenant_gets_a_loaded_standby() {
         INSERT INTO item SELECT zeroblob(3000) FROM series";
     cluster.execute(owner, fill).await.unwrap();
     sleep(SETTLING_TIME).await;
-    // Each round uses more pages than one batch reports.
-    for round in 0..150 {
-        if round == 20 {
+    // The queries use pages twice as fast as the owner reports them.
+    for round in 0..1500 {
+        if round == 200 {
             cluster.crash_servers(&[standby]);
         }
-        let first_id = round * 500 % 8000;
-        let sql = format!(
-            "SELECT sum(length(body)) FROM item WHERE rowid BETWEEN {first_id} AND {first_id} + 500"
-        );
+        let ids = (0..50).map(|index| ((round * 50 + index) * 7919 % 8000).to_string());
+        let ids = Vec::from_iter(ids).join(",");
+        let sql = format!("SELECT sum(length(body)) FROM item WHERE rowid IN ({ids})");
         cluster.execute(owner, &sql).await.unwrap();
-        sleep(Duration::from_millis(100)).await;
+        sleep(Duration::from_millis(10)).await;
     }
     let status = cluster.get_status(owner).await;
     assert!(

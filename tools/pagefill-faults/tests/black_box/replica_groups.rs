@@ -296,8 +296,10 @@ async fn replicated_commits_go_to_the_bucket_while_both_peers_disks_stall() -> R
     };
     set_disk_states(DiskState::StalledSyncs)?;
     let client = scenario.deployment.build_client(owner);
+    // A statement that returns rows would ask the peers for a read lease.
+    let insert = "INSERT INTO other VALUES (2)";
     for _ in 0..3 {
-        scenario.compare_result(INSERT, client.execute(TENANT, INSERT).await)?;
+        scenario.compare_result(insert, client.execute(TENANT, insert).await)?;
     }
     set_disk_states(DiskState::Healthy)?;
     scenario.finish().await
