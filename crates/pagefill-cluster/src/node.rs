@@ -377,7 +377,10 @@ impl Node {
             return Ok(Reply::Refused);
         }
         match request {
-            Request::Drain => self.drain().await?,
+            Request::Drain => {
+                self.drain().await?;
+                self.release_write_ahead_log().await?
+            }
             Request::ReplacePeer(peer) => self.replace_peer(&peer).await,
             Request::Relay(peer, tenant, request) => {
                 let grantor = LeaseGrantor::for_relay(&self.peers, lease);

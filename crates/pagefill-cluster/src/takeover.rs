@@ -177,7 +177,9 @@ impl Node {
         };
         tokio::select! {
             biased;
-            () = self.wait_until_writable(replica) => Ok(true),
+            () = self.wait_until_writable(replica) => {
+                Ok(matches!(cause, TakeoverCause::Succession { .. }) || !replica.driver.is_yielding())
+            }
             () = wait_for_owner => Ok(false),
             () = sleep(SEAL_TIMEOUT) => Err(replica.report_seal_timeout()),
         }

@@ -142,6 +142,26 @@ async fn witness_ships_soon_after_the_loss_of_the_owner_and_the_standby() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn drain_ships_the_only_copy_of_commits_or_fails() {
+    for has_store in [true, false] {
+        let cluster = Cluster::start(4, Durability::Replicated).await;
+        let [owner, standby, witness] = cluster.get_group(0).await;
+        cluster.insert_rows(owner, 3).await;
+        let txid = cluster.get_status(owner).await.txid;
+        if !has_store {
+            cluster.stop_store().await;
+        }
+        cluster.crash_servers(&[owner, standby]);
+        let result = cluster
+            .get_node(witness)
+            .drain_node(&witness.to_string())
+            .await;
+        assert_eq!(result.is_ok(), has_store, "{result:?}");
+        assert_eq!(cluster.read_log_state().await.txid == txid, has_store);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn busy_tenant_gets_a_loaded_standby() {
     let cluster = Cluster::start(4, Durability::Bucket).await;
     let [owner, standby, _] = cluster.get_group(0).await;

@@ -38,7 +38,7 @@ pub enum StorageError {
     #[error("another writer has changed the manifest of tenant {0}")]
     Superseded(TenantName),
     #[error(
-        "log record {key} is missing although later records follow it; the log is readable up to txid {txid}"
+        "log record {key} is missing although later records or a server show that it was stored; the log is readable up to txid {txid}"
     )]
     LogGap { key: String, txid: Txid },
     #[error("manifest {key} is missing although other objects show that it was written")]

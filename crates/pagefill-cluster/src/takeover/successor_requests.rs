@@ -2,7 +2,11 @@
 //!
 //! Until then the tenant depends on this server's disk, whether or not it holds an entry.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
 use pagefill_format::{Epoch, TenantName};
@@ -10,10 +14,12 @@ use pagefill_protocol::Event;
 use pagefill_storage::{Log, TenantBucket};
 use tokio::{
     task::JoinHandle,
-    time::{sleep, sleep_until},
+    time::{sleep, sleep_until, timeout},
 };
 
-use crate::{ErrorKind, Node, group::ReplicatedRole, replication::HEARTBEAT_INTERVAL};
+use crate::{
+    ErrorKind, Node, RequestError, group::ReplicatedRole, replication::HEARTBEAT_INTERVAL,
+};
 
 const CONCURRENCY: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -22,6 +28,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const OWNER_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a refused connection, the standby gets this long to take over by itself.
 const STANDBY_PRIORITY_DELAY: Duration = Duration::from_secs(1);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Node {
     /// Has some server take over if the owner has failed, and forgets the entries of `epoch` once it has ended.
@@ -123,6 +130,37 @@ impl Node {
                 };
                 tasks.insert(key, self.spawn(request));
             }
+        }
+    }
+
+    /// Returns the epochs that may need this server's write-ahead log.
+    fn list_dependent_epochs(&self) -> Vec<(TenantName, Epoch)> {
+        let roles = self.list_replicated_roles().into_iter();
+        let epochs = roles.map(|(tenant, role)| (tenant, role.epoch));
+        Vec::from_iter(BTreeSet::from_iter(epochs.chain(self.wal.list_epochs())))
+    }
+
+    /// Returns once no tenant depends on the write-ahead log of this server, which has been drained.
+    pub(crate) async fn release_write_ahead_log(self: &Arc<Self>) -> Result<(), RequestError> {
+        let release = async {
+            loop {
+                self.request_successors(&self.list_dependent_epochs()).await;
+                if self.list_dependent_epochs().is_empty() {
+                    break;
+                }
+                sleep(CHECK_INTERVAL).await;
+            }
+        };
+        _ = timeout(DRAIN_TIMEOUT, release).await;
+        match &self.list_dependent_epochs()[..] {
+            [] => Ok(()),
+            epochs @ [(tenant, _), ..] => Err(ErrorKind::Unavailable.with_message(format!(
+                "the write-ahead log of server {} may hold the only copy of commits of {} replicated \
+                 tenants, such as {tenant}, whose groups were not replaced in {DRAIN_TIMEOUT:?}; keep \
+                 its disk, and drain it again",
+                self.identity.id,
+                epochs.len()
+            ))),
         }
     }
 }
