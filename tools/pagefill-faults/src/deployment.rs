@@ -274,10 +274,15 @@ impl Deployment {
             &format!("the fill of {tenant} completes"),
             timeout,
             || async {
+                let epoch = self.get_status(tenant).await?.epoch;
                 self.run_actions(tenant, &["fill/resume", "checkpoint"])
                     .await?;
                 let status = self.get_status(tenant).await?;
-                ensure!(status.state == "complete", "{status:?}");
+                // After a handover, the checkpoint may have been that of the previous owner.
+                ensure!(
+                    status.state == "complete" && status.epoch == epoch,
+                    "{status:?}"
+                );
                 Ok(Some(status))
             },
         )

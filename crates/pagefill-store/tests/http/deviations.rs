@@ -73,11 +73,13 @@ async fn clock_follows_the_date_of_the_store() {
         stand_in.set_faults(vec![Fault::new(FaultKind::ShiftDate { offset_s })]);
         let started_ms = get_wall_time_ms();
         store.synchronize_clock().await.unwrap();
+        // A second call needs no request. A count would include the hedges of a late first one.
+        stand_in.set_faults(vec![Fault::new(FaultKind::Down)]);
         store.synchronize_clock().await.unwrap();
+        stand_in.set_faults(vec![Fault::new(FaultKind::ShiftDate { offset_s })]);
         let actual_ms = store.get_unix_time_ms() as i64 - i64::from(offset_s) * 1000;
         let tolerance_ms = 1001 + get_wall_time_ms() - started_ms;
         assert!((actual_ms - started_ms).abs() <= tolerance_ms, "{offset_s}");
-        assert_eq!(stand_in.get_stats().list_count, 1);
         store.put(KEY, "x".into(), Commit).await.unwrap();
         let modified = store.get(KEY, Commit).await.unwrap().unwrap().modified;
         let modified_ms = modified.duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
