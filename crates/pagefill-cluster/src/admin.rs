@@ -40,8 +40,9 @@ impl Node {
         match self.route_to_owner(tenant, TenantRequest::Delete).await {
             // An attempt whose reply was lost has succeeded if the tenant is gone.
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
-                match self.get_tenant_status(tenant).await {
-                    Err(status_error) if status_error.kind == ErrorKind::TenantNotFound => Ok(()),
+                // Its owner may have failed before it wrote the tombstone.
+                match finish_deletion(&TenantBucket::new(&self.store, tenant)).await {
+                    Ok(true) => Ok(()),
                     _ => Err(error),
                 }
             }

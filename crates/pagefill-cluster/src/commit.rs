@@ -13,7 +13,10 @@ use pagefill_store::Priority;
 use pagefill_volume::{Change, Volume};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{ErrorKind, Node, RequestError, owner::Owner, replica::Replica, shipping::PageSet};
+use crate::{
+    ErrorKind, Node, RequestError, backpressure::MAX_BUCKET_LAG_BYTES, owner::Owner,
+    replica::Replica, shipping::PageSet,
+};
 
 /// While an entry is not durable, the next follows no sooner than this. That bounds a busy tenant's request rate.
 const GROUP_INTERVAL: Duration = Duration::from_millis(8);
@@ -58,6 +61,9 @@ pub(crate) struct CommitQueue {
     pub last_txid: Txid,
     /// Oldest first.
     unstored: VecDeque<UnstoredEntry>,
+    /// The size and the last txid of the entries before `unstored`.
+    stored_bytes: u64,
+    stored_txid: Txid,
     is_replicated: bool,
 }
 
@@ -67,13 +73,17 @@ impl CommitQueue {
             batch: None,
             last_txid,
             unstored: VecDeque::new(),
+            stored_bytes: 0,
+            stored_txid: Txid::ZERO,
             is_replicated: false,
         }
     }
 
     pub fn observe_log_state(&mut self, state: &LogState) {
         let is_stored = |entry: &mut UnstoredEntry| entry.txid <= state.txid;
-        while self.unstored.pop_front_if(is_stored).is_some() {}
+        while let Some(entry) = self.unstored.pop_front_if(is_stored) {
+            (self.stored_bytes, self.stored_txid) = (entry.total_bytes, entry.txid);
+        }
         self.is_replicated = (state.ownership.as_ref()).is_some_and(|group| group.is_replicated);
     }
 
@@ -89,6 +99,14 @@ impl CommitQueue {
         self.unstored
             .get(index)
             .map(|entry| entry.sent_at.elapsed())
+    }
+
+    /// Returns the size of the replicated entries, up to the one with `txid`, that the bucket lacks.
+    pub fn count_unshipped_bytes(&self, txid: Txid) -> u64 {
+        let index = self.unstored.partition_point(|entry| entry.txid < txid);
+        let entry =
+            (self.unstored.get(index)).filter(|_| self.is_replicated && txid > self.stored_txid);
+        entry.map_or(0, |entry| entry.total_bytes - self.stored_bytes)
     }
 
     fn is_stalled(&self, durable_txid: Txid) -> bool {
@@ -157,17 +175,11 @@ impl Owner {
 
     /// Refuses a write that could only add to a backlog.
     pub fn check_write_backlog(&self, replica: &Replica) -> Result<(), RequestError> {
-        let cause = if self.is_stalled() {
-            (replica.last_store_error.lock().clone())
-                .unwrap_or_else(|| "the object store has not taken the last commits".to_owned())
-        } else if replica.volume.is_over_memory_budget() {
-            // Pages leave memory only once they are in the bucket.
-            replica.driver.handle_event(Event::Flush);
-            (replica.volume.get_status().disk_error)
-                .unwrap_or_else(|| "earlier commits have not reached the disk".to_owned())
-        } else {
+        if !self.is_stalled() {
             return Ok(());
-        };
+        }
+        let cause = (replica.last_store_error.lock().clone())
+            .unwrap_or_else(|| "the object store has not taken the last commits".to_owned());
         Err(ErrorKind::Unavailable.with_message(format!("the write was refused: {cause}")))
     }
 
@@ -230,8 +242,7 @@ impl Owner {
             )
         };
         let wait_for_outage = async {
-            let has_store_failed =
-                || !node.bucket_lease.is_live() || replica.last_store_error.lock().is_some();
+            let has_store_failed = || !node.bucket_lease.is_live() || replica.has_store_error();
             while !(self.commits.lock().is_replicated && has_store_failed()) {
                 sleep(OUTAGE_CHECK_INTERVAL).await;
             }
@@ -271,7 +282,7 @@ impl Owner {
         replica: Arc<Replica>,
         mut txid: Txid,
     ) {
-        let mut total_bytes = 0;
+        let (mut total_bytes, mut flushed_bytes) = (0, 0);
         loop {
             let Some(Batch { changes, receipts }) = self.commits.lock().batch.take() else {
                 self.commit_due.notified().await;
@@ -311,6 +322,12 @@ impl Owner {
             };
             (replica.driver)
                 .handle_event_if(Event::Submit(entry), || !self.stepped_down.is_cancelled());
+            // Half of the allowed lag, so that commits go on while the record is on its way.
+            flushed_bytes = flushed_bytes.max(self.commits.lock().stored_bytes);
+            if total_bytes - flushed_bytes >= MAX_BUCKET_LAG_BYTES / 2 {
+                flushed_bytes = total_bytes;
+                replica.driver.handle_event(Event::Flush);
+            }
             self.pace_entries(formed_at).await;
         }
     }

@@ -1,6 +1,6 @@
 //! Executes a pipeline on this server, and holds its response at the output gate.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::{RequestId, Txid};
@@ -23,6 +23,9 @@ use crate::{
     workload::{may_read_after_commit, parse_workload},
 };
 
+/// A new stream's request is repeated for this long after a `RunError::PageMemory`.
+const REPETITION_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// What a follower has done with a read while its group was confirming the state.
 enum EarlyRun {
     /// Holds the generation and txid of the volume before the run. If the confirmed state has the
@@ -31,6 +34,30 @@ enum EarlyRun {
     Prefetched(Permits, MissStatistics),
     /// The grant or the connection failed, perhaps only because the state was stale.
     Skipped,
+}
+
+/// Why one run of a pipeline on its owner failed.
+enum RunError {
+    /// It had no effect, and met a lack of page memory that may have passed.
+    PageMemory(RequestError),
+    Final(RequestError),
+}
+
+impl From<RequestError> for RunError {
+    fn from(error: RequestError) -> Self {
+        Self::Final(error)
+    }
+}
+
+fn report_expired_snapshot(baton: &Baton) -> RequestError {
+    let kind = baton
+        .stream
+        .map_or(ErrorKind::Unavailable, |_| ErrorKind::StreamExpired);
+    kind.with_message(
+        "the snapshot of this read has expired, and no transaction is open any more: the commits \
+         since it began filled half of --page-memory, or a checkpoint could wait no longer; \
+         read less at a time, or read from a fork",
+    )
 }
 
 pub(crate) enum GateError {
@@ -188,9 +215,36 @@ impl Node {
         lease: Option<&Arc<RequestLease>>,
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RequestError> {
+        loop {
+            let run = self.run_as_owner(replica, owner, pipeline, request_id, lease, arrived_at);
+            match run.await {
+                Err(RunError::PageMemory(_))
+                    if pipeline.baton.stream.is_none()
+                        && arrived_at.elapsed() < REPETITION_TIMEOUT => {}
+                Err(RunError::PageMemory(error) | RunError::Final(error)) => return Err(error),
+                Ok(reply) => return Ok(reply),
+            }
+        }
+    }
+
+    async fn run_as_owner(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        owner: &Arc<Owner>,
+        pipeline: &Pipeline,
+        request_id: RequestId,
+        lease: Option<&Arc<RequestLease>>,
+        arrived_at: Instant,
+    ) -> Result<Option<Reply>, RunError> {
         self.check_grant(replica, pipeline.grant)?;
         owner.wait_for_abandoned_writer().await?;
         let job = create_owner_job(replica, owner, pipeline, request_id, lease).await?;
+        let _transaction =
+            (job.is_interactive()).then(|| owner.streams.track_running_transaction());
+        let (generation, may_write) = (replica.volume.get_generation(), job.may_write());
+        if may_write {
+            owner.wait_for_page_memory(replica).await;
+        }
         if job.needs_write_lock() {
             // `WriteChecks` decides. This lets a predicted write wait without the lock.
             let wait = owner.wait_until_writable(replica);
@@ -212,9 +266,28 @@ impl Node {
             {
                 return Ok(None);
             }
+            // A writer that was ahead of it in the queue has filled the memory.
+            Err(error)
+                if error.kind == ErrorKind::Unavailable
+                    && may_write
+                    && replica.check_page_memory().is_err()
+                    && !owner.is_stalled()
+                    && !replica.has_store_error() =>
+            {
+                return Err(RunError::PageMemory(error));
+            }
             outcome => outcome?,
         };
         let has_committed = outcome.has_committed;
+        if outcome.is_expired
+            && !has_committed
+            && !owner.stepped_down.is_cancelled()
+            && generation == replica.volume.get_generation()
+        {
+            return Err(RunError::PageMemory(report_expired_snapshot(
+                &pipeline.baton,
+            )));
+        }
         let gate = async {
             // A commit proves ownership by becoming durable. Anything else needs a confirmation.
             if !has_committed {
@@ -229,7 +302,10 @@ impl Node {
         match gate.await {
             Ok(()) => {}
             Err(GateError::SteppedDown) => return Ok(has_committed.then_some(Reply::Interrupted)),
-            Err(GateError::Failed(error)) => return Err(error),
+            Err(GateError::Failed(error)) => return Err(error.into()),
+        }
+        if has_committed {
+            (owner.wait_for_shipping(self, replica, outcome.dependency_txid)).await;
         }
         // Nobody gets the baton of a cancelled request, and its stream may hold the write lock.
         let is_cancelled = lease.is_some_and(|lease| lease.is_cancelled());

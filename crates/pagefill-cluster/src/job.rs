@@ -75,6 +75,22 @@ impl Job {
         (self.connection.as_ref()).is_some_and(Connection::holds_write_lock)
     }
 
+    /// Returns whether the request may write, also by SQL that its stream has stored.
+    pub fn may_write(&self) -> bool {
+        let has_stored_sql = !self.workload.stored_sql.is_empty();
+        self.grant.access == Access::ReadWrite
+            && (self.workload.intent == Intent::Write
+                || (self.workload.intent == Intent::Stateful && has_stored_sql))
+    }
+
+    /// Returns whether the request is part of a transaction that may outlast it.
+    pub fn is_interactive(&self) -> bool {
+        match &self.connection {
+            Some(connection) => connection.session.is_in_transaction(),
+            None => self.workload.intent == Intent::Stateful,
+        }
+    }
+
     pub fn needs_write_lock(&self) -> bool {
         self.workload.intent == Intent::Write
             && self.grant.access == Access::ReadWrite

@@ -7,6 +7,7 @@
 
 mod admin;
 mod admission;
+mod backpressure;
 mod collection;
 mod commit;
 mod crash_limit;

@@ -296,7 +296,8 @@ impl Owner {
                 self.spawn(async move { _ = owner.run_job(&node, &replica, job).await });
             }
 
-            let tail_goal = match last_commit.1.elapsed() > IDLE_TAIL_TIMEOUT {
+            let is_idle = last_commit.1.elapsed() > IDLE_TAIL_TIMEOUT;
+            let tail_goal = match is_idle || replica.volume.is_tail_large() {
                 true => CompactionGoal::Tail,
                 false => CompactionGoal::DueTail,
             };

@@ -237,10 +237,12 @@ impl Owner {
     }
 
     /// Stops writes until the result is dropped, and returns once every commit is in the bucket.
+    /// A write transaction that outlasts `TRANSACTION_TIMEOUTS` expires.
     pub async fn quiesce(&self, replica: &Replica) -> Result<Quiescence<'_>, RequestError> {
         self.wait_for_transactions(TRANSACTION_TIMEOUTS[0]).await;
         let stream_guard = self.stream_gate.write().await;
         self.wait_for_transactions(TRANSACTION_TIMEOUTS[1]).await;
+        let _expiry = self.streams.expire_writers();
         let write_guard = self.write_access.lock().await?;
         let txid = self.commits.lock().last_txid;
         match timeout(DURABILITY_TIMEOUT, self.wait_until_stored(replica, txid)).await {

@@ -308,20 +308,25 @@ impl Node {
     }
 
     /// Returns the server to send `request` to, and the message that gets it to the owner of `route`.
-    fn address_owner<'a>(
+    fn address_owner(
         &self,
         tenant: &TenantName,
-        route: &'a Route,
+        route: &Route,
         request: TenantRequest,
-    ) -> Option<(&'a NodeIdentity, Request)> {
+    ) -> Option<(NodeIdentity, Request)> {
         let is_reachable = |peer: &&NodeIdentity| self.peers.get_silence(peer) < FAILURE_TIMEOUT;
         let owner = route.get_owner()?;
         if is_reachable(&owner) {
-            return Some((owner, request.address(tenant)));
+            return Some((owner.clone(), request.address(tenant)));
         }
         // An owner that keeps the tenant although it is silent here is cut off from this server alone.
         let relay = Request::Relay(owner.clone(), tenant.clone(), request.into());
-        Some((route.get_standby().filter(is_reachable)?, relay))
+        let has_answered = |peer: &NodeIdentity| {
+            self.peers.get_load(peer).is_some() && self.peers.get_silence(peer).is_zero()
+        };
+        let receiver = (route.get_standby().filter(is_reachable).cloned())
+            .or_else(|| self.iter_candidates(tenant, Some(route)).find(has_answered))?;
+        Some((receiver, relay))
     }
 
     /// Delivers an operator's request to the owner. No attempt of it begins after the return.
@@ -382,13 +387,13 @@ impl Node {
             let call = async {
                 tokio::select! {
                     biased;
-                    reply = grantor.call(receiver, request) => reply,
-                    () = self.wait_for_successor(tenant, receiver, &route, prefetch) => Err(CallError::Lost),
+                    reply = grantor.call(&receiver, request) => reply,
+                    () = self.wait_for_successor(tenant, &receiver, &route, prefetch) => Err(CallError::Lost),
                 }
             };
             let reply = match prefetch {
                 Some(sql) => match sql.check_crash_limit().await {
-                    Ok(()) => sql.track_call(receiver, call).await,
+                    Ok(()) => sql.track_call(&receiver, call).await,
                     Err(error) => break error,
                 },
                 None => call.await,

@@ -1,6 +1,6 @@
 //! Hrana streams that stay open between requests, and the batons that name them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
@@ -56,7 +56,13 @@ struct Stream {
 }
 
 #[derive(Default)]
-pub(crate) struct Streams(Mutex<BTreeMap<RequestId, Stream>>);
+pub(crate) struct Streams {
+    suspended: Mutex<BTreeMap<RequestId, Stream>>,
+    /// Each request that is running in an interactive transaction holds a clone.
+    running_transactions: Arc<()>,
+    /// Each caller of `expire_writers` holds a clone.
+    writer_expiries: Arc<()>,
+}
 
 impl Streams {
     /// Takes the connection of `baton`, if it has one.
@@ -64,14 +70,29 @@ impl Streams {
         let Some((_, stream_id)) = baton.stream else {
             return Ok(None);
         };
-        let stream = self.0.lock().remove(&stream_id);
+        let stream = self.suspended.lock().remove(&stream_id);
+        let stream = stream.filter(|stream| !self.is_expired_writer(stream));
         Ok(Some(stream.ok_or_else(report_expired_stream)?.connection))
+    }
+
+    /// Makes `has_open_transaction` true until the result is dropped.
+    pub fn track_running_transaction(&self) -> Arc<()> {
+        self.running_transactions.clone()
+    }
+
+    /// Until the result is dropped, a stream that holds the write lock expires between its requests.
+    pub fn expire_writers(&self) -> Arc<()> {
+        self.writer_expiries.clone()
+    }
+
+    fn is_expired_writer(&self, stream: &Stream) -> bool {
+        Arc::strong_count(&self.writer_expiries) > 1 && stream.connection.holds_write_lock()
     }
 
     /// Returns the response of the request that left a stream open. If it was too large to keep,
     /// no client can continue the stream, and it expires.
     pub fn find_response(&self, request_id: RequestId) -> Option<Bytes> {
-        let mut streams = self.0.lock();
+        let mut streams = self.suspended.lock();
         let stream = streams.get_mut(&request_id)?;
         if stream.response.is_none() {
             stream.expires_at = Instant::now();
@@ -81,7 +102,7 @@ impl Streams {
 
     pub fn check_capacity(&self) -> Result<(), RequestError> {
         let message = || format!("the tenant has {MAX_STREAM_COUNT} open streams");
-        (self.0.lock().len() < MAX_STREAM_COUNT)
+        (self.suspended.lock().len() < MAX_STREAM_COUNT)
             .then_some(())
             .ok_or_else(|| ErrorKind::Overloaded.with_message(message()))
     }
@@ -104,27 +125,31 @@ impl Streams {
             response: (response.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| response.clone()),
             expires_at: Instant::now() + timeout,
         };
-        self.0.lock().insert(stream_id, stream);
+        self.suspended.lock().insert(stream_id, stream);
     }
 
     /// Removes the streams that have been idle too long. Dropping them rolls back.
     pub fn take_expired(&self) -> Vec<Connection> {
         let now = Instant::now();
-        self.0
+        self.suspended
             .lock()
-            .extract_if(.., |_, stream| stream.expires_at <= now)
+            .extract_if(.., |_, stream| {
+                stream.expires_at <= now || self.is_expired_writer(stream)
+            })
             .map(|(_, stream)| stream.connection)
             .collect()
     }
 
     pub fn has_open_transaction(&self) -> bool {
-        self.0
-            .lock()
-            .values()
-            .any(|stream| stream.connection.session.is_in_transaction())
+        Arc::strong_count(&self.running_transactions) > 1
+            || self
+                .suspended
+                .lock()
+                .values()
+                .any(|stream| stream.connection.session.is_in_transaction())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
+        self.suspended.lock().is_empty()
     }
 }

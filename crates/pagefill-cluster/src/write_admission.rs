@@ -18,6 +18,8 @@ pub(crate) struct WriteChecks {
     lease: Option<Arc<RequestLease>>,
     /// Set once `Owner::committing_lease` is this request's.
     has_begun_commit: AtomicBool,
+    /// As of the request's first write. Its own commits cannot leave memory before it ends.
+    page_memory: OnceLock<Result<(), RequestError>>,
     refusal: OnceLock<RequestError>,
 }
 
@@ -34,6 +36,7 @@ impl WriteChecks {
             grant,
             lease,
             has_begun_commit: false.into(),
+            page_memory: OnceLock::new(),
             refusal: OnceLock::new(),
         }
     }
@@ -62,8 +65,11 @@ impl WriteChecks {
     fn check_write(&self, stage: WriteStage) -> Result<(), RequestError> {
         self.grant.check_revocation(&self.replica)?;
         self.check_lease(stage)?;
+        let page_memory = (self.page_memory).get_or_init(|| self.replica.check_page_memory());
         match stage {
-            WriteStage::Begin => self.owner.check_write_backlog(&self.replica),
+            WriteStage::Begin => {
+                (self.owner.check_write_backlog(&self.replica)).and(page_memory.clone())
+            }
             WriteStage::Commit => Ok(()),
         }
     }

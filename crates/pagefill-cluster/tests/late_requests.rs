@@ -3,6 +3,8 @@
 #[path = "support/crashes.rs"]
 #[allow(dead_code, reason = "no server restarts here")]
 mod crashes;
+#[path = "support/streams.rs"]
+mod streams;
 #[allow(dead_code, reason = "`crashes` starts the servers")]
 mod support;
 
@@ -12,9 +14,8 @@ use crashes::{Cluster, SETTLING_TIME};
 use futures::future::join_all;
 use pagefill_cluster::{ErrorKind, Operation, RequestError, Restoration};
 use pagefill_format::{Durability, Txid};
-use pagefill_hrana::Access;
 use pagefill_storage::RestoreTarget;
-use serde_json::{Value, json};
+use streams::Stream;
 use tokio::time::{Instant, sleep, timeout};
 
 const INSERT: &str = "INSERT INTO item VALUES (1)";
@@ -66,26 +67,15 @@ impl Scenario {
         assert_eq!(cluster.count_rows(self.owner).await.unwrap(), 2);
     }
 
-    /// Returns the next baton.
-    async fn execute_on_stream(&self, index: usize, baton: Value, sql: &str) -> Value {
-        let request =
-            json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
-        let (node, request) = (
-            self.cluster.get_node(index),
-            serde_json::from_value(request),
-        );
-        let body = node.execute(&self.cluster.tenant, request.unwrap(), Access::ReadWrite);
-        let response: Value = serde_json::from_slice(&body.await.unwrap()).unwrap();
-        assert_eq!(response["results"][0]["type"], "ok", "{response}");
-        response["baton"].clone()
+    fn open_stream(&self, index: usize) -> Stream<'_> {
+        Stream::new(self.cluster.get_node(index), &self.cluster.tenant)
     }
 
     async fn hold_write_lock(&self, duration: Duration) {
-        let baton = self
-            .execute_on_stream(self.owner, Value::Null, "BEGIN IMMEDIATE")
-            .await;
+        let mut stream = self.open_stream(self.owner);
+        stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
         sleep(duration).await;
-        self.execute_on_stream(self.owner, baton, "COMMIT").await;
+        stream.execute(&["COMMIT"]).await.unwrap();
     }
 
     async fn run_operation(&self, index: usize, operation: Operation) -> Result<(), RequestError> {
@@ -219,7 +209,8 @@ async fn transaction_whose_client_has_left_does_not_take_the_write_lock() {
     let scenario = Scenario::start(Durability::Bucket).await;
     let abandon_transaction = async |index| {
         sleep(Duration::from_millis(10)).await;
-        let begin = scenario.execute_on_stream(index, Value::Null, "BEGIN IMMEDIATE");
+        let mut stream = scenario.open_stream(index);
+        let begin = stream.execute(&["BEGIN IMMEDIATE"]);
         assert!(timeout(SECOND / 2, begin).await.is_err());
     };
     tokio::join!(
@@ -329,4 +320,19 @@ async fn retry_finds_its_receipt_after_more_commits_than_the_log_state_keeps() {
 async fn retries_replay_a_megabyte_of_responses() {
     let sql = "INSERT INTO item VALUES (1) RETURNING hex(zeroblob(6000))";
     check_replayed_responses(sql, 96, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_is_relayed_while_its_router_reaches_neither_owner_nor_standby() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, router) = (&scenario.cluster, scenario.router);
+    let group = cluster.get_group(scenario.owner).await;
+    for member in &group[..2] {
+        let link = [router, *member].map(|index| cluster.processes[index].address.clone());
+        cluster.network.cut_links.lock().insert(link.into());
+    }
+    sleep(SETTLING_TIME).await;
+    cluster.insert_rows(router, 3).await;
+    assert_eq!(cluster.count_rows(scenario.owner).await.unwrap(), 4);
+    assert_eq!(cluster.get_group(scenario.owner).await, group);
 }

@@ -11,9 +11,9 @@ use std::{
 use pagefill_format::{PageNumber, btree::is_interior_page};
 use pagefill_hrana::FileFailure;
 use pagefill_storage::block_on;
-use pagefill_volume::{Change, Volume, VolumeError};
+use pagefill_volume::{Change, TransactionMemory, Volume, VolumeError};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     FileError, WriteAccess, WriteGuard, WriteStage,
@@ -25,6 +25,8 @@ use crate::{
 };
 
 pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a large transaction waits for others to free the page memory.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The hot set sees no cache hit, so it would forget the hottest pages if the cache lasted.
 const MAX_PAGE_CACHE_AGE: Duration = Duration::from_secs(5);
 /// A scan contributes this many pages to the hot set, so that it cannot displace the rest.
@@ -59,6 +61,7 @@ pub(crate) struct LiveFile {
     pub generation: u64,
     max_transaction_bytes: u64,
     transaction: Option<Transaction>,
+    memory: TransactionMemory,
     pub is_writing: bool,
     /// Kept by the session: whether every write statement of the transaction is a DELETE.
     pub has_only_deletes: Arc<AtomicBool>,
@@ -89,6 +92,7 @@ impl LiveFile {
             handle: Weak::new(),
             is_overdue: Box::new(|| false),
             generation: volume.get_generation(),
+            memory: TransactionMemory::new(volume.clone()),
             volume,
             max_transaction_bytes,
             transaction: None,
@@ -191,6 +195,23 @@ impl LiveFile {
         }
     }
 
+    /// Waits until the transaction may write another page.
+    fn reserve_memory(&mut self) -> Result<(), FileError> {
+        let page_count = require_transaction(&mut self.transaction)?
+            .written_pages
+            .len();
+        let byte_count = self.volume.page_size.to_byte_count(page_count as u64);
+        if self.memory.try_reserve(byte_count) {
+            return Ok(());
+        }
+        let reserve = async { timeout(MEMORY_TIMEOUT, self.memory.reserve(byte_count)).await };
+        block_on(reserve).map_err(|_| {
+            FileError::Refused(format!(
+                "other large transactions have filled half of --page-memory for {MEMORY_TIMEOUT:?}; try again"
+            ))
+        })
+    }
+
     /// Fails if SQLite has gone on after a failed read.
     fn check_reads(&self) -> Result<(), FileError> {
         if self.lock_state == LockState::Aborted {
@@ -290,6 +311,7 @@ impl DatabaseFile for LiveFile {
 
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
         self.check_size_quota(offset + data.len() as u64)?;
+        self.reserve_memory()?;
         // The request's earlier commits are in memory until it ends, so they share the limit.
         let committed_bytes = self.volume.page_size.to_byte_count(self.change_page_count);
         let max_bytes = self.max_transaction_bytes.saturating_sub(committed_bytes);
@@ -341,6 +363,7 @@ impl DatabaseFile for LiveFile {
 
     fn unlock(&mut self, keeps_read: bool) {
         self.is_writing = false;
+        self.memory.release();
         self.transaction = self.transaction.take().filter(|_| keeps_read);
         match &mut self.transaction {
             Some(transaction) => transaction.discard_writes(),

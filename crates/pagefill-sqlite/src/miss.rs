@@ -51,6 +51,8 @@ pub(crate) struct MissResolver {
     unpredicted_count: u32,
     read_ahead_bytes: u64,
     scans: Vec<Scan>,
+    /// The first fetch that failed. Each further one could wait out the store's timeout again.
+    failure: Option<VolumeError>,
     /// The free pages of the last commit with `auto_vacuum = FULL`.
     pub vacuum_page_count: Arc<AtomicU32>,
     pub statistics: MissStatistics,
@@ -70,6 +72,7 @@ impl MissResolver {
             unpredicted_count: 0,
             read_ahead_bytes: 0,
             scans: Vec::new(),
+            failure: None,
             vacuum_page_count: Arc::default(),
             statistics: MissStatistics::default(),
         }
@@ -92,8 +95,9 @@ impl MissResolver {
             .for_each(|scan| scan.observe_read(page_number));
     }
 
-    /// Blocks until the page is readable.
+    /// Blocks until the page is readable. After a failed fetch, the request's later misses fail at once.
     pub fn fetch_page(&mut self, page_number: PageNumber) -> Result<(), VolumeError> {
+        self.failure.clone().map_or(Ok(()), Err)?;
         let started_at = Instant::now();
         let mut run_ahead_time = Duration::ZERO;
         let mut result = Ok(());
@@ -106,6 +110,8 @@ impl MissResolver {
         self.statistics.wait_count += 1;
         self.statistics.run_ahead_time += run_ahead_time;
         self.statistics.wait_time += started_at.elapsed() - run_ahead_time;
+        self.failure =
+            (result.clone().err()).filter(|error| matches!(error, VolumeError::Fetch { .. }));
         result
     }
 

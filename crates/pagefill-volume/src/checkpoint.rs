@@ -42,7 +42,12 @@ impl Volume {
         pages: &[(PageNumber, Bytes)],
     ) -> Result<(), VolumeError> {
         let result = self.file.resize(page_count);
-        let result = result.and_then(|()| self.file.write_pages(pages));
+        let write_chunk = |chunk| {
+            self.file.write_pages(chunk)?;
+            self.write_progress.notify_waiters();
+            Ok(())
+        };
+        let result = result.and_then(|()| pages.chunks(PAGES_PER_FLUSH).try_for_each(write_chunk));
         self.record_disk_result(result)?;
         self.disk_error.lock().take_if(|_| !pages.is_empty());
         Ok(())

@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefill_storage::run_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Volume, VolumeError};
 
 pub(crate) const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
-/// A checkpoint that takes this long is skipped if the volume is over its memory budget.
+/// A checkpoint that writes nothing for this long is skipped if the volume is over its memory budget.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Volume {
@@ -29,12 +29,19 @@ impl Volume {
 
     async fn run_checkpoints(self: &Arc<Self>) {
         let skip_stalled_checkpoints = async || {
-            sleep(CHECKPOINT_TIMEOUT).await;
+            let mut delay = CHECKPOINT_TIMEOUT;
             loop {
-                if self.is_over_memory_budget() {
+                let is_stalled = timeout(delay, self.write_progress.notified())
+                    .await
+                    .is_err();
+                if is_stalled && self.is_over_memory_budget() {
                     self.skip_checkpoints();
                 }
-                sleep(CHECKPOINT_INTERVAL).await;
+                delay = if is_stalled {
+                    CHECKPOINT_INTERVAL
+                } else {
+                    CHECKPOINT_TIMEOUT
+                };
             }
         };
         loop {

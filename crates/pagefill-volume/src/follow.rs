@@ -48,8 +48,14 @@ impl Volume {
             (decoded.0.get(&layer.get_id()).cloned()).or_else(|| decode_change(layer))
         };
         let target = DurableState::from(head);
+        let tail = head.stack.get_layers_after(head.manifest.state.txid);
+        let tail_bytes = tail
+            .iter()
+            .map(|layer| layer.descriptor.length - layer.descriptor.trailer_offset)
+            .sum();
         loop {
             let mut state = self.state.write();
+            state.tail_charge.set_bytes(tail_bytes);
             let start = (state.get_head().0, state.generation);
             // The first layer may repeat txids that the volume has. It holds their newest pages.
             let layers = head.stack.get_layers_after(start.0);

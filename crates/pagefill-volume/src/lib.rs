@@ -34,6 +34,7 @@ pub use fetch::FetchOptions;
 pub use follow::DecodedChanges;
 
 pub use limits::{BackgroundLimits, ResourceBudget};
+pub use memory::TransactionMemory;
 pub use peer::{PageBatch, WorkingSetPeer};
 pub use scan::{Scan, ScanDirection};
 pub use snapshot::{Change, Snapshot};

@@ -5,16 +5,27 @@
 //! | Staged pages | 1/8 | Large reads wait for their volume's flush |
 //! | Staged pages | 1/4 | The oldest are dropped. The bucket has them |
 //! | Changes | 1/2 | Checkpoints expire the snapshots that hold them back |
-//! | Changes | 3/4 | Writes are refused, and a stalled checkpoint is skipped |
+//! | Changes | 3/4 | Writes wait and are then refused, and a stalled checkpoint is skipped |
+//! | Log tails | 1/4 | Writes wait for a compaction |
+//! | Log tails | 1/2 | Writes are refused |
+//! | Uncommitted pages and changes | 1/2 | Only one large transaction grows |
 //!
-//! A limit on changes applies only to volumes that hold at least the mean.
+//! A limit on changes or tails applies only to volumes that hold at least the mean.
 
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use crate::{BackgroundLimits, Volume};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::sleep,
+};
+
+use crate::{BackgroundLimits, Volume, disk_task::CHECKPOINT_INTERVAL};
+
+/// A tail or a transaction that takes less than one part in this many of the budget never waits.
+const SMALL_SHARE_DIVISOR: u64 = 128;
 
 #[derive(Default)]
 pub(crate) struct Account {
@@ -66,6 +77,10 @@ pub(crate) struct PageMemory {
     budget_bytes: u64,
     pub staged: Arc<Account>,
     pub changes: Arc<Account>,
+    pub tails: Arc<Account>,
+    uncommitted: Arc<Account>,
+    /// Its one permit lets a transaction grow past the budget.
+    overflow: Arc<Semaphore>,
 }
 
 impl PageMemory {
@@ -74,6 +89,9 @@ impl PageMemory {
             budget_bytes,
             staged: Arc::default(),
             changes: Arc::default(),
+            tails: Arc::default(),
+            uncommitted: Arc::default(),
+            overflow: Semaphore::new(1).into(),
         }
     }
 
@@ -83,6 +101,55 @@ impl PageMemory {
 
     pub fn count_bytes(&self) -> u64 {
         self.count_staged_bytes() + self.changes.byte_count.load(Relaxed)
+    }
+}
+
+/// The share of one connection's uncommitted pages in the budget.
+pub struct TransactionMemory {
+    volume: Arc<Volume>,
+    charge: Charge,
+    overflow: Option<OwnedSemaphorePermit>,
+}
+
+impl TransactionMemory {
+    pub fn new(volume: Arc<Volume>) -> Self {
+        Self {
+            charge: Charge::new(&volume.limits.memory.uncommitted),
+            volume,
+            overflow: None,
+        }
+    }
+
+    /// Records that the transaction holds `byte_count` bytes. Returns whether it may add to them.
+    pub fn try_reserve(&mut self, byte_count: u64) -> bool {
+        self.charge.set_bytes(byte_count);
+        let memory = &self.volume.limits.memory;
+        if byte_count < memory.budget_bytes / SMALL_SHARE_DIVISOR || self.overflow.is_some() {
+            return true;
+        }
+        // The volume's own changes may be those of this request, which end only after it.
+        let change_bytes = (memory.changes.byte_count.load(Relaxed))
+            .saturating_sub(self.volume.get_change_bytes());
+        if memory.uncommitted.byte_count.load(Relaxed) + change_bytes <= memory.budget_bytes / 2 {
+            return true;
+        }
+        if change_bytes <= memory.budget_bytes / 2 {
+            self.overflow = memory.overflow.clone().try_acquire_owned().ok();
+        }
+        self.overflow.is_some()
+    }
+
+    /// Waits until `try_reserve` succeeds.
+    pub async fn reserve(&mut self, byte_count: u64) {
+        while !self.try_reserve(byte_count) {
+            sleep(CHECKPOINT_INTERVAL).await;
+        }
+    }
+
+    /// Ends the transaction.
+    pub fn release(&mut self) {
+        self.charge.set_bytes(0);
+        self.overflow = None;
     }
 }
 
@@ -120,6 +187,22 @@ impl Volume {
     pub(crate) fn must_expire_readers(&self) -> bool {
         let max_bytes = self.limits.memory.budget_bytes / 2;
         (self.state.read().change_charge).is_cause_of_excess(max_bytes)
+    }
+
+    fn is_tail_cause_of_excess(&self, max_bytes: u64) -> bool {
+        let charge = &self.state.read().tail_charge;
+        charge.get_bytes() >= self.limits.memory.budget_bytes / SMALL_SHARE_DIVISOR
+            && charge.is_cause_of_excess(max_bytes)
+    }
+
+    /// Returns whether writes should wait until the log's tail is compacted.
+    pub fn is_tail_large(&self) -> bool {
+        self.is_tail_cause_of_excess(self.limits.memory.budget_bytes / 4)
+    }
+
+    /// Returns whether this volume must take no more writes until the log's tail is compacted.
+    pub fn is_tail_over_memory_budget(&self) -> bool {
+        self.is_tail_cause_of_excess(self.limits.memory.budget_bytes / 2)
     }
 
     /// Returns whether this volume must take no more writes until its changes are checkpointed.

@@ -76,6 +76,8 @@ pub(crate) struct State {
     /// Every change after the base, oldest first.
     pub changes: VecDeque<Arc<Change>>,
     pub change_charge: Charge,
+    /// For the layers of the log's tail, which stay in memory until they are compacted.
+    pub tail_charge: Charge,
     /// For each page, the changes that wrote it, oldest first.
     versions: HashMap<PageNumber, VecDeque<(Txid, Bytes)>>,
     /// The last txid that changed more of page 1 than its counters.
@@ -100,6 +102,7 @@ impl State {
             checkpoints: VecDeque::new(),
             changes: VecDeque::new(),
             change_charge: Charge::new(&memory.changes),
+            tail_charge: Charge::new(&memory.tails),
             versions: HashMap::new(),
             header_txid: Txid::ZERO,
             allocation_txid: Txid::ZERO,

@@ -46,6 +46,8 @@ pub struct Volume {
     pub(crate) page_waiters: PageWaiters,
     /// Notified when a flush has written pages or failed.
     pub(crate) pages_flushed: Notify,
+    /// Notified whenever a part of a write has reached the file.
+    pub(crate) write_progress: Notify,
     pub(crate) checkpoint_due: Notify,
     pub(crate) flush_due: Notify,
     pub(crate) sync_due: Notify,
@@ -125,6 +127,7 @@ impl Volume {
             limits,
             page_waiters: PageWaiters::default(),
             pages_flushed: Notify::new(),
+            write_progress: Notify::new(),
             checkpoint_due: Notify::new(),
             flush_due: Notify::new(),
             sync_due: Notify::new(),

@@ -9,6 +9,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use bytesize::ByteSize;
 use clap::Parser;
 use object_store::{memory::InMemory, throttle::ThrottledStore};
 use pagefill_cluster::{
@@ -46,6 +47,10 @@ pub struct Network {
     pub held_reply_ids: watch::Sender<BTreeSet<String>>,
     /// A server that receives a message with this text ends: it is removed from `nodes`.
     pub fatal_text: Mutex<Option<&'static str>>,
+    /// Calls between the two servers of a pair never end.
+    pub cut_links: Mutex<BTreeSet<BTreeSet<String>>>,
+    /// The `--page-memory` of the servers that start later, which may be below the flag's minimum.
+    pub page_memory: Mutex<Option<ByteSize>>,
     pub bucket: Arc<InMemory>,
     /// Each server's path to the shared store.
     pub stores: Mutex<BTreeMap<String, Arc<ThrottledStore<Arc<InMemory>>>>>,
@@ -66,6 +71,9 @@ impl Transport for NodeTransport {
         let is_silent = |id| network.silent_ids.lock().contains(id);
         let lacks_egress = network.ids_without_egress.lock().contains(&self.id);
         if is_silent(address) || is_silent(&self.id) || lacks_egress {
+            return std::future::pending().await;
+        }
+        if (network.cut_links.lock()).contains(&[address.to_owned(), self.id.clone()].into()) {
             return std::future::pending().await;
         }
         let get_stall_end = |id| network.stall_ends.lock().get(id).copied();
@@ -128,9 +136,11 @@ impl Network {
             "--data-dir",
             data_directory,
         ];
+        let options = Arguments::parse_from(arguments).options;
         let options = NodeOptions {
             versions,
-            ..Arguments::parse_from(arguments).options
+            page_memory: self.page_memory.lock().unwrap_or(options.page_memory),
+            ..options
         };
         let transport = Arc::new(NodeTransport {
             network: self.clone(),

@@ -2,6 +2,7 @@
 
 mod gated_store;
 mod hints;
+mod limits;
 mod writers;
 
 use std::{path::Path, sync::Arc};
@@ -11,7 +12,7 @@ use pagefill_hrana::{Access, Limits, Session, Stmt, StreamRequest, Value, classi
 use pagefill_sqlite::{Database, DatabaseOptions, Execution, Workload, WriteAccess};
 use pagefill_storage::{Log, TenantBucket, block_on, import_database, run_blocking};
 use pagefill_store::{Priority, Store, Tuning};
-use pagefill_volume::Volume;
+use pagefill_volume::{BackgroundLimits, Volume};
 use tempfile::TempDir;
 
 const SCHEMA: &str = "
@@ -91,6 +92,15 @@ impl Fixture {
     }
 
     async fn open_standby(&self, is_run_ahead_disabled: bool) -> Arc<Database> {
+        self.open_with_limits(is_run_ahead_disabled, Arc::default())
+            .await
+    }
+
+    async fn open_with_limits(
+        &self,
+        is_run_ahead_disabled: bool,
+        limits: Arc<BackgroundLimits>,
+    ) -> Arc<Database> {
         let log = Log::open(
             TenantBucket::new(&self.store, &"shop".parse().unwrap()),
             Priority::Urgent,
@@ -100,7 +110,7 @@ impl Fixture {
         let volume = Volume::open(
             tempfile::tempdir_in(&self.directory).unwrap().keep(),
             log.into(),
-            Arc::default(),
+            limits,
         )
         .await
         .unwrap();

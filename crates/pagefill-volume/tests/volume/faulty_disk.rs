@@ -14,6 +14,8 @@ pub enum DiskFault {
     Write(c_int),
     /// Syncs fail with this error number.
     Sync(c_int),
+    /// Writes take this many nanoseconds for each byte.
+    Slow(u64),
     /// Writes wait until the fault ends.
     Stall,
     /// Renames wait until the fault ends.
@@ -87,7 +89,11 @@ unsafe extern "C" fn pwrite64(
     length: usize,
     offset: i64,
 ) -> isize {
-    match find_fault(descriptor) {
+    let fault = find_fault(descriptor);
+    if let Some(DiskFault::Slow(nanoseconds)) = fault {
+        std::thread::sleep(Duration::from_nanos(nanoseconds * length as u64));
+    }
+    match fault {
         Some(DiskFault::Write(error_number)) => report_error(error_number) as isize,
         // SAFETY: the caller passes a buffer of `length` bytes, as the C function requires.
         _ => unsafe {

@@ -84,6 +84,28 @@ async fn followers_on_a_failed_disk_stay_within_one_budget_and_serve_misses() {
 }
 
 #[tokio::test]
+async fn long_checkpoint_on_a_working_disk_is_not_skipped() {
+    const PAGE_COUNT: u32 = 8192;
+    let (mut owner, limits) = (create_owner(100).await, limit_memory());
+    let server = Server::start_with_limits(&owner, &limits).await;
+    server.check_filled_file(&owner).await;
+    for _ in 0..PAGE_COUNT / 64 {
+        let pages = owner.get_pages();
+        let write = pages.generate_write(0, pages.count_pages() + 64);
+        owner.commit(&write, 1).await;
+    }
+    // The whole checkpoint takes 4 s.
+    let nanoseconds = 4_000_000_000 / server.volume.page_size.to_byte_count(PAGE_COUNT);
+    let _fault = inject_fault(&server.directory, DiskFault::Slow(nanoseconds));
+    server.log.catch_up(128, PRIORITY).await.unwrap();
+    assert!(server.volume.is_over_memory_budget());
+    while server.volume.is_over_memory_budget() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(server.volume.get_status().disk_error, None);
+}
+
+#[tokio::test]
 async fn follower_on_a_stalled_disk_returns_to_its_budget() {
     let (mut owner, limits) = (create_owner(5000).await, limit_memory());
     let server = Server::start_with_limits(&owner, &limits).await;

@@ -1,0 +1,107 @@
+//! Writers wait for checkpoints, compactions and shipping. Time is virtual.
+
+#[path = "support/crashes.rs"]
+#[allow(dead_code, reason = "no server restarts here")]
+mod crashes;
+#[path = "support/streams.rs"]
+mod streams;
+#[allow(dead_code, reason = "`crashes` starts the servers")]
+mod support;
+
+use std::{sync::Arc, time::Duration};
+
+use bytesize::ByteSize;
+use crashes::Cluster;
+use futures::future::try_join_all;
+use pagefill_cluster::{ErrorKind, Node};
+use pagefill_format::{Durability, TenantName};
+use streams::Stream;
+use support::{execute_sql, start_cluster};
+use tempfile::TempDir;
+
+const PAGE_MEMORY: ByteSize = ByteSize::mib(4);
+
+/// Starts one server with `PAGE_MEMORY`, and a tenant with the table `item`.
+async fn start_small_server() -> (Arc<Node>, TenantName, TempDir) {
+    let (directory, tenant) = (tempfile::tempdir().unwrap(), "app".parse().unwrap());
+    let (network, _) = start_cluster(directory.path(), 0).await;
+    *network.page_memory.lock() = Some(PAGE_MEMORY);
+    let node = (network
+        .start_node(directory.path(), "0", Default::default())
+        .await)
+        .unwrap();
+    node.create_tenant(&tenant).await.unwrap();
+    execute_sql(&node, &tenant, "CREATE TABLE item (body)")
+        .await
+        .unwrap();
+    (node, tenant, directory)
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_follow_a_commit_larger_than_the_page_memory_succeed() {
+    const LARGE: &str = "INSERT INTO item VALUES (zeroblob(5000000))";
+    const SMALL: &str = "INSERT INTO item VALUES (1)";
+    let (node, tenant, _directory) = start_small_server().await;
+    let mut stream = Stream::new(&node, &tenant);
+    stream.execute(&[LARGE, SMALL]).await.unwrap();
+    stream.execute(&[SMALL]).await.unwrap();
+    // These are in the queue of writers when the large one commits.
+    let execute = async |sql| Stream::new(&node, &tenant).execute(&[sql]).await;
+    try_join_all([LARGE, SMALL, SMALL].map(execute))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn writer_waits_until_a_large_tail_is_compacted() {
+    const ROW_BYTES: u64 = 200_000;
+    let (node, tenant, _directory) = start_small_server().await;
+    let sql = format!("INSERT INTO item VALUES (randomblob({ROW_BYTES}))");
+    for _ in 0..30 {
+        Stream::new(&node, &tenant).execute(&[&sql]).await.unwrap();
+        // Each commit is a layer until it is compacted.
+        let layer_count = node.get_tenant_status(&tenant).await.unwrap().layer_count;
+        assert!(
+            layer_count as u64 * ROW_BYTES < PAGE_MEMORY.as_u64() * 3 / 4,
+            "{layer_count} layers"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_whose_snapshot_has_expired_names_the_page_memory() {
+    let (node, tenant, _directory) = start_small_server().await;
+    let (mut reader, mut writer) = (Stream::new(&node, &tenant), Stream::new(&node, &tenant));
+    // It is larger than SQLite's cache, and than half of the page memory.
+    let insert = ["INSERT INTO item VALUES (zeroblob(3000000))"];
+    writer.execute(&insert).await.unwrap();
+    reader
+        .execute(&["BEGIN", "SELECT count(*) FROM item"])
+        .await
+        .unwrap();
+    writer.execute(&insert).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let error = reader
+        .execute(&["SELECT instr(body, 'x') FROM item"])
+        .await
+        .unwrap_err();
+    assert_eq!(error.kind, ErrorKind::StreamExpired);
+    assert!(error.message.contains("--page-memory"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_bucket_lacks_at_most_four_mebibytes_of_acknowledged_commits() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    let store = cluster.network.stores.lock()[&cluster.processes[owner].address].clone();
+    store.config_mut(|config| config.wait_put_per_call = Duration::from_secs(2));
+    for _ in 0..12 {
+        let insert = cluster.execute(owner, "INSERT INTO item VALUES (zeroblob(1000000))");
+        insert.await.unwrap();
+        let status = cluster.get_status(owner).await;
+        assert!(
+            status.is_replicating && status.txid <= status.stored_txid + 4,
+            "{status:?}"
+        );
+    }
+}

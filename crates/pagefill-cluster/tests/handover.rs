@@ -1,0 +1,69 @@
+//! What a handover does to open transactions. Time is virtual.
+
+#[path = "support/crashes.rs"]
+#[allow(dead_code, reason = "no server restarts here")]
+mod crashes;
+#[path = "support/streams.rs"]
+mod streams;
+#[allow(dead_code, reason = "`crashes` starts the servers")]
+mod support;
+
+use std::time::Duration;
+
+use crashes::Cluster;
+use pagefill_cluster::ErrorKind;
+use pagefill_format::Durability;
+use streams::Stream;
+use tokio::time::{Instant, sleep};
+
+const INSERT: &str = "INSERT INTO item VALUES (1)";
+const INTERVAL: Duration = Duration::from_millis(100);
+
+#[tokio::test(start_paused = true)]
+async fn write_transaction_that_stays_active_expires_after_five_seconds() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let [owner, _, witness] = cluster.get_group(0).await;
+    let mut stream = Stream::new(cluster.get_node(witness), &cluster.tenant);
+    stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+    let started_at = Instant::now();
+    let run_transaction = async {
+        while started_at.elapsed() < Duration::from_secs(6) {
+            stream.execute(&[INSERT]).await?;
+            sleep(INTERVAL).await;
+        }
+        stream.execute(&["ROLLBACK"]).await
+    };
+    let owner_id = owner.to_string();
+    let (result, drain) = tokio::join!(
+        run_transaction,
+        cluster.get_node(witness).drain_node(&owner_id)
+    );
+    drain.unwrap();
+    assert_eq!(result.unwrap_err().kind, ErrorKind::StreamExpired);
+    assert!(started_at.elapsed() >= Duration::from_secs(5));
+    assert_eq!(cluster.count_rows(witness).await.unwrap(), 0);
+}
+
+/// The transaction's read waits for another client's commit when the drain begins.
+#[tokio::test(start_paused = true)]
+async fn transaction_whose_statement_is_running_may_commit_before_the_handover() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    let (node, owner_id) = (cluster.get_node(owner), owner.to_string());
+    cluster.set_store_delay(owner, 5 * INTERVAL);
+    let run_transaction = async {
+        let mut stream = Stream::new(node, &cluster.tenant);
+        stream.execute(&["BEGIN"]).await?;
+        sleep(INTERVAL).await;
+        stream.execute(&["SELECT * FROM item"]).await?;
+        stream.execute(&[INSERT, "COMMIT"]).await
+    };
+    let drain = async {
+        sleep(2 * INTERVAL).await;
+        node.drain_node(&owner_id).await.unwrap();
+    };
+    tokio::join!(run_transaction, cluster.insert_rows(owner, 1), drain)
+        .0
+        .unwrap();
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), 2);
+}
