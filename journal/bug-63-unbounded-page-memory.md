@@ -11,6 +11,7 @@
 **Fix.** Both have an account in `PageMemory`.
 
 - Once the tails take a quarter of the budget, a tenant with at least the mean compacts its tail, and its writes wait for up to 15 s before they take the lock. At half, `WriteChecks` refuses them. The gap lets writers that are already queued finish.
+- At most two merges of 16 to 64 MiB run at once, as for larger ones. With only the limit on tails, a dozen such merges held their segments while they waited for the link, and the server still reached 2.5 GB.
 - Once uncommitted pages and other tenants' changes take half, only one transaction may grow past 1/128 of the budget. One must, because a transaction may be larger than the budget. The others wait for up to 20 s and then fail.
 
 **Tests:** `writer_waits_until_a_large_tail_is_compacted` in `crates/pagefill-cluster/tests/backpressure.rs`, and `only_one_transaction_grows_past_the_page_memory` in `crates/pagefill-sqlite/tests/run_ahead/limits.rs`.

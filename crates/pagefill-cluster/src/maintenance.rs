@@ -30,7 +30,8 @@ const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 const RETURN_PERIOD: Duration = Duration::from_secs(80);
 /// A tail that has not reached its threshold is compacted after this long without a commit.
 const IDLE_TAIL_TIMEOUT: Duration = Duration::from_secs(120);
-/// A larger merge needs one of the server's `large_compactions` permits.
+/// A larger merge needs one of the server's `large_compactions` permits, and any other that uses
+/// the disk one of its `small_compactions`.
 const MAX_SMALL_JOB_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Default)]
@@ -189,10 +190,10 @@ impl Owner {
         replica: &Replica,
         job: CompactionJob,
     ) -> Result<(), RequestError> {
-        let _permit = if job.get_scratch_bytes() > MAX_SMALL_JOB_BYTES {
-            node.large_compactions.acquire().await.ok()
-        } else {
-            None
+        let _permit = match job.get_scratch_bytes() {
+            0 => None,
+            1..=MAX_SMALL_JOB_BYTES => node.small_compactions.acquire().await.ok(),
+            _ => node.large_compactions.acquire().await.ok(),
         };
         Self::check_scratch_space(node, &job)?;
         let result = job.run().await;

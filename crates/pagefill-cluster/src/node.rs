@@ -46,6 +46,8 @@ use crate::{
 };
 
 const MAX_LARGE_COMPACTION_COUNT: usize = 2;
+/// Each holds its reads and several segments in memory while it waits for the store.
+const MAX_SMALL_COMPACTION_COUNT: usize = 2;
 /// After the handovers, peers have this long to learn the new routes from this server.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(200);
 
@@ -114,6 +116,7 @@ pub struct Node {
     pub(crate) meter: UsageMeter,
     pub(crate) limits: RequestLimits,
     pub(crate) large_compactions: Semaphore,
+    pub(crate) small_compactions: Semaphore,
     pub(crate) peer_reads: Semaphore,
     pub(crate) background_limits: Arc<BackgroundLimits>,
     pub(crate) joined: CancellationToken,
@@ -235,6 +238,7 @@ impl Node {
             limits: RequestLimits::for_server(),
             peer_reads: Semaphore::new(MAX_PEER_READ_COUNT),
             large_compactions: Semaphore::new(MAX_LARGE_COMPACTION_COUNT),
+            small_compactions: Semaphore::new(MAX_SMALL_COMPACTION_COUNT),
             background_limits,
             joined: CancellationToken::new(),
             draining: CancellationToken::new(),
