@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of replica groups and client histories.
 
-**Cases:** `tests/cases/groups/delayed_level_change_is_applied_again.py`, `tests/cases/history/delayed_level_change_reverts_later_one.py`, `tests/cases/siblings_cluster/late_restore_discards_later_writes.py`, `tests/cases/siblings_cluster/late_accept_data_loss_hits_later_outage.py`, `tests/cases/siblings_cluster/late_retention_change_deletes_history.py`.
+**Cases:** `tests/cases/groups/delayed_level_change_is_applied_again.py`, `tests/cases/history/delayed_level_change_reverts_later_one.py`, `tests/cases/siblings_cluster/late_restore_discards_later_writes.py`, `tests/cases/siblings_cluster/late_accept_data_loss_hits_later_outage.py`, `tests/cases/siblings_cluster/late_retention_change_deletes_history.py`, `tests/cases/migrate/rolling_upgrade_under_load.py`.
 
 **Symptom.** A level change, restore, deletion, `accept-data-loss` or retention change took effect seconds after its command had ended, and undid later commands and writes.
 
@@ -21,5 +21,7 @@
 An epoch in the message would not have been enough: a failed restore ends no epoch.
 
 **Tests:** `crates/pagefill-cluster/tests/late_requests.rs`, and `settings::unchanged_retention_fences_a_delayed_change` in `pagefill-storage`.
+
+The last case upgrades five servers of `2c31e40` one at a time under load, with kills and cut links in between. Of 58,206 writes, 17 lost their connection to a killed server and none failed otherwise, was lost or was repeated.
 
 **Cost.** An operator's command that lost a reply takes up to 2 s longer. A request sends a small message for each 500 ms that it runs. Once every server supports version 3, the write version rises and the previous release no longer starts. Until then, a request that a server of version 2 sends, relays or runs has no deadline.
