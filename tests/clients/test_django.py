@@ -3,8 +3,10 @@
 import datetime
 import io
 import json
+import urllib.error
 import urllib.request
 from contextlib import suppress
+from email.message import Message
 from http.client import RemoteDisconnected
 from typing import Any
 from unittest import mock
@@ -147,6 +149,38 @@ class BackendTest(DjangoTestCase):
         with transaction.atomic():
             self.add_amount("b", 2)
         self.assert_balances(101, 102)
+
+    def fail_request(self, status: int, body: bytes) -> str:
+        error = urllib.error.HTTPError("", status, "", Message(), io.BytesIO(body))
+        with (
+            mock.patch("urllib.request.urlopen", side_effect=error),
+            self.assertRaises(OperationalError) as caught,
+        ):
+            self.add_amount("a", 1)
+        return str(caught.exception)
+
+    def test_only_the_server_can_deny_that_a_request_ran(self) -> None:
+        self.assertIn("OUTCOME_UNKNOWN", self.fail_request(502, b"<html>Bad Gateway</html>"))
+        self.assertIn("OUTCOME_UNKNOWN", self.fail_request(504, b'{"message": "timed out"}'))
+        refusal = b'{"code": "OVERLOADED", "message": "try again"}'
+        self.assertNotIn("OUTCOME_UNKNOWN", self.fail_request(429, refusal))
+
+    def test_new_stream_runs_the_init_command_again(self) -> None:
+        connection = connections["default"]
+        connection.close()
+        connection.settings_dict["OPTIONS"]["init_command"] = "PRAGMA foreign_keys = OFF"
+        self.add_amount("a", 1)
+        self.fail_request(502, b"")
+        self.assertEqual(connection.cursor().execute("PRAGMA foreign_keys").fetchall(), [(0,)])
+
+    def test_connection_that_loses_a_later_setting_must_be_replaced(self) -> None:
+        connection = connections["default"]
+        connection.cursor().execute("PRAGMA query_only = ON")
+        self.fail_request(502, b"")
+        self.assertRaisesRegex(OperationalError, "STREAM_EXPIRED", self.add_amount, "a", 1)
+        connection.close_if_unusable_or_obsolete()
+        self.add_amount("b", 1)
+        self.assert_balances(100, 101)
 
     def test_lost_transaction_commits_no_part(self) -> None:
         with self.assertRaisesRegex(OperationalError, "ABORTED"), transaction.atomic():

@@ -24,7 +24,8 @@ class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
         if not url.startswith(("http://", "https://")):
             raise ImproperlyConfigured(f"NAME must be an http:// or https:// URL, not {url!r}")
         timeout_seconds = conn_params.get("timeout", DEFAULT_TIMEOUT_SECONDS)
-        connection = Connection(url, self.settings_dict.get("AUTH_TOKEN", ""), timeout_seconds)
-        for command in filter(str.strip, self.init_commands):
-            connection.cursor().execute(command)
-        return connection
+        token = self.settings_dict.get("AUTH_TOKEN", "")
+        return Connection(url, token, timeout_seconds, list(filter(str.strip, self.init_commands)))
+
+    def is_usable(self) -> bool:
+        return not isinstance(self.connection, Connection) or self.connection.is_usable()

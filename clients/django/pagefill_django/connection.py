@@ -4,6 +4,7 @@ import base64
 import http.client
 import json
 import math
+import re
 import sqlite3
 import urllib.error
 import urllib.request
@@ -15,6 +16,15 @@ from typing import Any
 Json = dict[str, Any]
 Parameters = Sequence[object] | Mapping[str, object] | None
 Row = tuple[object, ...]
+
+# Matches every statement that may change a setting or create a temporary object.
+STATE_PATTERN = re.compile(
+    r"(?!\s*(SELECT|INSERT|UPDATE|DELETE|WITH)\b).*\b"
+    r"(TEMP\b|TEMPORARY\b|PRAGMA\b(?!\s+\w+(info|list|check)\b).*[=(])",
+    re.IGNORECASE | re.DOTALL,
+)
+# Django's schema editor changes this one setting, so a new stream repeats its last change.
+FOREIGN_KEYS_PATTERN = re.compile(r"PRAGMA foreign_keys = (ON|OFF)")
 
 
 def encode_value(value: object) -> Json:
@@ -44,15 +54,31 @@ def decode_value(value: Json) -> object:
     return value.get("value")
 
 
+def describe_http_error(status: int, body: bytes) -> str:
+    """Any other body than the server's error is a proxy's, whose request may have run."""
+    description = f"HTTP {status}: {body.decode(errors='replace')}"
+    with suppress(ValueError):
+        match json.loads(body):
+            case {"code": str(), "message": str()}:
+                return description
+    return f"OUTCOME_UNKNOWN: {description}"
+
+
 class Connection:
     """Sends each statement at once. After a failed request, a transaction can only roll back."""
 
-    def __init__(self, url: str, token: str, timeout_seconds: float) -> None:
+    def __init__(
+        self, url: str, token: str, timeout_seconds: float, init_commands: list[str]
+    ) -> None:
         self.url = f"{url.rstrip('/')}/v3/pipeline"
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self.timeout_seconds = timeout_seconds
         self.baton: str | None = None
         self.in_transaction = False
+        self.init_commands = init_commands
+        self.foreign_keys_commands: list[str] = []
+        # Whether the stream may have state that those commands do not restore.
+        self.has_later_state = False
         # As in `sqlite3`, any other value than None turns autocommit off.
         self.isolation_level: str | None = None
 
@@ -66,18 +92,43 @@ class Connection:
                 with urllib.request.urlopen(request, timeout=self.timeout_seconds) as response:
                     pipeline = json.load(response)
             except urllib.error.HTTPError as error:
-                text = error.read().decode(errors="replace")
-                raise sqlite3.OperationalError(f"HTTP {error.code}: {text}") from error
+                message = describe_http_error(error.code, error.read())
+                raise sqlite3.OperationalError(message) from error
         except (OSError, http.client.HTTPException, ValueError) as error:
             message = f"OUTCOME_UNKNOWN: no valid response from {self.url}: {error!r}"
             raise sqlite3.OperationalError(message) from error
         self.baton = pipeline["baton"]
         return list(pipeline["results"])
 
+    def is_usable(self) -> bool:
+        return self.baton is not None or not self.has_later_state
+
+    def open_stream(self) -> None:
+        if not self.is_usable():
+            raise sqlite3.OperationalError(
+                "STREAM_EXPIRED: the connection has lost its pragmas or temporary objects; close it"
+            )
+        try:
+            for command in self.init_commands + self.foreign_keys_commands:
+                self.send_statement({"sql": command})
+        except BaseException:
+            self.baton = None
+            raise
+
     def run_statement(self, statement: Json) -> Json:
         if self.in_transaction and self.baton is None:
             message = "TRANSACTION_ABORTED: an earlier request failed; roll the transaction back"
             raise sqlite3.OperationalError(message)
+        if self.baton is None:
+            self.open_stream()
+        result = self.send_statement(statement)
+        if not FOREIGN_KEYS_PATTERN.fullmatch(statement["sql"]):
+            self.has_later_state |= bool(STATE_PATTERN.match(statement["sql"]))
+        elif not self.in_transaction:
+            self.foreign_keys_commands = [statement["sql"]]
+        return result
+
+    def send_statement(self, statement: Json) -> Json:
         result, state = self.send_requests(
             {"type": "execute", "stmt": statement}, {"type": "get_autocommit"}
         )

@@ -3,7 +3,7 @@
 A tenant commits 6 MB and is deleted. One GET of that commit's layer has one inverted bit during `copy`.
 After a second, clean round, a server starts on the copy and undeletes the tenant. Expected: its rows.
 `--active` keeps the tenant, and restores the txid of that commit from the copy. `--control` sets no fault.
-Needs `backup/` of the cases in PYTHONPATH.
+
 """
 
 import sys

@@ -3,7 +3,7 @@
 `acme` is copied and verified. It is forked. In the next round the destination's replies for layers have one
 inverted bit; no stored byte changes. The fork is deleted and purged, and two clean rounds follow.
 Expected: the fork fails in that round, and `acme` keeps its copy. `--control` makes no fork; the fault stays.
-Needs `backup/` of the cases in PYTHONPATH.
+
 """
 
 from backup_helpers import COPY_BUCKET, query_backup, run_copy

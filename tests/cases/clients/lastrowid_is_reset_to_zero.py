@@ -1,7 +1,7 @@
 """The Python and Rust clients' last insert rowid becomes 0 after a later statement that inserts nothing.
 
 The server reports `last_insert_rowid: "0"` for an UPDATE on a new stream, and the client replaces the id that it
-had stored. A child row then gets parent 0. `--control` leaves the UPDATE out. Needs repro/clients in PYTHONPATH.
+had stored. A child row then gets parent 0. `--control` leaves the UPDATE out.
 """
 
 from clients_common import build_python_command, create_tenant, run_client, start_cluster

@@ -1,7 +1,7 @@
 """`PRAGMA auto_vacuum` and a later `VACUUM` both succeed through `@libsql/client`, and the mode stays 0.
 
 The mode waits on the connection, which the client closes; other such pragmas fail with `STREAM_STATE_DISCARDED`.
-`--control` sends both statements in one script. Needs repro/clients in PYTHONPATH.
+`--control` sends both statements in one script.
 """
 
 from clients_common import build_node_command, create_tenant, run_client, start_cluster

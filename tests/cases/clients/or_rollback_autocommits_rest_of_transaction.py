@@ -1,7 +1,7 @@
 """After a failed `INSERT OR ROLLBACK`, the rest of an `@libsql/client` transaction commits although `commit()` fails.
 
 On a local file the same client refuses the later statement. `--control` uses a plain INSERT and expects all rows.
-Needs repro/clients in PYTHONPATH.
+
 """
 
 from clients_common import build_node_command, create_tenant, run_client, start_cluster
