@@ -12,10 +12,11 @@
 
 - Every listed process of the server is asked. `drain` picks the one that answers.
 - The command asks each member again. For each silent one it writes a notice to all of that server's processes, and refuses if one deletes it within 8 s or answers a ping. The state machine gives up only the members that were checked.
+- A server that could not read its log has not answered for it.
 - The server that gets the command takes over itself, so no peer message carries it. The command line reads the epoch first and sends it along.
 
 A frozen server cannot be told from a stopped one; `--yes` vouches for that. The first case now also starts the wiped standby, since one log no longer decides alone (bug 6).
 
-**Tests.** `record_of_a_dead_process_does_not_hide_the_log_of_the_running_one`, `loss_is_not_accepted_while_a_silent_member_is_running` and `loss_is_accepted_only_for_the_epoch_of_the_command` in `crates/pagefill-cluster/tests/recovery.rs`.
+**Tests.** `record_of_a_dead_process_does_not_hide_the_log_of_the_running_one`, `loss_is_not_accepted_while_a_silent_member_is_running`, `loss_is_not_accepted_while_a_running_member_cannot_read_its_log` and `loss_is_accepted_only_for_the_epoch_of_the_command` in `crates/pagefill-cluster/tests/recovery.rs`.
 
 **Cost.** The command takes 8 s longer when a member is silent.

@@ -457,8 +457,7 @@ impl Node {
                     .await,
             ),
             TenantRequest::Donate { epoch, member } => {
-                (self.wal.donate_entries(tenant, epoch, member.0))
-                    .map_or(Reply::Refused, Reply::Donation)
+                self.answer_donation_request(tenant, epoch, member)
             }
             TenantRequest::Follow(update) => self.apply_update(tenant, update).await?,
             TenantRequest::ReadWorkingSet(read) => self.read_working_set(tenant, read).await,

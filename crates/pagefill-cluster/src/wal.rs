@@ -10,12 +10,15 @@ mod mark;
 use std::{
     collections::{BTreeMap, btree_map},
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use pagefill_format::{Epoch, TenantName, Txid};
-use pagefill_protocol::{Event, Tail};
+use pagefill_protocol::{Event, MemberId, Tail};
 use pagefill_storage::{StorageError, run_blocking};
 use parking_lot::Mutex;
 use tokio::{
@@ -28,8 +31,9 @@ use self::{
     mark::{LogPosition, Mark, MarkWriter},
 };
 use crate::{
-    Node,
+    ErrorKind, Node,
     group::{GroupDriver, LogEntry, Payload},
+    message::Reply,
 };
 
 /// The least time between two marks, and so about the least age at which an old disk is detected.
@@ -125,6 +129,8 @@ impl<W> State<W> {
 pub(crate) struct WriteAheadLog {
     state: Mutex<State>,
     batch_due: Notify,
+    /// Set while files that could not be read at the start may still exist.
+    is_unread: AtomicBool,
 }
 
 impl WriteAheadLog {
@@ -165,6 +171,7 @@ impl WriteAheadLog {
         }
         recovered.incarnations.push(incarnation);
         *self.state.lock() = recovered;
+        self.is_unread.store(files.has_read_error, Relaxed);
         (files, missing_logs)
     }
 
@@ -233,6 +240,25 @@ impl WriteAheadLog {
 }
 
 impl Node {
+    /// Answers `TenantRequest::Donate`. `Reply::Refused` says that the log is lost, which an unreadable one need not be.
+    pub(crate) fn answer_donation_request(
+        &self,
+        tenant: &TenantName,
+        epoch: Epoch,
+        member: MemberId,
+    ) -> Reply {
+        match self.wal.donate_entries(tenant, epoch, member.0) {
+            Some(tail) => Reply::Donation(tail),
+            None if self.wal.is_unread.load(Relaxed) => {
+                Reply::Failed(ErrorKind::Unavailable.with_message(format!(
+                    "server {} could not read its write-ahead log",
+                    self.identity.id
+                )))
+            }
+            None => Reply::Refused,
+        }
+    }
+
     /// Reads what earlier processes logged, and starts this one's part of the log.
     ///
     /// The mark names the log's files, so a server that is started on the wrong bucket leaves them alone.
@@ -309,7 +335,10 @@ impl Node {
                 });
             }
             match result {
-                Ok(()) => marks.send_modify(|mark| mark.position.sequence = files.sequence),
+                Ok(()) => {
+                    self.wal.is_unread.store(false, Relaxed);
+                    marks.send_modify(|mark| mark.position.sequence = files.sequence)
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot write the write-ahead log; commits go to the bucket instead");
                     metrics::counter!("pagefill_wal_failures_total").increment(1);

@@ -134,6 +134,29 @@ async fn loss_is_not_accepted_while_a_silent_member_is_running() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn loss_is_not_accepted_while_a_running_member_cannot_read_its_log() {
+    let (mut cluster, [owner, standby, witness], outsider) = crash_group().await;
+    let (wal_directory, data_directory) = (
+        cluster.get_wal_directory(witness),
+        cluster.directory.path().join("unreadable"),
+    );
+    // Reading a directory fails with EISDIR.
+    for entry in std::fs::read_dir(&wal_directory).unwrap() {
+        std::fs::create_dir_all(data_directory.join("wal").join(entry.unwrap().file_name()))
+            .unwrap();
+    }
+    let id = witness.to_string();
+    let start =
+        (cluster.network).start_process(&data_directory, &id, "unreadable", Default::default());
+    let _node = start.await.unwrap();
+    for index in [owner, standby] {
+        cluster.start_server(index, None).await;
+    }
+    let error = cluster.accept_data_loss(outsider).await.unwrap_err();
+    assert!(error.message.contains("are running"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn loss_is_accepted_only_for_the_epoch_of_the_command() {
     let (cluster, _, outsider) = crash_group().await;
     let (node, epoch) = (

@@ -67,7 +67,7 @@ impl Node {
 
     /// Takes over. The head's epoch ends with the longest log that is left, once every silent
     /// member is shown to be stopped.
-    pub(crate) async fn acquire_with_loss(
+    async fn acquire_with_loss(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
     ) -> Result<Route, RequestError> {
@@ -124,7 +124,8 @@ impl Node {
         if !running_ids.is_empty() {
             return Err(ErrorKind::Unavailable.with_message(format!(
                 "nothing was given up: servers {} of tenant {tenant} are running, and have not answered \
-                 server {} for their write-ahead logs; restore the network between them, or stop them",
+                 server {} for their write-ahead logs; restore the network between them, restart one that \
+                 could not read its log, or stop them",
                 Vec::from_iter(running_ids).join(", "),
                 self.identity.id
             )));

@@ -113,6 +113,8 @@ pub(super) struct LogFiles {
     file_ids: [Option<FileId>; 2],
     sync_record_path: PathBuf,
     sync_record_file: Option<File>,
+    /// Whether a file could not be read, and so may hold entries that were not recovered.
+    pub has_read_error: bool,
     pub log_id: u64,
     /// The process that writes the batches.
     incarnation: u64,
@@ -170,6 +172,7 @@ impl LogFiles {
             file_ids: if is_readable { file_ids } else { [None; 2] },
             sync_record_path,
             sync_record_file: None,
+            has_read_error: !is_readable,
             log_id,
             incarnation,
             file_bytes: byte_count / 2,

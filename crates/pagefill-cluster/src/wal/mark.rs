@@ -2,7 +2,7 @@
 
 use pagefill_format::envelope::Envelope;
 use pagefill_storage::{StorageError, read_object};
-use pagefill_store::{Priority, Store, Version};
+use pagefill_store::{Priority, Store, StoreError, Version};
 use serde::{Deserialize, Serialize};
 
 /// A batch that the process `incarnation` has synced.
@@ -88,6 +88,18 @@ impl MarkWriter {
             if self.has_written && current.as_ref().is_some_and(is_foreign) {
                 return Ok(());
             }
+            if current
+                .as_ref()
+                .is_some_and(|(other, _)| other.log_id != mark.log_id)
+            {
+                let cause = "it was reported absent at this server's start, and names a write-ahead log that \
+                             was therefore not read; start the server again".to_owned();
+                return Err(StoreError::Rejected {
+                    key: key.clone(),
+                    cause,
+                }
+                .into());
+            }
             self.version = current.map(|(_, version)| version);
         }
     }
@@ -145,6 +157,23 @@ mod tests {
         let mut incarnations = vec![1];
         mark.check_log(&mut incarnations, 50);
         assert_eq!(incarnations, [1]);
+    }
+
+    #[tokio::test]
+    async fn mark_that_was_absent_at_the_start_is_not_replaced_by_that_of_a_new_log() {
+        let store = Store::new_in_memory();
+        let (mut writer, _) = MarkWriter::open(&store, "a").await.unwrap();
+        (store
+            .put("wal/a", create_mark(1, 50).encode(), Priority::Commit)
+            .await)
+            .unwrap();
+        let new_mark = Mark {
+            log_id: 8,
+            ..create_mark(2, 1)
+        };
+        writer.write_mark(&new_mark).await.unwrap_err();
+        let (_, mark) = MarkWriter::open(&store, "a").await.unwrap();
+        assert_eq!(mark.unwrap().log_id, 7);
     }
 
     #[tokio::test]
