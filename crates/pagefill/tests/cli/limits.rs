@@ -166,10 +166,10 @@ async fn statement_that_is_nested_too_deeply_fails_and_the_server_goes_on() {
 async fn statement_without_a_loop_is_interrupted() {
     let fixture = Fixture::new().await;
     let (_cluster, client) =
-        start_server_with_tenant(&fixture, &["--statement-timeout=100ms"]).await;
-    // This would take about an hour, with no progress callback.
+        start_server_with_tenant(&fixture, &["--statement-timeout=1s"]).await;
+    // This would take several minutes, with no progress callback.
     let sum = ["length(hex(randomblob(8000000)))"; 500].join("+");
-    let sql = format!("SELECT {}", [sum.as_str(); 200].join(","));
+    let sql = format!("SELECT {}", [sum.as_str(); 30].join(","));
     let error = client.execute("acme", sql.as_str()).await.unwrap_err();
     assert_eq!(error.get_code().unwrap(), "SQLITE_INTERRUPT");
 }
