@@ -9,4 +9,4 @@
   prepare the probe again, the statement cache is dropped. Comparing `schema_version` was rejected: a
   rolled-back change and another connection's can share a number.
 - **Tests:** `schema_cache::view_of_constants_follows_its_replacement`.
-- **Cost:** a read outside a transaction opens one more snapshot, and reads page 1 again.
+- **Cost:** a read compares the schema version first, which reads page 1 once after each commit (see bug 119).

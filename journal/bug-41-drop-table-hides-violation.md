@@ -1,7 +1,8 @@
 # 41. `DROP TABLE` hid a deferred violation
 
 - **Found by:** a model-run check of earlier leads.
-- **Cases:** `tests/cases/leads/drop_table_hides_deferred_violation.py`
+- **Cases:** `tests/cases/leads/drop_table_hides_deferred_violation.py`,
+  `tests/cases/sql/drop_table_check_fails_valid_commit.py` (also `--hidden`), `tests/cases/sql/noop_drop_table_fails_commit.py`
 - **Symptom:** a transaction that rebuilt a parent table committed a child row without a parent. Conversely, one that
   dropped a child table with a pending violation could not commit.
 - **Cause:** `DROP TABLE` runs with foreign keys off, so its orphans are not counted, but SQLite subtracts them when
@@ -9,8 +10,9 @@
 - **Fix:** `foreign_keys.rs` runs `foreign_key_check` before such a transaction commits: on every table if a violation
   was pending after the drop or after `ALTER COLUMN`, and otherwise on the recreated tables if a row write followed.
   A table without children is dropped with foreign keys on while a violation is pending. Checking after every drop was
-  rejected, because the manual lets `DROP TABLE` leave orphans. A single statement whose trigger or cascade both adds a
-  violation to a third table and returns an orphan's parent still cancels it, as in SQLite with existing orphans.
+  rejected, because the manual lets `DROP TABLE` leave orphans. A trigger or cascade can add a violation to any table
+  and cancel it within one statement, so every table is checked after one too, if a dropped table exists again. The first
+  version failed valid commits: it checked after drops that can orphan nothing, and passed on a `foreign key mismatch`.
 - **Tests:** `dropped_table_does_not_hide_a_deferred_violation` and `dropped_table_does_not_fail_a_valid_commit` in
   `crates/pagefill-hrana/tests/session/dialect.rs`.
 - **Cost:** that scan, and a transaction that needs it fails for an older orphan too.

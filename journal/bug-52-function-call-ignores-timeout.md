@@ -2,7 +2,8 @@
 
 - **Found by:** model-run checks of the SQL layer and under stress.
 - **Cases:** `tests/cases/sql/function_call_ignores_statement_timeout.py`,
-  `tests/cases/stress/statement_timeout_does_not_stop_function_call.py`.
+  `tests/cases/stress/statement_timeout_does_not_stop_function_call.py`. Still open:
+  `tests/cases/sql/stuck_function_keeps_write_lock_after_commit.py`.
 - **Symptom:** `instr` on two large values kept the write lock for hours.
 - **Cause:** SQLite calls back only in loops of its virtual machine, never inside a function, a long
   expression or most of a compilation.

@@ -7,8 +7,9 @@
 - **Cause:** the statement cache was bounded by the length of the SQL and not by its program. `EXPLAIN CREATE
   TEMP TABLE` marked its connection as modified, so a read kept a stream that no limit counted.
 - **Fix:** a program over 128 KiB is not cached, and no connection returns to the pool while the heap is over
-  half full. A read never marks its connection.
+  half full. A read that leaves
+  state after all is counted toward the 256 streams when it ends.
 - **Tests:** `limits::finished_statements_do_not_hold_the_heap`,
-  `schema_cache::explained_temporary_table_leaves_no_stream_state`.
+  `routing::read_that_leaves_state_counts_toward_the_limit_on_streams`.
 - **Cost:** a statement with a larger program is compiled at each run. Running statements still share the heap
   with no limit for each tenant.

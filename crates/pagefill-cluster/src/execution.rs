@@ -310,6 +310,10 @@ impl Node {
         // Nobody gets the baton of a cancelled request, and its stream may hold the write lock.
         let is_cancelled = lease.is_some_and(|lease| lease.is_cancelled());
         if let Some((stream_id, connection)) = outcome.stream.filter(|_| !is_cancelled) {
+            // A request that was predicted to leave no state has not been counted yet.
+            if is_read_only && pipeline.baton.stream.is_none() {
+                owner.streams.check_capacity()?;
+            }
             let timeout = self.options.transaction_idle_timeout;
             owner
                 .streams

@@ -379,3 +379,16 @@ async fn request_that_ends_its_server_ends_two_at_most() {
             .unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_that_leaves_state_counts_toward_the_limit_on_streams() {
+    let fixture = Fixture::start_servers(1).await;
+    let stmt = json!({"sql": "EXPLAIN CREATE TEMP TABLE scratch (id)"});
+    let request = json!({"requests": [{"type": "execute", "stmt": stmt}]});
+    for stream_count in 0..=256 {
+        let request = serde_json::from_value(request.clone()).unwrap();
+        let result = (fixture.nodes[0].execute(&fixture.tenant, request, Access::ReadOnly)).await;
+        let expected = (stream_count == 256).then_some(ErrorKind::Overloaded);
+        assert_eq!(result.err().map(|error| error.kind), expected);
+    }
+}

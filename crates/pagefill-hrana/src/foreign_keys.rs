@@ -4,7 +4,7 @@
 //! subtracted when their parent returns, which can cancel a real violation.
 
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
-use rusqlite::{OptionalExtension, ffi};
+use rusqlite::{Connection, OptionalExtension, ffi};
 
 use crate::Error;
 use crate::alter_column::{list_tokens, unquote_name};
@@ -21,6 +21,27 @@ pub(crate) struct ViolationCount {
     dropped_tables: Vec<String>,
     /// Whether a row write followed a drop. One that reloads a table can add and cancel a violation.
     has_later_write: bool,
+    /// `total_changes()` before the previous statement, if that was such a write.
+    change_count: Option<u64>,
+    /// Whether such a write has changed rows through a trigger or a foreign key action, by which it
+    /// can add a violation to any table and cancel it.
+    has_indirect_write: bool,
+}
+
+/// Returns the child and the parent of a violation in `table`. With `needs_parent`, its parent table
+/// must exist. A foreign key that names no unique columns cannot be checked, nor be violated by a write.
+fn find_violation(
+    connection: &Connection,
+    [schema, table]: &[String; 2],
+    needs_parent: bool,
+) -> Result<Option<(String, String)>, Error> {
+    let query = r#"SELECT "table", parent FROM pragma_foreign_key_check(?2, ?1)
+                   WHERE NOT ?3 OR EXISTS (SELECT 1 FROM pragma_table_list(parent) WHERE schema = ?1) LIMIT 1"#;
+    let result = connection.query_one(query, (schema, table, needs_parent), |row| row.try_into());
+    match result.optional().map_err(Error::from) {
+        Err(error) if error.message.starts_with("foreign key mismatch") => Ok(None),
+        result => result,
+    }
 }
 
 impl Executor {
@@ -53,13 +74,12 @@ impl Executor {
         }
         let table =
             (list_tokens(sql).last()).map_or_else(String::new, |token| unquote_name(token.text));
-        // Without children, the implicit DELETE only subtracts the table's own violations.
         let query = r#"SELECT 1 FROM pragma_table_list AS child, pragma_foreign_key_list(child.name, child.schema)
-                       WHERE "table" = ?1 COLLATE NOCASE AND child.name != ?1 COLLATE NOCASE"#;
-        if self.has_pending_violations()
-            && !self.run_queries(|connection| Ok(connection.prepare(query)?.exists([&table])?))?
-        {
-            return Ok(false);
+                       WHERE "table" = ?1 COLLATE NOCASE AND child.name != ?1 COLLATE NOCASE
+                           AND EXISTS (SELECT 1 FROM pragma_table_list(?1) WHERE schema = child.schema)"#;
+        if !self.run_queries(|connection| Ok(connection.prepare(query)?.exists([&table])?))? {
+            // No row is orphaned, and the implicit DELETE only subtracts the table's own violations.
+            return Ok(!self.has_pending_violations());
         }
         self.violation_count.has_uncounted_orphans = true;
         self.violation_count.dropped_tables.push(table);
@@ -81,6 +101,10 @@ impl Executor {
         }
         self.violation_count.is_unreliable |= self.has_pending_violations();
         self.violation_count.has_later_write |= kind == StatementKind::RowWrite;
+        let (change_count, count) = (self.connection.total_changes(), &mut self.violation_count);
+        count.has_indirect_write |= (count.change_count)
+            .is_some_and(|previous| change_count - previous > self.connection.changes());
+        count.change_count = (kind == StatementKind::RowWrite).then_some(change_count);
         let may_commit = match kind {
             StatementKind::End => !is_full_rollback(sql),
             StatementKind::Release => !self.transaction.has_begin,
@@ -91,17 +115,21 @@ impl Executor {
             return Ok(None);
         }
         let violation: Option<(String, String)> = self.run_queries(|connection| {
-            if count.is_unreliable {
-                let query = r#"SELECT "table", parent FROM pragma_foreign_key_check LIMIT 1"#;
-                return Ok(connection.query_one(query, [], |row| row.try_into()).optional()?);
-            }
-            let query = "SELECT name, parent FROM main.sqlite_schema, pragma_foreign_key_check(name, 'main')
-                WHERE type = 'table' AND name = ? COLLATE NOCASE
-                    AND parent COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema) LIMIT 1";
+            let query = "SELECT schema, name FROM pragma_table_list WHERE type = 'table'";
             let mut statement = connection.prepare(query)?;
-            let mut violations = (count.dropped_tables.iter())
-                .filter_map(|table| statement.query_one([table], |row| row.try_into()).optional().transpose());
-            Ok(violations.next().transpose()?)
+            let tables = statement.query_map([], |row| Ok([row.get(0)?, row.get(1)?]))?;
+            let tables: Vec<[String; 2]> = tables.collect::<Result<_, _>>()?;
+            let is_recreated = |[_, table]: &&[String; 2]| {
+                (count.dropped_tables.iter()).any(|dropped| dropped.eq_ignore_ascii_case(table))
+            };
+            // Only a table that exists again can return an orphan's parent.
+            let checks_all = count.is_unreliable
+                || (count.has_indirect_write && tables.iter().any(|table| is_recreated(&table)));
+            (tables
+                .iter()
+                .filter(|table| checks_all || is_recreated(table)))
+            .find_map(|table| find_violation(connection, table, !count.is_unreliable).transpose())
+            .transpose()
         })?;
         Ok(violation.map(|(child, parent)| {
             let message = format!(

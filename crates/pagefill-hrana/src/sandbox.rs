@@ -1,5 +1,6 @@
 //! The SQLite hooks that confine a client to its own database and to its limits.
 
+use std::collections::BTreeSet;
 use std::ffi::{c_char, c_int, c_void};
 use std::sync::Arc;
 use std::time::Instant;
@@ -67,8 +68,8 @@ pub(crate) struct Sandbox {
     pub has_rolled_back: bool,
     /// Whether the running statement has begun to commit.
     pub is_committing: bool,
-    /// Whether the running statement has inserted a row with rowid 0.
-    pub has_inserted_rowid_zero: bool,
+    /// The tables into which the running statement has inserted a row with rowid 0.
+    pub rowid_zero_tables: BTreeSet<String>,
 }
 
 impl Sandbox {
@@ -244,12 +245,14 @@ unsafe extern "C" fn observe_change(
     sandbox: *mut c_void,
     action: c_int,
     _database_name: *const c_char,
-    _table_name: *const c_char,
+    table_name: *const c_char,
     rowid: i64,
 ) {
     if action == ffi::SQLITE_INSERT && rowid == 0 {
-        // SAFETY: `sandbox` is the pointer that `Sandbox::install` registered.
-        let sandbox = unsafe { &*sandbox.cast::<Mutex<Sandbox>>() };
-        sandbox.lock().has_inserted_rowid_zero = true;
+        // SAFETY: `sandbox` is the pointer that `Sandbox::install` registered, and the name is a C
+        // string that is valid during the call.
+        let (sandbox, table) =
+            unsafe { (&*sandbox.cast::<Mutex<Sandbox>>(), decode_text(table_name)) };
+        sandbox.lock().rowid_zero_tables.insert(table.into_owned());
     }
 }

@@ -3,7 +3,7 @@
 //! SQLite checks its parsed schema only in programs that open a table. Schema pragmas that find
 //! nothing, EXPLAIN, and a view of constants open none.
 
-use rusqlite::StatementStatus;
+use rusqlite::{StatementStatus, TransactionState};
 
 use crate::Error;
 use crate::lexer::{is_any_keyword, split_tokens};
@@ -23,6 +23,22 @@ pub(crate) fn has_integrity_check(sql: &str) -> bool {
 }
 
 impl Executor {
+    /// Like [`Self::refresh_schema`], but opens no snapshot while the schema is unchanged. In a
+    /// deferred transaction, a snapshot makes the first write conflict with other commits.
+    pub fn refresh_changed_schema(&self) -> rusqlite::Result<()> {
+        let has_snapshot =
+            self.connection.transaction_state(Some("main"))? != TransactionState::None;
+        let get_version = self.get_schema_version.as_ref().filter(|_| !has_snapshot);
+        let version = get_version.and_then(|get_version| get_version());
+        if version.is_none() || version != self.checked_schema_version.get() {
+            self.refresh_schema()?;
+            // The version was read first, so the refreshed schema is at least as new.
+            self.checked_schema_version
+                .set(version.or(self.checked_schema_version.get()));
+        }
+        Ok(())
+    }
+
     /// Reads the schema again if it has changed, and then drops the cached statements.
     pub fn refresh_schema(&self) -> rusqlite::Result<()> {
         let sql = "SELECT 1 FROM main.sqlite_schema LIMIT 0";

@@ -63,6 +63,11 @@ impl Session {
         self.executor.get_data_version = Some(get_version);
     }
 
+    /// `get_version` returns the schema version of the newest committed state, if it is known.
+    pub fn set_schema_version_source(&mut self, get_version: Box<dyn Fn() -> Option<u32> + Send>) {
+        self.executor.get_schema_version = Some(get_version);
+    }
+
     /// Executes every request, also after one has failed.
     pub fn execute(&mut self, requests: &[StreamRequest], access: Access) -> Vec<StreamResult> {
         self.executor.access = access;

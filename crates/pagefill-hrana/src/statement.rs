@@ -12,7 +12,7 @@ use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_DEFENSIVE, SQLITE_DBCONFIG_ENAB
 use rusqlite::{Connection, Row, Statement, StatementStatus};
 
 use crate::allocation_guard::{Refusal, guard_allocations};
-use crate::alter_column::AlterColumn;
+use crate::alter_column::{AlterColumn, list_tokens, unquote_name};
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
@@ -62,6 +62,9 @@ pub(crate) struct Executor {
     pub limits: Limits,
     pub access: Access,
     pub get_data_version: Option<Box<dyn Fn() -> u64 + Send>>,
+    pub get_schema_version: Option<Box<dyn Fn() -> Option<u32> + Send>>,
+    /// A committed schema version than which no cache of the connection is older.
+    pub checked_schema_version: Cell<Option<u32>>,
     pub transaction: TransactionState,
     pub request: RequestState,
     pub violation_count: ViolationCount,
@@ -91,6 +94,8 @@ impl Executor {
             limits,
             access: Access::ReadOnly,
             get_data_version: None,
+            get_schema_version: None,
+            checked_schema_version: Cell::new(None),
             transaction: TransactionState::default(),
             request: RequestState::default(),
             violation_count: ViolationCount::default(),
@@ -193,7 +198,8 @@ impl Executor {
         }
         // Clients keep their own last id across streams, unless a result replaces it.
         let rowid = self.connection.last_insert_rowid();
-        let has_rowid = rowid != 0 || self.sandbox.lock().has_inserted_rowid_zero;
+        let is_target = |table: &String| inserts_into(sql, table);
+        let has_rowid = rowid != 0 || self.sandbox.lock().rowid_zero_tables.iter().any(is_target);
         Ok(Changes {
             affected_row_count: if kind == StatementKind::RowWrite {
                 self.connection.changes()
@@ -211,10 +217,11 @@ impl Executor {
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<(), Error> {
-        // A refresh fixes the snapshot of a deferred transaction, which BEGIN and settings must not.
         let needs_refresh = match kind {
             _ if self.sandbox.lock().should_stop.is_some() => false,
             StatementKind::Read | StatementKind::SchemaWrite => true,
+            // Inside the transaction, a refresh would fix its snapshot.
+            StatementKind::Begin | StatementKind::Savepoint => self.connection.is_autocommit(),
             StatementKind::Pragma { kind, .. } => {
                 matches!(kind, PragmaKind::Read | PragmaKind::Write)
             }
@@ -223,10 +230,11 @@ impl Executor {
             _ => false,
         };
         if needs_refresh {
-            self.refresh_schema()?;
+            self.refresh_changed_schema()?;
         }
         let run = || self.prepare_and_step(sql, kind, stmt, sink);
-        match needs_refresh && !kind.is_write() && has_integrity_check(sql) {
+        let is_query = !kind.is_write() && !kind.is_transaction_control();
+        match needs_refresh && is_query && has_integrity_check(sql) {
             true => self.run_integrity_check(run),
             false => run(),
         }
@@ -398,7 +406,7 @@ impl Executor {
         }
         self.run_activity(Activity::Describe, || {
             // Preparing alone does not notice that another connection has changed the schema.
-            self.refresh_schema()?;
+            self.refresh_changed_schema()?;
             let sql = rewrite_statement(sql, kind);
             let statement = self.prepare_with_retry(|| self.connection.prepare(&sql))?;
             let describe_parameter = |index| DescribeParam {
@@ -511,7 +519,7 @@ impl Executor {
         sandbox.activity = activity;
         sandbox.deadline = Instant::now().checked_add(self.limits.statement_timeout);
         sandbox.denial_reason = None;
-        sandbox.has_inserted_rowid_zero = false;
+        sandbox.rowid_zero_tables.clear();
         sandbox.was_in_transaction = !self.connection.is_autocommit();
         (sandbox.has_rolled_back, sandbox.is_committing) = (false, false);
         sandbox.is_commit_denied = self.access == Access::ReadOnly
@@ -582,6 +590,17 @@ impl Drop for Executor {
     fn drop(&mut self) {
         _ = self.connection.rollback_hook(None::<fn()>);
     }
+}
+
+/// Returns whether `table` is the one that follows INTO, and so no trigger's or shadow table.
+fn inserts_into(sql: &str, table: &str) -> bool {
+    let tokens = list_tokens(sql);
+    let mut tokens = (tokens.iter().map(|token| token.text))
+        .skip_while(|token| !token.eq_ignore_ascii_case("INTO"));
+    let name = match [(); 4].map(|()| tokens.next()) {
+        [_, _, Some("."), name] | [_, name, ..] => name,
+    };
+    name.is_some_and(|name| unquote_name(name).eq_ignore_ascii_case(table))
 }
 
 /// Returns the only statement of `sql`.

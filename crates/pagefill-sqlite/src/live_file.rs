@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::{PageNumber, btree::is_interior_page};
+use pagefill_format::{PageNumber, Txid, btree::is_interior_page};
 use pagefill_hrana::FileFailure;
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, TransactionMemory, Volume, VolumeError};
@@ -27,6 +27,7 @@ use crate::{
 pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a large transaction waits for others to free the page memory.
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(20);
+const SCHEMA_VERSION_OFFSET: usize = 40;
 /// The hot set sees no cache hit, so it would forget the hottest pages if the cache lasted.
 const MAX_PAGE_CACHE_AGE: Duration = Duration::from_secs(5);
 /// A scan contributes this many pages to the hot set, so that it cannot displace the rest.
@@ -79,6 +80,8 @@ pub(crate) struct LiveFile {
     /// Whether SQLite may use the pages that it cached before the current transaction.
     keeps_page_cache: bool,
     cache_emptied_at: Instant,
+    /// The last result of `read_schema_version`, and the state that it was read from.
+    schema_version: Option<(Txid, u32)>,
     pub last_error: Option<FileError>,
     /// Set from a failed read until the session has taken `last_error`, which is then its cause.
     has_failed_read: bool,
@@ -109,6 +112,7 @@ impl LiveFile {
             dependency: Dependency::default(),
             keeps_page_cache: false,
             cache_emptied_at: Instant::now(),
+            schema_version: None,
             last_error: None,
             has_failed_read: false,
             is_expired: false,
@@ -134,6 +138,22 @@ impl LiveFile {
             (self.last_error, self.has_failed_read) = (Some(FileError::Overdue), true);
             self.write_guard = None;
         }
+    }
+
+    /// Returns the schema version of the volume's newest state, unless that needs the store.
+    pub fn read_schema_version(&mut self) -> Option<u32> {
+        let snapshot = Some(self.volume.begin_snapshot())
+            .filter(|snapshot| snapshot.generation == self.generation)?;
+        if self
+            .schema_version
+            .is_none_or(|(txid, _)| txid != snapshot.txid)
+        {
+            let mut page = vec![0; self.volume.page_size.get()];
+            (snapshot.page_count > 0).then(|| snapshot.read_page(1, &mut page).ok())???;
+            let version = u32::from_be_bytes(*page[SCHEMA_VERSION_OFFSET..].first_chunk()?);
+            self.schema_version = Some((snapshot.txid, version));
+        }
+        self.schema_version.map(|(_, version)| version)
     }
 
     pub fn take_changes(&mut self) -> Vec<Arc<Change>> {

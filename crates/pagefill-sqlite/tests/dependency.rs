@@ -388,3 +388,34 @@ async fn statement_that_resists_its_timeout_loses_the_write_lock_and_its_transac
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_without_a_main_table_follows_the_schema_and_fixes_no_snapshot() {
+    run_on_tenant(|tenant| {
+        let (connection, other) = (&mut tenant.connect(), &mut tenant.connect());
+        for (rate, statements) in [
+            "SELECT hex(randomblob(16))",
+            "CREATE TEMP TABLE scratch (id); INSERT INTO scratch VALUES (1)",
+            "INSERT INTO scratch VALUES (2)",
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            let view = "DROP VIEW IF EXISTS v; CREATE VIEW v AS WITH r (rate) AS";
+            tenant.execute(other, &format!("{view} (VALUES ({rate})) SELECT * FROM r"));
+            let begin = if rate == 1 { "" } else { "BEGIN;" };
+            let outcome = tenant.execute(connection, &format!("{begin} SELECT * FROM v"));
+            let result = outcome.results.as_array().unwrap().last().unwrap();
+            assert_eq!(
+                result["response"]["result"]["rows"][0][0]["value"],
+                rate.to_string()
+            );
+            tenant.execute(connection, &format!("BEGIN; {statements}"));
+            let outcome = tenant.execute(other, "UPDATE b SET value = value + 1 WHERE id = 1");
+            assert_eq!(outcome.commit_count, 1);
+            let outcome = tenant.execute(connection, "UPDATE a SET value = value + 1; COMMIT");
+            assert_eq!(outcome.get_code(), "OK", "{statements}");
+        }
+    })
+    .await;
+}

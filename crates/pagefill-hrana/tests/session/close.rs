@@ -119,7 +119,14 @@ fn new_stream_reports_a_rowid_only_if_it_has_inserted_one() {
         ("INSERT INTO tags VALUES ('a')", None),
         ("UPDATE t SET name = 'c'", None),
         (INSERT, Some("3")),
-        ("INSERT INTO t VALUES (0, 'c')", Some("0")),
+        ("CREATE VIRTUAL TABLE search USING fts4 (name)", None),
+        (
+            "CREATE TRIGGER fill AFTER UPDATE ON t BEGIN INSERT INTO search VALUES ('a'); END",
+            None,
+        ),
+        ("UPDATE t SET name = 'd'", None),
+        ("REPLACE INTO main.[T] VALUES (0, 'c')", Some("0")),
+        ("INSERT OR REPLACE INTO t VALUES (0, 'c')", Some("0")),
     ] {
         let changes = run_sql(&mut database.open_session(), sql).unwrap().changes;
         assert_eq!(changes.last_insert_rowid.as_deref(), expected, "{sql}");

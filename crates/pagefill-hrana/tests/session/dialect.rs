@@ -71,6 +71,9 @@ fn dropped_table_does_not_hide_a_deferred_violation() {
         format!("{RECREATE_SQL}; {violation}; {reload}"),
         format!("{violation}; {RECREATE_SQL}; {reload}"),
         format!("{RECREATE_SQL}; INSERT INTO t VALUES (1, 9)"),
+        format!(
+            "{RECREATE_SQL}; CREATE TRIGGER adopt AFTER INSERT ON t BEGIN {violation}; END; {reload}"
+        ),
     ] {
         for (begin, commit) in [("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")] {
             let database = Database::new();
@@ -89,6 +92,15 @@ fn dropped_table_does_not_fail_a_valid_commit() {
     for script in [
         format!("{RECREATE_SQL}; INSERT INTO t (id) VALUES (1)"),
         "INSERT INTO child VALUES (9); DROP TABLE child".to_owned(),
+        format!(
+            "CREATE TABLE labels (name); CREATE TABLE mismatched (name REFERENCES labels (name));
+             {RECREATE_SQL}; INSERT INTO child VALUES (9); INSERT INTO t (id) VALUES (1), (9)"
+        ),
+        "CREATE TABLE old (id PRIMARY KEY); CREATE TABLE orphans (id REFERENCES old);
+         INSERT INTO old VALUES (1); INSERT INTO orphans VALUES (1); DROP TABLE old; COMMIT;
+         BEGIN; DROP TABLE IF EXISTS old; CREATE TABLE scratch (id); DROP TABLE scratch;
+         INSERT INTO child VALUES (9); INSERT INTO t (id) VALUES (9)"
+            .to_owned(),
         "CREATE TABLE log (id); DROP TABLE t; INSERT INTO log VALUES (1)".to_owned(),
     ] {
         let database = Database::new();

@@ -36,8 +36,19 @@ impl GatedStore {
         (self.gate).send_modify(|gate| gate.stalled_count = 0);
     }
 
+    /// Leaves out a range within an earlier one: a miss that races the end of a read repeats a part of it.
     pub fn count_ranges(&self) -> usize {
-        self.gate.borrow().ranges.len()
+        let ranges = &self.gate.borrow().ranges;
+        let is_within = |pair| {
+            matches!(pair, (&Some(GetRange::Bounded(ref inner)), &Some(GetRange::Bounded(ref outer)))
+                if outer.start <= inner.start && inner.end <= outer.end)
+        };
+        let is_new = |index: &usize| {
+            !ranges[..*index]
+                .iter()
+                .any(|outer| is_within((&ranges[*index], outer)))
+        };
+        (0..ranges.len()).filter(is_new).count()
     }
 
     pub async fn wait_for_ranges(&self, count: usize) {
@@ -57,6 +68,10 @@ impl fmt::Display for GatedStore {
 #[async_trait::async_trait]
 impl ObjectStore for GatedStore {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        // A volume reads its manifest again on a timer.
+        if options.range.is_none() && path.filename() == Some("manifest") {
+            return self.objects.get_opts(path, options).await;
+        }
         self.gate.send_modify(|gate| {
             if !gate.ranges.contains(&options.range) {
                 gate.ranges.push(options.range.clone());

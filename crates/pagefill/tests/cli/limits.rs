@@ -165,8 +165,7 @@ async fn statement_that_is_nested_too_deeply_fails_and_the_server_goes_on() {
 #[tokio::test]
 async fn statement_without_a_loop_is_interrupted() {
     let fixture = Fixture::new().await;
-    let (_cluster, client) =
-        start_server_with_tenant(&fixture, &["--statement-timeout=1s"]).await;
+    let (_cluster, client) = start_server_with_tenant(&fixture, &["--statement-timeout=1s"]).await;
     // This would take several minutes, with no progress callback.
     let sum = ["length(hex(randomblob(8000000)))"; 500].join("+");
     let sql = format!("SELECT {}", [sum.as_str(); 30].join(","));
