@@ -1,7 +1,8 @@
 # Bug 21: discarded state and unfinished transactions were acknowledged
 
 - **Found by:** model-run checks of the known issues and of related data paths.
-- **Cases:** `tests/cases/known/discarded_stream_state_is_not_reported.py`,
+- **Cases:** `tests/cases/clients/websocket_failed_begin_in_batch_autocommits.py`,
+  `tests/cases/known/discarded_stream_state_is_not_reported.py`,
   `tests/cases/siblings_data/unfinished_transaction_is_acknowledged.py`,
   `tests/cases/siblings_data/websocket_refused_begin_autocommits.py` (also `--expired-token`).
 - **Symptom:** a lone BEGIN or pragma succeeded in `v1/execute`, or over WebSocket if `close_stream` came
@@ -13,7 +14,8 @@
   unless the pipeline has a COMMIT or ROLLBACK, whose own result then tells. On a new WebSocket stream the
   server pings: the pong follows whatever the client has already sent, so no fixed wait has to guess the
   delay. A client that awaits the response and only then closes cannot be told, as the response is already
-  sent. A refused request now fails its stream, like a lost one.
+  sent. A refused request now fails its stream, like a lost one,
+  and so does a batch or sequence that was to open a transaction and has not.
 - **Tests:** `close::writes_that_a_close_rolls_back_fail`, and
   `lone_statement_fails_if_the_close_was_sent_before_the_pong` and
   `version_1_reports_state_and_writes_that_its_close_discards` in the server's `websocket_failures`, with

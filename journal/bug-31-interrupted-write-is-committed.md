@@ -12,4 +12,5 @@
   transaction back. VACUUM commits without the hook; it is no longer cached, and a new program is too short to
   reach a callback.
 - **Tests:** `failures::write_that_passes_its_timeout_is_applied_only_if_it_succeeds`.
+  Two cases spent their time in `instr`, which bug 52 made fast, and now use LIKE.
 - **Cost:** a write can succeed slightly after its timeout.

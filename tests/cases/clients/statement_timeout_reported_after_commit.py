@@ -16,12 +16,12 @@ const client = createClient({ url: process.env.URL, authToken: process.env.TOKEN
 const columns = Array.from({ length: 300 }, (_, index) => `column_${index}`);
 await client.execute(`CREATE TABLE reports (${columns})`);
 // The search takes quadratic time within one instruction of SQLite's virtual machine.
-const search = "instr(?, ?)";
-const args = ["a".repeat(1_000_000), "a".repeat(100_000) + "b"];
+const search = "? LIKE ?";
+const args = ["a".repeat(1_000_000), `%${"a".repeat(1900)}b`];
 let startTime = Date.now();
 await client.execute({ sql: `SELECT ${search}`, args });
 const searchCount = Math.ceil(Number(process.env.DURATION_MS) / (Date.now() - startTime));
-const slowValue = Array(searchCount).fill("instr(?1, ?2)").map((call, index) => call.replace("?2", `?2 || ${index}`)).join(" + ");
+const slowValue = Array(searchCount).fill("(?1 LIKE ?2)").map((call, index) => call.replace("?2", `?2 || ${index}`)).join(" + ");
 let code = null;
 startTime = Date.now();
 try {

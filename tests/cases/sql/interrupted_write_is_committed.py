@@ -6,7 +6,7 @@ happens if the statement's step count crosses a multiple of 250 after the last c
 does; a cached statement with N such steps does so in N of 250 runs.
 
 The INSERT is slow because it follows 16 references through missing pages while each read of a layer takes 4 s.
-With `--function` there is no fault and no missing page: one slow `instr()` passes `--statement-timeout 1s`.
+With `--function` there is no fault and no missing page: one slow LIKE passes `--statement-timeout 1s`.
 
 Expected: a write that returns SQLITE_INTERRUPT was not applied (docs/guarantees.md; docs/sql.md: "A write that times
 out ... rolls back its whole transaction"). In the control the statement is fast.
@@ -30,7 +30,7 @@ def prepare_slow_function(cluster: Cluster, is_control: bool) -> str:
     cluster.call_admin("PUT", "tenants/acme")
     cluster.execute_sql("acme", CREATE_PAYMENTS)
     size = 10 if is_control else 400_000
-    return f"instr(hex(zeroblob({size})), hex(zeroblob({size // 2})) || '1')"
+    return f"hex(zeroblob({size})) LIKE '%' || hex(zeroblob(950)) || '1'"
 
 
 def prepare_slow_store(cluster: Cluster, is_control: bool) -> str:

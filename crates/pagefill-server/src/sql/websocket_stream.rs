@@ -367,12 +367,13 @@ impl StreamTask {
         if effects.may_open_transaction || effects.may_end_transaction {
             self.failure = None;
         }
-        if let Some(error) = error
-            && effects.may_open_transaction
-            && effects.statement_count == 1
+        // A later request of the pipeline that has ended the transaction clears this failure.
+        if effects.may_open_transaction
+            && !effects.may_end_transaction
             && !self.may_be_in_transaction
         {
-            self.abort_transaction(error);
+            let step_error = Error::new("SQLITE_ERROR", "a batch did not open its transaction");
+            self.abort_transaction(error.unwrap_or(&step_error));
         }
     }
 

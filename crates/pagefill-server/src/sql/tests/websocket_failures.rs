@@ -308,3 +308,19 @@ async fn version_1_reports_state_and_writes_that_its_close_discards() {
         assert_eq!(response[0]["code"], "STREAM_STATE_DISCARDED");
     }
 }
+
+#[tokio::test]
+async fn begin_that_fails_in_a_batch_or_sequence_fails_its_stream() {
+    let server = Server::start(Authenticator::disabled());
+    let insert = "INSERT INTO t VALUES (1)";
+    let steps = ["BEGIN CONCURRENT", insert].map(|sql| json!({"stmt": {"sql": sql}}));
+    for request in [
+        json!({"type": "batch", "stream_id": 1, "batch": {"steps": steps}}),
+        json!({"type": "sequence", "stream_id": 1, "sql": format!("BEGIN CONCURRENT; {insert}")}),
+    ] {
+        let mut client = open_client(&server, None).await;
+        client.send_request(request).await;
+        (client.assert_outcomes(&[(insert, "TRANSACTION_ABORTED"), ("ROLLBACK", "ok")])).await;
+        assert_eq!(client.query_integer("SELECT count(*) FROM t").await, "0");
+    }
+}
