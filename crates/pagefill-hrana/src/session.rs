@@ -329,7 +329,6 @@ impl Session {
         let result = self.executor.run_statement(sql, stmt, sink);
         if !self.is_in_transaction() {
             self.uncommitted_writes.clear();
-            self.executor.request.has_left_transaction = true;
             if let Err(error) = &result {
                 (self.executor).record_failure(Some(classify_statement(sql)), error);
             }

@@ -46,8 +46,6 @@ pub(crate) struct RequestState {
     begin_error: Option<Error>,
     /// Whether the request has tried to commit or roll back a transaction.
     pub has_tried_to_end: bool,
-    /// Whether a statement of the request has ended with no transaction open.
-    pub has_left_transaction: bool,
 }
 
 impl Default for RequestState {
@@ -56,7 +54,6 @@ impl Default for RequestState {
             started_at: Instant::now(),
             begin_error: None,
             has_tried_to_end: false,
-            has_left_transaction: false,
         }
     }
 }

@@ -52,7 +52,7 @@ impl Session {
             if remainder == [GetAutocommit, Close] && self.is_in_transaction() {
                 let (request, connection) = (&self.executor.request, &self.executor.connection);
                 let is_abort_reported = request.has_tried_to_end && connection.is_autocommit();
-                if must_end_transaction && !request.has_left_transaction && !is_abort_reported {
+                if must_end_transaction && !is_abort_reported {
                     // The COMMIT has failed or was skipped. As in SQLite, the transaction stays open.
                     let error =
                         (results.iter().find_map(find_error).cloned()).unwrap_or_else(|| {

@@ -160,3 +160,15 @@ fn lone_auto_vacuum_pragma_fails_only_if_it_has_no_effect() {
         assert_eq!(mode, expected_mode, "{script}");
     }
 }
+
+#[test]
+fn script_that_fails_in_its_second_transaction_leaves_that_open() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    run_script(&mut session, "BEGIN");
+    let script = create_script(&["COMMIT", "BEGIN", FAILING_INSERT, "COMMIT"]);
+    let codes = list_request_codes(&mut session, &[script, GetAutocommit, Close]);
+    assert_eq!(codes[2..], ["SQLITE_CONSTRAINT"; 3]);
+    assert_eq!(list_codes(&mut session, &[INSERT, "ROLLBACK"]), ["OK"; 2]);
+    assert_eq!(database.count_rows(), 2);
+}
