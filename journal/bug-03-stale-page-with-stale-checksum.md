@@ -28,4 +28,6 @@ Three suspects were settled with it:
 | Without the thread's last block | 0.95 | 0.62 | 0.55 |
 | After | 0.96 | 0.77 | 0.82 |
 
+The checksums of the last 5 s of writes are in memory: up to about 10 MB more with 64 tenants that fill. Syncing earlier under such load showed no clear gain, and was not kept.
+
 The presence file is at version 2, so a server fetches its tenants again after the upgrade.

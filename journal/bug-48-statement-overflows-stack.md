@@ -16,5 +16,7 @@
   A server that only hangs does not count.
 - **Tests:** `limits::statement_that_is_nested_too_deeply_fails_and_the_server_goes_on`,
   `routing::request_that_ends_its_server_ends_two_at_most`.
-- **Cost:** 64 MiB of address space for each thread. A request that is caught in two failures in turn ends in
+- **Cost:** 64 MiB of address space for each thread of a command that can run SQL. Reserving it for all
+  commands kept `copy` from starting under a data limit (`disaster_recovery::copy_runs_under_a_data_limit_of_1_gib`).
+  A request that is caught in two failures in turn ends in
   `UNAVAILABLE`, or for a write `OUTCOME_UNKNOWN`.

@@ -43,6 +43,8 @@ Use the oversubscribed run first. The stall injector has a false positive: its S
 
 Neither port race was seen in a test. One run failed because its stand-in store received a stray SIGTERM, which looked like an outage; a deployment now reports such an exit.
 
+`memory_of_an_open_tenant_does_not_follow_its_page_count` failed about one run in four. Its growth included the fills' shared buffers, about 70 MB, whenever the first fill began after the warm-up, and the allocator's freed memory. `2c31e40` grew by 98 to 190 MiB against a limit of 195. The test now waits for the first fill and makes the allocator purge at once. Growth is 56 to 83 MiB in 8 runs, and the limit is lower by the same 73 MiB: 5 bytes for each page, not 8.
+
 ## Tallies
 
 Failed runs / runs of a whole suite, over all conditions. "After" is from `82ae426`, which has every fix, to `85beed4`.

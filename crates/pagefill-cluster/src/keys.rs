@@ -299,10 +299,15 @@ impl Node {
     /// Returns the keys of every member, after each has read them again if `should_reload`.
     pub async fn list_keys(&self, should_reload: bool) -> Result<Vec<KeyStatus>, RequestError> {
         let (members, message) = match should_reload {
-            true => (
-                self.peers.registry.read_members().await?,
-                Message::ReloadKeys,
-            ),
+            true => match self.peers.registry.read_members().await {
+                Ok(members) => (members, Message::ReloadKeys),
+                Err(error) => {
+                    (self.collect_key_ids(&self.get_members(), Message::ReloadKeys)).await;
+                    return Err(ErrorKind::Unavailable.with_message(format!(
+                        "the known servers were asked to reload, but there may be others: {error}"
+                    )));
+                }
+            },
             false => (self.get_members(), Message::ListKeys),
         };
         let describe =

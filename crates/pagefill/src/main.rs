@@ -153,7 +153,15 @@ fn main() -> ExitCode {
     let Cli { command, process } =
         Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let is_daemon = matches!(command, Command::Serve(_) | Command::Store(_));
-    match process.run(is_daemon, command.run()) {
+    let may_run_sql = !matches!(
+        command,
+        Command::Store(_)
+            | Command::Restore(_)
+            | Command::Fork(_)
+            | Command::Verify(_)
+            | Command::Copy(_)
+    );
+    match process.run(is_daemon, may_run_sql, command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -58,7 +58,12 @@ enum LogFormat {
 
 impl ProcessOptions {
     /// Configures the process and runs `command` on the calling thread.
-    pub fn run(self, is_daemon: bool, command: impl Future<Output = Result<()>>) -> Result<()> {
+    pub fn run(
+        self,
+        is_daemon: bool,
+        may_run_sql: bool,
+        command: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         self.initialize_logging(if is_daemon { "info" } else { "warn" })?;
         let maximum = getrlimit(Resource::Nofile).maximum;
         if let Err(error) = setrlimit(
@@ -77,13 +82,16 @@ impl ProcessOptions {
         let default_worker_count = std::thread::available_parallelism()?
             .get()
             .min(MAX_DEFAULT_WORKER_COUNT);
-        let runtime = tokio::runtime::Builder::new_multi_thread()
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        if may_run_sql {
+            builder.thread_stack_size(pagefill_hrana::SQL_THREAD_STACK_BYTES);
+        }
+        let runtime = builder
             .worker_threads(
                 self.worker_threads
                     .map_or(default_worker_count, NonZeroUsize::get),
             )
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-            .thread_stack_size(pagefill_hrana::SQL_THREAD_STACK_BYTES)
             .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
             .enable_all()
             .build()?;

@@ -6,8 +6,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::join_all;
 use pagefill_server::{Claims, KeyFile};
-use pagefill_testkit::{Process, allocate_address, wait_until};
+use pagefill_testkit::{Process, StoreClient, allocate_address, wait_until};
 use rustix::process::Signal;
+use serde_json::json;
 
 use crate::fixture::{
     Fixture, TIMEOUT, build_command, expect_failure, expect_json, expect_success,
@@ -288,4 +289,22 @@ async fn retired_key_is_refused_on_a_server_that_starts_alone() {
     cluster.check_token("app", &new_token, None).await;
     let output = cluster.build_admin_command("key reload").output().unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("has retired"));
+}
+
+#[tokio::test]
+async fn key_reload_reaches_the_known_servers_while_the_store_is_down() {
+    let cluster = SecuredCluster::start().await;
+    let get_path = |name| cluster.fixture.get_path(name);
+    fs::copy(get_path("cluster.key"), get_path("old.key")).unwrap();
+    expect_success(cluster.build_command("key add cluster.key")).await;
+    (0..3).for_each(|index| cluster.copy_key_file(index));
+    let control = StoreClient::new(&cluster.fixture.location.endpoint);
+    (control.set_faults(&json!([{"kind": "down"}])).await).unwrap();
+    let reload = cluster.build_admin_command("key reload --key-file old.key");
+    expect_failure(reload, "may be others").await;
+    let list = cluster.build_admin_command("key list --key-file old.key --json");
+    let keys = expect_json(list).await;
+    for index in 0..3 {
+        assert_eq!(keys[index]["key_ids"].as_array().unwrap().len(), 2);
+    }
 }

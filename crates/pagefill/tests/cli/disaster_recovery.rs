@@ -1,6 +1,9 @@
 //! `copy`, `verify --all`, and a cluster that starts on the copy.
 
+use std::os::unix::process::CommandExt;
+
 use pagefill_testkit::{HranaClient, Server, StoreLocation, wait_until};
+use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::fixture::{
     Fixture, TIMEOUT, build_admin_command, create_database, expect_failure, expect_json,
@@ -78,4 +81,18 @@ async fn cluster_starts_on_a_copy_that_was_taken_under_load() {
     )
     .await;
     expect_success(verify_all(&["--all", "--shipped"])).await;
+}
+
+#[tokio::test]
+async fn copy_runs_under_a_data_limit_of_1_gib() {
+    let fixture = Fixture::new().await;
+    create_database(&fixture.get_path("acme.db"), "", 10);
+    expect_success(fixture.build_store_command("import", &["acme", "acme.db"])).await;
+    let arguments = ["--to", "s3://recovery", "--worker-threads", "16"];
+    let mut command = fixture.build_store_command("copy", &arguments);
+    let (current, maximum) = (Some(1 << 30), Some(1 << 30));
+    let set_limit = move || Ok(setrlimit(Resource::Data, Rlimit { current, maximum })?);
+    // SAFETY: `set_limit` makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(set_limit) };
+    expect_success(command).await;
 }

@@ -68,13 +68,20 @@ async fn full_disk_is_visible_loses_nothing_and_recovers() -> Result<()> {
 async fn memory_of_an_open_tenant_does_not_follow_its_page_count() -> Result<()> {
     const FORK_COUNT: u64 = 48;
     const WARM_UP_COUNT: usize = 16;
-    const MAX_BYTES_PER_PAGE: u64 = 8;
+    const MAX_BYTES_PER_PAGE: u64 = 5;
+    /// The first fill begins within this, and allocates buffers that all tenants share.
+    const FILL_START_DELAY: Duration = Duration::from_secs(6);
     let setup = format!(
         "PRAGMA page_size = 512; {} CREATE TABLE filler(body BLOB); {} INSERT INTO filler SELECT zeroblob(1 << 20) FROM series",
         build_item_table(1000),
         build_series(256)
     );
     let mut scenario = Scenario::start(build_options(1, "1"), &setup).await?;
+    // The allocator would keep freed memory for a second, which varies by tens of megabytes.
+    let server = &mut scenario.deployment.servers[0];
+    (server.environment).push(("MIMALLOC_PURGE_DELAY".into(), "0".into()));
+    server.terminate().await?;
+    server.start().await?;
     scenario.pause_fill().await?;
     let mut resident_bytes = Vec::new();
 
@@ -90,6 +97,9 @@ async fn memory_of_an_open_tenant_does_not_follow_its_page_count() -> Result<()>
             .execute(&fork, "UPDATE item SET tag = 0 WHERE id = 500")
             .await?;
         scenario.deployment.run_actions(&fork, &["compact"]).await?;
+        if index + 1 == WARM_UP_COUNT {
+            tokio::time::sleep(FILL_START_DELAY).await;
+        }
         resident_bytes.push(Usage::measure(&scenario.deployment.servers[0])?.anonymous_bytes);
     }
     println!("resident bytes after each fork: {resident_bytes:?}");
