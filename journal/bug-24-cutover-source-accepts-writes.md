@@ -14,7 +14,7 @@
   database in every checkpoint, and uploads nothing while that fails. A trigger that fails with "database is
   locked" would not help, as `SQLITE_READONLY` precedes the reload of the schema. Setting the byte only after
   the upload leaves a window for a crash. So `cutover` replaces `_litestream_seq` by a view whose read fails
-  with those words, which makes Litestream skip the checkpoint. A `VACUUM` after a cutover, which was reported
+  with those words, which makes Litestream skip the checkpoint (bugs 115 to 117 replaced it). A `VACUUM` after a cutover, which was reported
   as lost commits, is now refused.
 - **Tests:** `migration::cutover_refuses_writes_until_it_is_undone`;
   `test_cutover_is_uploaded_although_litestream_cannot_checkpoint` in tests/clients. The FTS5 case now expects

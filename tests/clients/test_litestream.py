@@ -6,6 +6,7 @@ LITESTREAM_BINARY names Litestream 0.5. MIGRATION_SIZE_MB sets the database's in
 import json
 import os
 import shutil
+import signal
 import sqlite3
 import subprocess
 import time
@@ -40,6 +41,17 @@ def create_database(path: Path, row_count: int) -> None:
             INSERT INTO items VALUES (0, 0, randomblob(20000));
             PRAGMA journal_mode = WAL;
         """)
+
+
+def execute_script(path: Path, script: str) -> None:
+    with closing(sqlite3.connect(path, timeout=TIMEOUT_SECONDS)) as database:
+        database.executescript(script)
+
+
+def is_checkpointed(path: Path) -> bool:
+    """Returns whether the file itself, without its WAL, has the write version of a cutover."""
+    with path.open("rb") as file:
+        return file.read(19)[18] > 2
 
 
 def count_differing_rows(path: Path, source_path: Path) -> int:
@@ -89,7 +101,7 @@ class LitestreamTest(TenantTestCase):
     def read_log(self, name: str) -> str:
         return (self.cluster.directory / f"{name}.log").read_text()
 
-    def start_litestream(self, replicas: dict[Path, dict[str, object]]) -> None:
+    def start_litestream(self, replicas: dict[Path, dict[str, object]], **settings: object) -> None:
         """Compacts within seconds, and deletes the compacted files of level 0."""
         self.socket_path = self.cluster.directory / f"{self._testMethodName[:12]}.sock"
         configuration = {
@@ -97,10 +109,13 @@ class LitestreamTest(TenantTestCase):
             "levels": [{"interval": "2s"}, {"interval": "4s"}],
             "l0-retention": "1s",
             "l0-retention-check-interval": "1s",
-            "dbs": [{"path": str(path), "replica": replica} for path, replica in replicas.items()],
+            "dbs": [
+                {"path": str(path), "replica": replica} | settings
+                for path, replica in replicas.items()
+            ],
         }
         (self.cluster.directory / "litestream.yml").write_text(json.dumps(configuration))
-        self.start_process("litestream", [LITESTREAM, "replicate", "-config", "litestream.yml"])
+        self.spawn_litestream()
         # Before 0.5.18, a `litestream sync` that precedes the first sync makes it lose commits.
         local_directories = [path.with_name(f".{path.name}-litestream") for path in replicas]
         wait_until(
@@ -110,6 +125,10 @@ class LitestreamTest(TenantTestCase):
         wait_until(self.socket_path.exists, "Litestream listens")
         for path in replicas:
             self.sync_replica(path)
+
+    def spawn_litestream(self) -> None:
+        arguments = [LITESTREAM, "replicate", "-config", "litestream.yml"]
+        self.litestream = self.start_process("litestream", arguments)
 
     def sync_replica(self, path: Path) -> None:
         arguments = [LITESTREAM, "sync", "-wait", "-socket", str(self.socket_path), str(path)]
@@ -149,14 +168,17 @@ class LitestreamTest(TenantTestCase):
         with closing(sqlite3.connect(restored_path)) as database:
             self.assertEqual(database.execute("PRAGMA integrity_check").fetchall(), [("ok",)])
 
-    def check_replica_has_lost_commits(self, path: Path) -> None:
-        """Litestream can omit a commit that races with a checkpoint, which no test can prevent."""
-        self.assertIn("Litestream has lost commits", self.read_log("import"))
+    def restore_replica(self, path: Path) -> Path:
         restored_path = path.with_suffix(".litestream")
         arguments = ["restore", "-config", "litestream.yml", "-o", str(restored_path), str(path)]
         restore = self.start_process("restore", [LITESTREAM, *arguments])
         self.assertEqual(restore.wait(TIMEOUT_SECONDS), 0, self.read_log("restore"))
-        row_count = count_differing_rows(restored_path, path)
+        return restored_path
+
+    def check_replica_has_lost_commits(self, path: Path) -> None:
+        """Litestream can omit a commit that races with a checkpoint, which no test can prevent."""
+        self.assertIn("Litestream has lost commits", self.read_log("import"))
+        row_count = count_differing_rows(self.restore_replica(path), path)
         self.assertGreater(row_count, 0, "the import refused an intact replica")
         print(f"Litestream's own restore has {row_count} wrong rows")
 
@@ -231,16 +253,80 @@ class LitestreamTest(TenantTestCase):
         self.start_litestream({path: {"path": str(directory)}})
         follower = self.start_import("long", str(directory), "--follow")
         self.wait_for_import_output(follower, "Following")
-        # The reader keeps the WAL above the 1,000 pages at which each sync attempts a checkpoint.
-        with closing(sqlite3.connect(path, isolation_level=None)) as reader:
-            reader.execute("BEGIN")
-            reader.execute("SELECT count(*) FROM items").fetchall()
-            with closing(sqlite3.connect(path, timeout=TIMEOUT_SECONDS)) as database:
-                database.executescript("UPDATE items SET version = 1")
-            self.sync_replica(path)
+        # From 1,000 pages, each sync attempts a checkpoint.
+        with closing(self.begin_long_read(path)):
             subprocess.check_output([self.cluster.binary, "cutover", path])
             self.assertEqual(follower.wait(TIMEOUT_SECONDS), 0, self.read_log("import"))
         self.check_tenant("long", path)
+
+    def begin_long_read(self, path: Path) -> sqlite3.Connection:
+        """Returns a reader that keeps over 1,000 pages in the WAL."""
+        reader = self.enterContext(closing(sqlite3.connect(path, isolation_level=None)))
+        reader.execute("BEGIN")
+        reader.execute("SELECT count(*) FROM items").fetchall()
+        execute_script(path, "UPDATE items SET version = version + 1")
+        self.sync_replica(path)
+        return reader
+
+    def test_replica_has_the_commits_that_follow_an_undone_cutover(self) -> None:
+        path, directory = self.cluster.directory / "undone.db", self.cluster.directory / "undone"
+        create_database(path, 5000)
+        self.start_litestream({path: {"path": str(directory)}})
+
+        # A checkpoint within a `litestream sync` ends its read lock, with or without a cutover.
+        def commit_and_wait_for_upload() -> None:
+            def find_last_file() -> str:
+                return max(file.name for file in directory.glob("ltx/0/*.ltx"))
+
+            previous_file = find_last_file()
+            execute_script(path, "INSERT INTO writes VALUES (NULL)")
+            wait_until(lambda: find_last_file() > previous_file, "Litestream uploads a commit")
+
+        with closing(self.begin_long_read(path)):
+            subprocess.check_output([self.cluster.binary, "cutover", path])
+        wait_until(lambda: is_checkpointed(path), "Litestream checkpoints behind the fence")
+        subprocess.check_output([self.cluster.binary, "cutover", "--undo", path])
+        for _ in range(3):
+            commit_and_wait_for_upload()
+        # Without Litestream's read lock, the third commit resets the WAL over the first two.
+        self.litestream.send_signal(signal.SIGSTOP)
+        execute_script(path, "UPDATE items SET version = 7")
+        execute_script(path, "INSERT INTO items VALUES (-1, 0, 0); PRAGMA wal_checkpoint")
+        execute_script(path, "INSERT INTO writes VALUES (NULL)")
+        self.litestream.send_signal(signal.SIGCONT)
+        self.sync_replica(path)
+        self.assertEqual(count_differing_rows(self.restore_replica(path), path), 0)
+
+    def test_cutover_is_uploaded_by_a_restarted_litestream(self) -> None:
+        path, directory = self.cluster.directory / "restart.db", self.cluster.directory / "restart"
+        create_database(path, 5000)
+        # The first process uploads only on request.
+        self.start_litestream({path: {"path": str(directory), "sync-interval": "1h"}})
+        follower = self.start_import("restart", str(directory), "--follow")
+        self.wait_for_import_output(follower, "Following")
+        self.begin_long_read(path)
+        subprocess.check_output([self.cluster.binary, "cutover", path])
+        self.litestream.kill()
+        self.litestream.wait()
+        self.assertIsNone(follower.poll())
+        self.spawn_litestream()
+        self.assertEqual(follower.wait(TIMEOUT_SECONDS), 0, self.read_log("import"))
+        self.check_tenant("restart", path)
+
+    def test_cutover_reports_a_wal_that_litestream_must_truncate(self) -> None:
+        path, directory = self.cluster.directory / "large.db", self.cluster.directory / "large"
+        create_database(path, 5000)
+        self.start_litestream({path: {"path": str(directory)}}, **{"truncate-page-n": 1100})
+        follower = self.start_import("large", str(directory), "--follow")
+        self.wait_for_import_output(follower, "Following")
+        self.begin_long_read(path)
+        arguments = [self.cluster.binary, "cutover", str(path)]
+        cutover = subprocess.run(arguments, capture_output=True, text=True, check=False)
+        if cutover.returncode != 0:
+            self.assertIn("truncate-page-n", cutover.stderr)
+            self.litestream.terminate()
+        self.assertEqual(follower.wait(TIMEOUT_SECONDS), 0, self.read_log("import"))
+        self.check_tenant("large", path)
 
     def test_file_is_cut_over_while_litestream_replicates_it(self) -> None:
         path = self.start_source("direct", self.describe_bucket_replica("unused"))

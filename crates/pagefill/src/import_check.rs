@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use pagefill_hrana::{Access, Limits, Session, register_math_functions};
 use rusqlite::{Connection, Params, types::ValueRef};
 use serde_json::{Value, json};
@@ -26,6 +26,14 @@ const CONSTRAINT_FINDINGS: [&str; 4] = [
     "TEXT value in ",
     "non-",
 ];
+/// The beginnings of the findings of `PRAGMA quick_check` about a full-text index.
+const FULL_TEXT_FINDINGS: [&str; 3] = [
+    "fts5: ",
+    "malformed inverted index ",
+    "unable to validate the inverted index ",
+];
+const REBUILD_ADVICE: &str = "`INSERT INTO name (name) VALUES ('rebuild')`, with the table's name, \
+    rebuilds the index from its content";
 
 /// Returns the first column of each row. Text that is not UTF-8 is converted lossily.
 pub fn query_texts(
@@ -120,6 +128,54 @@ pub fn check_schema(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
+/// Returns whether `table` holds a REAL that earlier versions of SQLite print with fewer digits.
+fn has_long_real(connection: &Connection, table: &str) -> Result<bool> {
+    let columns = query_texts(connection, "SELECT name FROM pragma_table_info(?)", [table])?;
+    let conditions: Vec<_> = (columns.iter().map(|column| quote_identifier(column)))
+        .map(|name| format!("typeof({name}) = 'real' AND {name} || '' != format('%!.15g', {name})"))
+        .collect();
+    let (table, condition) = (quote_identifier(table), conditions.join(" OR "));
+    let sql = format!("SELECT 1 FROM {table} WHERE {condition}");
+    Ok(!columns.is_empty() && connection.prepare(&sql)?.exists([])?)
+}
+
+/// Returns whether every entry of the full-text index of `table` can be read.
+fn is_index_readable(connection: &Connection, table: &str, is_fts5: bool) -> Result<bool> {
+    let table = quote_identifier(table);
+    let module = match is_fts5 {
+        true => format!("fts5vocab(main, {table}, row)"),
+        false => format!("fts4aux(main, {table})"),
+    };
+    connection.execute_batch(&format!("CREATE VIRTUAL TABLE temp.terms USING {module}"))?;
+    let result = connection.query_row("SELECT count(*) FROM temp.terms", [], |_| Ok(()));
+    connection.execute_batch("DROP TABLE temp.terms")?;
+    Ok(result.is_ok())
+}
+
+/// Returns whether `finding` only says that a readable full-text index differs from its content, in
+/// a table where that needs no damage: an application may index any part of external content, and
+/// the terms of a REAL depend on the version of SQLite.
+fn is_expected_index_difference(connection: &Connection, finding: &str) -> Result<bool> {
+    let table = (finding.strip_prefix("fts5: checksum mismatch for table \""))
+        .and_then(|rest| rest.strip_suffix('"'))
+        .or_else(|| {
+            let rest = finding.strip_prefix("malformed inverted index ")?;
+            Some(rest.split_once(" table main.")?.1)
+        });
+    let Some(table) = table else {
+        return Ok(false);
+    };
+    let sql = "SELECT lower(sql) FROM sqlite_schema WHERE type = 'table' AND name = ?";
+    let definition = query_texts(connection, sql, [table])?.concat();
+    let is_fts5 = finding.starts_with("fts5") || finding.contains(" FTS5 table main.");
+    // SQLite compares only an FTS4 index with external content.
+    let is_external = finding.contains(" FTS4 table main.") && definition.contains("content=");
+    Ok(
+        (is_external || has_long_real(connection, &format!("{table}_content"))?)
+            && is_index_readable(connection, table, is_fts5)?,
+    )
+}
+
 /// Fails if a B-tree, an index or the freelist is damaged. Leaked pages and violated constraints are accepted,
 /// since SQLite reads and writes such a database normally.
 pub fn check_pages(connection: &Connection) -> Result<()> {
@@ -128,8 +184,14 @@ pub fn check_pages(connection: &Connection) -> Result<()> {
     connection.pragma_update(None, "ignore_check_constraints", true)?;
     // Accepted findings must not use up the default limit of 100.
     let sql = format!("PRAGMA quick_check({})", i32::MAX);
-    let mut statement = connection.prepare(&sql)?;
-    let mut rows = statement.query([])?;
+    let (mut statement, mut rows) = (connection.prepare(&sql)?, Vec::new());
+    // A damaged page can end the check with an error, after the findings that name it.
+    let result = statement.query([]).and_then(|mut cursor| {
+        while let Some(row) = cursor.next()? {
+            rows.push(String::from_utf8_lossy(row.get_ref(0)?.as_bytes()?).into_owned());
+        }
+        Ok(())
+    });
     let is_accepted = |finding: &&str| {
         ["ok", "*** in database main ***"].contains(finding)
             || finding.ends_with("never used")
@@ -137,15 +199,22 @@ pub fn check_pages(connection: &Connection) -> Result<()> {
                 .iter()
                 .any(|start| finding.starts_with(start))
     };
-    while let Some(row) = rows.next()? {
-        let findings = String::from_utf8_lossy(row.get_ref(0)?.as_bytes()?);
-        if let Some(finding) = findings.lines().find(|finding| !is_accepted(finding)) {
-            bail!(
-                "the database is corrupt: {finding}; `sqlite3 FILE .recover` can salvage its rows"
-            );
-        }
+    let findings = rows.iter().flat_map(|row| row.lines());
+    for finding in findings.filter(|finding| !is_accepted(finding)) {
+        ensure!(
+            (FULL_TEXT_FINDINGS.iter()).any(|start| finding.starts_with(start)),
+            "the database is corrupt: {finding}; `sqlite3 FILE .recover` can salvage its rows"
+        );
+        ensure!(
+            is_expected_index_difference(connection, finding)?,
+            "a full-text index is damaged, or differs from its content: {finding}; {REBUILD_ADVICE}"
+        );
+        tracing::warn!(
+            finding,
+            "importing a full-text index that covers part of its content, or has a REAL with other digits; {REBUILD_ADVICE}"
+        );
     }
-    Ok(())
+    Ok(result?)
 }
 
 pub fn check_database(connection: &Connection) -> Result<()> {

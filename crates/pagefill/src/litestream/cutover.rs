@@ -1,21 +1,17 @@
 //! `pagefill cutover`: ends the writes to a source database, and records its final checksum in it.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use futures::future::try_join_all;
 
 use super::checksums::PageChecksums;
 use super::fence;
 use super::live_database::{LiveDatabase, open_database};
-use super::replica::Replica;
+use super::source_process::{cancel_preparation, prepare_litestream, wait_for_litestream};
 use crate::import_activation::Activation;
 use crate::output::print_line;
-
-/// Litestream reads the WAL once a second by default.
-const LITESTREAM_TIMEOUT: Duration = Duration::from_secs(30);
-const LITESTREAM_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 pub struct CutoverArgs {
@@ -42,41 +38,30 @@ fn cut_over(path: &Path) -> Result<LiveDatabase> {
     Ok(database)
 }
 
-/// Returns once Litestream's own files beside `path` reach the end of the WAL. Until then the read
-/// transaction of `database` keeps a checkpoint from resetting the WAL, after which Litestream
-/// could miss the cutover.
-async fn wait_for_litestream(path: &Path, database: &LiveDatabase) -> Result<()> {
-    let name = path.file_name().unwrap_or_default().display();
-    let directory = path.with_file_name(format!(".{name}-litestream"));
-    if !Replica::is_replica_directory(&directory) {
-        let directory = directory.display();
-        tracing::warn!(%directory, "Litestream has no files here, so it is unknown whether it reads the cutover");
-        return Ok(());
+async fn cut_over_all(paths: &[PathBuf]) -> Result<()> {
+    try_join_all(paths.iter().map(async |path| {
+        (prepare_litestream(path).await).with_context(|| describe_failure(path))
+    }))
+    .await?;
+    let mut waits = Vec::new();
+    for path in paths.iter().cloned() {
+        let database = cut_over(&path).with_context(|| describe_failure(&path))?;
+        print_line(format_args!("{} refuses writes now.", path.display()))?;
+        // Litestream's checkpoint would be over once the other files have been read.
+        let task = tokio::spawn(async move { wait_for_litestream(&path).await });
+        waits.push((database, task));
     }
-    let (local_files, deadline) = (
-        Replica::Directory(directory),
-        Instant::now() + LITESTREAM_TIMEOUT,
-    );
-    let (wal_salts, wal_end_offset) = database.read_wal_position()?;
-    loop {
-        let files = local_files.list_files(Some(0)).await?;
-        // Litestream may delete the listed file meanwhile.
-        if let Some(file) = files.iter().max_by_key(|file| file.max_txid)
-            && let Ok(header) = local_files.read_header(file).await
-            && header.wal_salts == wal_salts
-            && header.wal_end_offset >= wal_end_offset
-        {
-            return Ok(());
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "{} refuses writes, but Litestream has not read the cutover in {LITESTREAM_TIMEOUT:?}, so \
-             `import --follow` may never finish; run `pagefill import TENANT FILE --cutover`, which \
-             needs no replica, or stop the import and run `pagefill cutover --undo`",
-            path.display()
-        );
-        tokio::time::sleep(LITESTREAM_POLL_INTERVAL).await;
+    let mut failures = Vec::new();
+    // The read transaction of `_database` keeps the WAL for Litestream.
+    for (_database, task) in waits {
+        failures.extend(task.await?.err().map(|error| format!("{error:#}")));
     }
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+fn describe_failure(path: &Path) -> String {
+    format!("cannot change {}", path.display())
 }
 
 impl CutoverArgs {
@@ -111,25 +96,24 @@ impl CutoverArgs {
             (self.check_source(path).await)
                 .with_context(|| format!("cannot use {}", path.display()))?;
         }
-        let mut databases = Vec::new();
-        for path in &self.files {
-            let name = path.display();
-            let describe_failure = || format!("cannot change {name}");
-            if self.undo {
+        if self.undo {
+            for path in &self.files {
                 // The last connection to close checkpoints the WAL.
                 let _connection = open_database(path)?;
-                fence::remove_fence(path).with_context(describe_failure)?;
+                fence::remove_fence(path).with_context(|| describe_failure(path))?;
                 print_line(format_args!(
-                    "{name} accepts writes now, on new connections; restart the application and Litestream."
+                    "{} accepts writes now, on new connections; restart Litestream, and then the application.",
+                    path.display()
                 ))?;
-            } else {
-                databases.push(cut_over(path).with_context(describe_failure)?);
-                print_line(format_args!("{name} refuses writes now."))?;
             }
+            return Ok(());
         }
-        for (path, database) in self.files.iter().zip(databases) {
-            wait_for_litestream(path, &database).await?;
-        }
-        Ok(())
+        cut_over_all(&self.files).await.inspect_err(|_| {
+            for path in &self.files {
+                if let Err(error) = cancel_preparation(path) {
+                    tracing::warn!(path = %path.display(), %error, "cannot drop the cutover's trigger; run `pagefill cutover --undo`");
+                }
+            }
+        })
     }
 }

@@ -77,34 +77,55 @@ pub fn write_checksum(path: &Path, checksum: &str) -> Result<()> {
     })
 }
 
-/// Drops all of the fence's objects but the list of activations.
-fn drop_marker(connection: &Connection) -> Result<()> {
+fn drop_triggers(connection: &Connection) -> Result<()> {
     let sql = "SELECT name FROM sqlite_schema WHERE type = 'trigger' AND name GLOB ? || '*'";
     for name in query_texts(connection, sql, [MARKER_NAME])? {
         connection.execute_batch(&format!("DROP TRIGGER {}", quote_identifier(&name)))?;
     }
-    if find_object_type(connection, LITESTREAM_TABLE_NAME)?.as_deref() == Some("view") {
-        connection.execute_batch(&format!(
-            "DROP VIEW {LITESTREAM_TABLE_NAME};
-             CREATE TABLE {LITESTREAM_TABLE_NAME} (id INTEGER PRIMARY KEY, seq INTEGER)"
-        ))?;
+    Ok(())
+}
+
+/// Makes an `INSERT` into Litestream's table fail with "database is locked" when it is compiled,
+/// which precedes `SQLITE_READONLY`. Reads must succeed, since Litestream takes its read lock by one.
+/// A missing column of an `INSERT`, unlike a missing table, does not fail an `ALTER TABLE`.
+fn create_trigger(connection: &Connection) -> Result<()> {
+    Ok(connection.execute_batch(&format!(
+        "CREATE TRIGGER {MARKER_NAME}_checkpoint BEFORE INSERT ON {LITESTREAM_TABLE_NAME} BEGIN
+         INSERT INTO {LITESTREAM_TABLE_NAME} (\"database is locked by pagefill cutover\") VALUES (0); END"
+    ))?)
+}
+
+/// Commits the fence's trigger anew, and leaves the database writable.
+pub fn install_trigger(path: &Path) -> Result<()> {
+    commit_transaction(path, WAL_WRITE_VERSION, |connection| {
+        ensure!(!is_fenced(connection)?, "another cutover has fenced it");
+        drop_triggers(connection)?;
+        create_trigger(connection)
+    })
+}
+
+/// Reverses `install_trigger`, unless the database is fenced.
+pub fn remove_trigger(path: &Path) -> Result<()> {
+    let connection = open_database(path)?;
+    if !is_fenced(&connection)? {
+        drop_triggers(&connection)?;
     }
+    Ok(())
+}
+
+/// Drops all of the fence's objects but the list of activations.
+fn drop_marker(connection: &Connection) -> Result<()> {
+    drop_triggers(connection)?;
     Ok(connection.execute_batch(&format!("DROP TABLE IF EXISTS {MARKER_NAME}"))?)
 }
 
 /// Makes the database at `path` refuse writes. It replaces an earlier fence, with no write between.
-///
-/// Litestream 0.5.10 uploads nothing while its checkpoints fail, and they write to the database. It
-/// skips a checkpoint in which reading its table fails with "database is locked", so if
-/// `is_awaited_by_replica`, the table becomes a view that fails with those words.
+/// If `is_awaited_by_replica`, the fence has the trigger that keeps Litestream uploading.
 pub fn install_fence(path: &Path, is_awaited_by_replica: bool) -> Result<()> {
     commit_transaction(path, READ_ONLY_WRITE_VERSION, |connection| {
         drop_marker(connection)?;
         if is_awaited_by_replica {
-            connection.execute_batch(&format!(
-                "DROP TABLE {LITESTREAM_TABLE_NAME};
-                 CREATE VIEW {LITESTREAM_TABLE_NAME} AS SELECT * FROM \"database is locked by pagefill cutover\""
-            ))?;
+            create_trigger(connection)?;
         }
         Ok(connection.execute_batch(&format!(
             "CREATE TABLE {MARKER_NAME} AS SELECT '{NO_CHECKSUM}' AS checksum, {} AS timestamp_ms",

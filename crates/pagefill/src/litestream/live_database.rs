@@ -41,6 +41,36 @@ pub fn open_database(path: &Path) -> Result<Connection> {
     Ok(connection)
 }
 
+/// Returns a connection whose read transaction keeps every later commit in the WAL.
+pub fn begin_read_transaction(path: &Path) -> Result<Connection> {
+    let reader = open_database(path)?;
+    reader.execute_batch("BEGIN")?;
+    reader.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(()))?;
+    Ok(reader)
+}
+
+/// Opens the WAL of the canonical `path`, and returns it with its salts and its number of committed frames.
+fn open_wal(path: &Path) -> Result<(BufReader<File>, u64, u32)> {
+    let sql = "PRAGMA wal_checkpoint(NOOP)";
+    let frame_count = open_database(path)?.query_row(sql, [], |row| row.get(1))?;
+    let wal = File::open(append_suffix(path, "-wal"))?;
+    let mut wal = BufReader::with_capacity(READ_BUFFER_BYTES, wal);
+    let mut header = [0; WAL_HEADER_BYTES];
+    wal.read_exact(&mut header)?;
+    let salts = std::array::from_fn(|index| header[WAL_SALTS_OFFSET + index]);
+    Ok((wal, u64::from_be_bytes(salts), frame_count))
+}
+
+/// Returns the WAL's salts, and the offset at which its last commit ends.
+pub fn read_wal_position(path: &Path) -> Result<(u64, u64)> {
+    let page_size: u32 =
+        open_database(path)?.pragma_query_value(None, "page_size", |row| row.get(0))?;
+    let (_, salts, frame_count) = open_wal(&fs::canonicalize(path)?)?;
+    let frame_bytes = WAL_FRAME_HEADER_BYTES as u64 + u64::from(page_size);
+    let end_offset = WAL_HEADER_BYTES as u64 + u64::from(frame_count) * frame_bytes;
+    Ok((salts, end_offset))
+}
+
 /// Passes the pages of `file` to `sink`, up to its length at the start.
 fn read_file_pages(file: &File, page_size: PageSize, sink: &mut impl PageSink) -> Result<()> {
     let page_count = (file.metadata()?.len() / page_size.get() as u64) as u32;
@@ -64,9 +94,7 @@ impl LiveDatabase {
         // SQLite looks for the WAL beside the target of a symbolic link.
         let path = fs::canonicalize(path)?;
         let file = File::open(&path)?;
-        let reader = open_database(&path)?;
-        reader.execute_batch("BEGIN")?;
-        reader.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(()))?;
+        let reader = begin_read_transaction(&path)?;
         let page_size: u32 = reader.pragma_query_value(None, "page_size", |row| row.get(0))?;
         let page_size = page_size.try_into()?;
         read_file_pages(&file, page_size, sink)?;
@@ -78,32 +106,12 @@ impl LiveDatabase {
         })
     }
 
-    /// Opens the WAL, and returns it with its salts and its number of committed frames.
-    fn open_wal(&self) -> Result<(BufReader<File>, u64, u32)> {
-        let sql = "PRAGMA wal_checkpoint(NOOP)";
-        let frame_count = open_database(&self.path)?.query_row(sql, [], |row| row.get(1))?;
-        let wal = File::open(append_suffix(&self.path, "-wal"))?;
-        let mut wal = BufReader::with_capacity(READ_BUFFER_BYTES, wal);
-        let mut header = [0; WAL_HEADER_BYTES];
-        wal.read_exact(&mut header)?;
-        let salts = std::array::from_fn(|index| header[WAL_SALTS_OFFSET + index]);
-        Ok((wal, u64::from_be_bytes(salts), frame_count))
-    }
-
-    /// Returns the WAL's salts, and the offset at which its last commit ends.
-    pub fn read_wal_position(&self) -> Result<(u64, u64)> {
-        let (_, salts, frame_count) = self.open_wal()?;
-        let frame_bytes = (WAL_FRAME_HEADER_BYTES + self.page_size.get()) as u64;
-        let end_offset = WAL_HEADER_BYTES as u64 + u64::from(frame_count) * frame_bytes;
-        Ok((salts, end_offset))
-    }
-
     /// Brings the `sink` of `read_file` to the latest commit. The database must be fenced.
     pub fn read_wal(&self, sink: &mut impl PageSink) -> Result<()> {
         let connection = open_database(&self.path)?;
         let page_count = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
         sink.resize(self.page_size, page_count)?;
-        let (mut wal, _, frame_count) = self.open_wal()?;
+        let (mut wal, _, frame_count) = open_wal(&self.path)?;
         let (mut header, mut page) = ([0; WAL_FRAME_HEADER_BYTES], vec![0; self.page_size.get()]);
         for _ in 0..frame_count {
             wal.read_exact(&mut header)?;

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags, ffi};
+use rusqlite::{Connection, ErrorCode, OpenFlags, ffi};
 
 use crate::import_source::{BUSY_TIMEOUT, DATABASE_MAGIC};
 
@@ -117,16 +117,11 @@ fn retry_lock(_attempt_count: i32) -> bool {
     (LOCK_DEADLINE.get()).is_some_and(|deadline| Instant::now() < deadline)
 }
 
-/// Runs `change` in a transaction on the WAL-mode database at `path`, whatever its write version.
-/// If the transaction changes the schema, the write version is `write_version` afterwards.
-pub fn commit_transaction(
-    path: &Path,
-    write_version: u8,
-    change: impl FnOnce(&Connection) -> Result<()>,
-) -> Result<()> {
+/// Takes the write lock of the WAL-mode database at `path`, whatever its write version.
+fn begin_write_transaction(path: &Path, lock_timeout: Duration) -> rusqlite::Result<Connection> {
     LazyLock::force(&VFS_REGISTRATION);
     FIRST_PAGE.set(ptr::null_mut());
-    LOCK_DEADLINE.set(Some(Instant::now() + BUSY_TIMEOUT));
+    LOCK_DEADLINE.set(Some(Instant::now() + lock_timeout));
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE;
     let mut connection = Connection::open_with_flags_and_vfs(path, flags, VFS_NAME)?;
     connection.busy_handler(Some(retry_lock))?;
@@ -136,6 +131,25 @@ pub fn commit_transaction(
         "PRAGMA wal_autocheckpoint = 0; PRAGMA mmap_size = 0; PRAGMA synchronous = FULL;
          BEGIN IMMEDIATE",
     )?;
+    Ok(connection)
+}
+
+/// Returns whether another connection holds the write lock of the WAL-mode database at `path`.
+pub fn is_write_locked(path: &Path) -> Result<bool> {
+    match begin_write_transaction(path, Duration::ZERO) {
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => Ok(true),
+        result => Ok(result.map(|_| false)?),
+    }
+}
+
+/// Runs `change` in a transaction on the WAL-mode database at `path`, whatever its write version.
+/// If the transaction changes the schema, the write version is `write_version` afterwards.
+pub fn commit_transaction(
+    path: &Path,
+    write_version: u8,
+    change: impl FnOnce(&Connection) -> Result<()>,
+) -> Result<()> {
+    let connection = begin_write_transaction(path, BUSY_TIMEOUT)?;
     change(&connection)?;
     let first_page = (ptr::NonNull::new(FIRST_PAGE.get()))
         .filter(|_| !connection.is_autocommit())

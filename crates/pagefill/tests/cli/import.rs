@@ -246,7 +246,23 @@ async fn corrupt_database_is_refused_and_leaked_pages_are_not() {
         (
             "CREATE VIRTUAL TABLE search USING fts5 (body); INSERT INTO search VALUES ('text');
              DELETE FROM search_data WHERE id > 10",
-            "the database is corrupt",
+            "a full-text index is damaged",
+        ),
+        (
+            "CREATE VIRTUAL TABLE search USING fts5 (body); INSERT INTO search VALUES (0.5);
+             UPDATE search_content SET c0 = 0.25",
+            "'rebuild'",
+        ),
+        (
+            "CREATE VIRTUAL TABLE search USING fts5 (body); INSERT INTO search VALUES ('text');
+             UPDATE search_content SET c0 = 0.1 + 0.2; DELETE FROM search_data WHERE id > 10",
+            "a full-text index is damaged",
+        ),
+        (
+            "CREATE VIRTUAL TABLE search USING fts4 (content=items, value);
+             INSERT INTO search (docid, value) VALUES (1, 'text');
+             UPDATE search_segdir SET root = x'00ff'",
+            "a full-text index is damaged",
         ),
     ];
     for (sql, expected_message) in damages {
@@ -268,6 +284,26 @@ async fn corrupt_database_is_refused_and_leaked_pages_are_not() {
         DELETE FROM sqlite_schema WHERE name = 'leaked'";
     Connection::open(&path).unwrap().execute_batch(sql).unwrap();
     expect_success(fixture.build_store_command("import", &["acme", "source.db"])).await;
+}
+
+#[tokio::test]
+async fn full_text_index_that_differs_without_damage_is_imported() {
+    let fixture = Fixture::new().await;
+    // Earlier versions of SQLite index 0.1 + 0.2 as 0.3.
+    let sql = "PRAGMA journal_mode = WAL;
+        CREATE TABLE posts (title); INSERT INTO posts VALUES ('published'), ('draft');
+        CREATE VIRTUAL TABLE partial USING fts4 (content='posts', title);
+        INSERT INTO partial (docid, title) VALUES (1, 'published');
+        CREATE VIRTUAL TABLE \"real 4\" USING fts4 (price); INSERT INTO \"real 4\" VALUES ('0.3');
+        UPDATE \"real 4_content\" SET c0price = 0.1 + 0.2;
+        CREATE VIRTUAL TABLE real5 USING fts5 (price); INSERT INTO real5 VALUES ('0.3');
+        UPDATE real5_content SET c0 = 0.1 + 0.2";
+    let source = Connection::open(fixture.get_path("source.db")).unwrap();
+    source.execute_batch(sql).unwrap();
+    drop(source);
+    for arguments in [&["a", "source.db"][..], &["b", "source.db", "--cutover"]] {
+        expect_success(fixture.build_store_command("import", arguments)).await;
+    }
 }
 
 #[tokio::test]

@@ -359,6 +359,8 @@ async fn cutover_refuses_writes_until_it_is_undone() {
         }
         assert!(connection.is_readonly(MAIN_DB).unwrap());
         assert_eq!(summarize_items(path.as_ref()), (10, 0, 0));
+        // Litestream takes its read lock by this query.
+        (connection.query_row("SELECT count(1) FROM _litestream_seq", [], |_| Ok(()))).unwrap();
     }
     expect_failure(
         fixture.build_store_command("import", &["acme", &path]),
@@ -369,7 +371,7 @@ async fn cutover_refuses_writes_until_it_is_undone() {
     let source = Connection::open(&path).unwrap();
     for sql in writes
         .into_iter()
-        .chain(["INSERT INTO _litestream_seq VALUES (1, 1)"])
+        .chain(["INSERT INTO _litestream_seq VALUES (1)"])
     {
         source.execute_batch(sql).expect(sql);
     }
@@ -550,14 +552,23 @@ async fn cutover_keeps_the_wal_until_litestream_has_read_it() {
     let mut command = Command::from(build_command(&["cutover", path.to_str().unwrap()]));
     let mut cutover = (command.stdout(Stdio::piped()).kill_on_drop(true).spawn()).unwrap();
     let mut output = BufReader::new(cutover.stdout.take().unwrap()).lines();
-    assert!(
-        output
-            .next_line()
-            .await
-            .unwrap()
-            .unwrap()
-            .contains("refuses writes")
-    );
+    // Litestream reads the WAL until the fence's transaction is in it.
+    let mut record_wal_position = |wal: &[u8]| {
+        writer.wal_salts = u64::from_be_bytes(wal[16..24].try_into().unwrap());
+        writer.wal_end_offset = wal.len() as u64;
+        writer.write_file(0, 1, 1);
+    };
+    let line = loop {
+        let poll_interval = std::time::Duration::from_millis(20);
+        if let Ok(line) = tokio::time::timeout(poll_interval, output.next_line()).await {
+            break line.unwrap().unwrap();
+        }
+        let wal = fs::read(fixture.get_path("source.db-wal")).unwrap_or_default();
+        if wal.len() > 32 && !wal.windows(12).any(|bytes| bytes == b"timestamp_ms") {
+            record_wal_position(&wal);
+        }
+    };
+    assert!(line.contains("refuses writes"));
     let source = Connection::open(&path).unwrap();
     source
         .busy_timeout(std::time::Duration::from_millis(200))
@@ -565,10 +576,7 @@ async fn cutover_keeps_the_wal_until_litestream_has_read_it() {
     let is_busy = source.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0));
     assert_eq!(is_busy, Ok(true));
 
-    let wal = fs::read(fixture.get_path("source.db-wal")).unwrap();
-    writer.wal_salts = u64::from_be_bytes(wal[16..24].try_into().unwrap());
-    writer.wal_end_offset = wal.len() as u64;
-    writer.commit("");
+    record_wal_position(&fs::read(fixture.get_path("source.db-wal")).unwrap());
     assert!(cutover.wait().await.unwrap().success());
 }
 
