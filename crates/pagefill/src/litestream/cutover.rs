@@ -44,9 +44,10 @@ async fn cut_over_all(paths: &[PathBuf]) -> Result<()> {
     }))
     .await?;
     let mut waits = Vec::new();
-    for path in paths.iter().cloned() {
-        let database = cut_over(&path).with_context(|| describe_failure(&path))?;
+    for path in paths {
+        let database = cut_over(path).with_context(|| describe_failure(path))?;
         print_line(format_args!("{} refuses writes now.", path.display()))?;
+        let path = path.clone();
         // Litestream's checkpoint would be over once the other files have been read.
         let task = tokio::spawn(async move { wait_for_litestream(&path).await });
         waits.push((database, task));
