@@ -68,6 +68,9 @@ struct State {
     last_fence: Option<(Epoch, Instant)>,
     /// The last replicated epoch whose owner has called this server, and that owner.
     replicated_owner: Option<(Epoch, MemberId)>,
+    /// The newest commit of which an owner has sent a notice, and the newest that one has announced.
+    noted_commit: (Epoch, Txid),
+    announced_commit: (Epoch, Txid),
     timer: Option<Duration>,
 }
 
@@ -75,6 +78,12 @@ impl State {
     fn generate_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
+    }
+
+    /// Returns whether the owner has a commit that this member lacks, and that may yet become durable.
+    fn lacks_noted_commit(&self) -> bool {
+        self.noted_commit > self.announced_commit
+            && self.noted_commit.0 >= self.machine.get_status().epoch
     }
 
     fn answer_readers(&mut self, last_round: u64, confirmation: &Confirmation) {
@@ -131,6 +140,8 @@ impl Node {
                 durable_txid: Txid::ZERO,
                 last_fence: None,
                 replicated_owner: None,
+                noted_commit: Default::default(),
+                announced_commit: Default::default(),
                 timer: None,
             }),
             write_checks: SharedWaits::default(),
@@ -258,6 +269,18 @@ impl GroupDriver {
         }
     }
 
+    /// Returns whether a caller still waits for a read that needs a peer's answer or a new epoch.
+    pub fn has_undecided_read(&self) -> bool {
+        let state = self.state.lock();
+        state.machine.get_status().has_undecided_read
+            && state.readers.iter().any(|(_, reader)| !reader.is_closed())
+    }
+
+    pub fn note_commit(&self, epoch: Epoch, txid: Txid) {
+        let mut state = self.state.lock();
+        state.noted_commit = state.noted_commit.max((epoch, txid));
+    }
+
     pub async fn answer_request(
         self: &Arc<Self>,
         sender: MemberId,
@@ -281,6 +304,17 @@ impl GroupDriver {
             {
                 state.replicated_owner = state.replicated_owner.max(Some((epoch, sender)));
             }
+            match &request {
+                GroupRequest::Append { epoch, tail, .. } => {
+                    let last_txid = tail.entries.last().map(|entry| entry.txid);
+                    let txid = tail.durable_txid.max(last_txid.unwrap_or_default());
+                    state.announced_commit = state.announced_commit.max((*epoch, txid));
+                }
+                GroupRequest::Query { .. } if state.lacks_noted_commit() => {
+                    return GroupReply::Refused;
+                }
+                _ => {}
+            }
             let token = state.generate_id();
             state.requests.insert(token, reply_sender);
             self.step(
@@ -301,7 +335,9 @@ impl GroupDriver {
         let (sender, confirmation) = oneshot::channel();
         {
             let mut state = self.state.lock();
-            if !std::ptr::eq(state.replica.as_ptr(), replica) {
+            if !std::ptr::eq(state.replica.as_ptr(), replica)
+                || (state.lacks_noted_commit() && replica.get_owner().is_none())
+            {
                 return Err(ConfirmationError::NeedsOwner);
             }
             let round = state.generate_id();

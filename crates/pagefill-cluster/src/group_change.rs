@@ -29,7 +29,7 @@ const HEALTHY_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(1500);
 /// A rack holds more peers in a larger cluster. The spread is 6 s for 600 servers.
 const SPREAD_PER_MEMBER: Duration = Duration::from_millis(10);
-/// An owner that reaches neither peer may be the one that is cut off, so without a waiting commit
+/// An owner that reaches neither peer may be the one that is cut off, so without a waiting request
 /// it gives its standby this long to take over.
 const ISOLATION_DELAY: Duration = Duration::from_secs(5);
 /// The store counts as writable for this long after a test write, which covers the choice of a group.
@@ -291,12 +291,13 @@ impl Owner {
             defect_start = defect
                 .and(defect_start.or_else(|| Some((Instant::now(), node.draw_spread_delay()))));
             let durable_txid = *self.durable_txid.borrow();
-            let has_waiting_commit = self.commits.lock().get_age_after(durable_txid).is_some();
+            let has_waiting_request = replica.driver.has_undecided_read()
+                || self.commits.lock().get_age_after(durable_txid).is_some();
             let is_due = defect
                 .zip(defect_start)
                 .is_some_and(|(defect, (since, spread))| match defect {
                     Defect::FailedPeer => since.elapsed() >= REPLACEMENT_DELAY + spread,
-                    Defect::NoMajority => has_waiting_commit || since.elapsed() >= ISOLATION_DELAY,
+                    Defect::NoMajority => has_waiting_request || since.elapsed() >= ISOLATION_DELAY,
                     Defect::Planned => true,
                 });
             if members.has_changed().unwrap_or(false) {

@@ -10,6 +10,7 @@ mod admission;
 mod backpressure;
 mod collection;
 mod commit;
+mod commit_notice;
 mod crash_limit;
 mod error;
 mod execution;

@@ -171,6 +171,11 @@ pub(crate) enum TenantRequest {
     LoadWorkingSet {
         hot_pages: Vec<PageNumber>,
     },
+    /// From version 3: the owner of `epoch` has committed up to `txid`, and may not have announced that.
+    NoteCommit {
+        epoch: Epoch,
+        txid: Txid,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -468,6 +468,10 @@ impl Node {
                 self.learn_route(tenant, route);
                 Reply::Done
             }
+            TenantRequest::NoteCommit { epoch, txid } => {
+                self.get_driver(tenant).note_commit(epoch, txid);
+                Reply::Done
+            }
             TenantRequest::ProbeWrite => self.answer_write_probe(tenant).await,
             TenantRequest::GetRoute => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
             TenantRequest::CountLocalPages => {

@@ -114,6 +114,11 @@ impl Node {
                 .clone()
                 .run_commits(self.clone(), replica.clone(), txid),
         );
+        owner.spawn(
+            owner
+                .clone()
+                .run_commit_notices(self.clone(), replica.clone()),
+        );
         let (node, replica) = (self.clone(), replica.clone());
         owner.clone().spawn(async move {
             // Until its seal has won, an owner must not change the manifest or tell others of its epoch.
@@ -220,9 +225,19 @@ impl Owner {
     }
 
     /// Returns once every commit that was acknowledged before the call is in the bucket.
-    pub async fn ship_commits(&self, replica: &Replica) -> Result<(), SteppedDown> {
-        // A successor may have acknowledged commits of its own.
-        if replica.driver.confirm_read(replica).await.is_err() || self.stepped_down.is_cancelled() {
+    pub async fn ship_commits(&self, replica: &Arc<Replica>) -> Result<(), SteppedDown> {
+        // A successor may have acknowledged commits of its own. The log then has its seal, so unlike
+        // a read this needs no answer of a peer.
+        let probe_log = async {
+            sleep(10 * POLL_INTERVAL).await;
+            replica.probe_log().await
+        };
+        let is_confirmed = tokio::select! {
+            biased;
+            confirmation = replica.driver.confirm_read(replica) => confirmation.is_ok(),
+            result = probe_log => result.is_ok(),
+        };
+        if !is_confirmed || self.stepped_down.is_cancelled() {
             return Err(SteppedDown);
         }
         let txid = self.commits.lock().last_txid;

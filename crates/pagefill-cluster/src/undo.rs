@@ -70,7 +70,7 @@ impl Owner {
     /// Returns `None` if the epoch has ended or is ending.
     async fn stage_restore(
         &self,
-        replica: &Replica,
+        replica: &Arc<Replica>,
         epoch: Epoch,
         target: RestoreTarget,
     ) -> Result<Option<(Seal, Quiescence<'_>)>, RequestError> {

@@ -336,3 +336,38 @@ async fn write_is_relayed_while_its_router_reaches_neither_owner_nor_standby() {
     assert_eq!(cluster.count_rows(scenario.owner).await.unwrap(), 4);
     assert_eq!(cluster.get_group(scenario.owner).await, group);
 }
+
+#[tokio::test(start_paused = true)]
+async fn standby_does_not_show_a_commit_absent_that_its_owner_is_still_uploading() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, owner, router) = (&scenario.cluster, scenario.owner, scenario.router);
+    scenario.set_owner_put_delay(3 * SECOND);
+    let write = cluster.execute(owner, "INSERT INTO item VALUES (zeroblob(6000000))");
+    assert!(timeout(SECOND, write).await.is_err());
+    scenario.set_owner_put_delay(Duration::ZERO);
+    let link = [router, owner].map(|index| cluster.processes[index].address.clone());
+    cluster.network.cut_links.lock().insert(link.into());
+    let first_count = cluster.count_rows(router).await.unwrap();
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), first_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deposed_owner_does_not_show_a_write_absent_that_is_in_its_successors_seal() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let cluster = &scenario.cluster;
+    let [owner, standby, _] = cluster.get_group(scenario.owner).await;
+    let store = cluster.network.stores.lock()[&cluster.processes[standby].address].clone();
+    store.config_mut(|config| config.wait_put_per_call = SECOND);
+    cluster.isolate_server(owner);
+    assert!(
+        timeout(SECOND / 2, cluster.execute(standby, INSERT))
+            .await
+            .is_err()
+    );
+    cluster.network.silent_ids.lock().clear();
+    cluster.crash_servers(&[standby]);
+    let first_count = cluster.count_rows(owner).await.unwrap();
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), first_count);
+}

@@ -115,6 +115,8 @@ pub struct Status {
     pub is_refused: bool,
     /// It is a candidate, and too few members of the replicated epoch have supplied their entries.
     pub is_tail_missing: bool,
+    /// A read waits for a peer's answer or for a new epoch.
+    pub has_undecided_read: bool,
     /// How many entries it holds that are not known to be in the bucket.
     pub unstored_count: u64,
     /// How many entries of `epoch` it or another member has seen in the bucket.
@@ -164,6 +166,7 @@ impl<P: Clone> Machine<P> {
             is_refused: matches!(&self.role, Role::Owner(owner) if owner.is_refused()),
             is_tail_missing: matches!((&self.role, &self.head), (Role::Candidate(candidate), Some(head))
                 if candidate.is_tail_missing(head, self.id)),
+            has_undecided_read: self.reads.has_undecided_probe(),
             unstored_count: self.member.entry_count - self.member.stored_count
                 + self.pending_entries.len() as u64,
             stored_count: self.member.stored_count,
@@ -232,11 +235,7 @@ impl<P: Clone> Machine<P> {
                     self.member.record_persistence(entry_count, is_durable);
                 }
             }
-            Event::Probed { round } => {
-                if let Some(head) = &self.head {
-                    self.reads.record_probe(round, head, &self.role, step);
-                }
-            }
+            Event::Probed { round } => self.reads.record_probe(round),
             Event::RevocationStored { epoch, member } => {
                 self.fence.record_revocation(epoch, member, step.now.time)
             }
@@ -481,6 +480,9 @@ impl<P: Clone> Machine<P> {
                     if is_fenced && owner.sealing.is_none() {
                         (self.pending_entries.drain(..))
                             .for_each(|entry| owner.add_entry(entry, member));
+                    }
+                    if self.reads.has_undecided_probe() {
+                        owner.repeat_failed_rounds();
                     }
                     owner.advance(&head, self.reads.last_round, member, step);
                     if let Some(sealing) = &mut owner.sealing {

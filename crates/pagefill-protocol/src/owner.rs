@@ -159,6 +159,24 @@ impl Owner {
         round_with_own_vote.max(unanimous_round).unwrap_or(0)
     }
 
+    /// Returns the newest round at whose start no successor had executed a write. Before its seal
+    /// has won, that takes the promises of both peers.
+    pub fn find_unpromised_round(&self) -> u64 {
+        let answered_round = self.links.iter().map(|link| link.answered_round).max();
+        answered_round
+            .filter(|_| self.group.has_witness())
+            .unwrap_or(u64::MAX)
+    }
+
+    /// Makes the rounds of failed calls due again.
+    pub fn repeat_failed_rounds(&mut self) {
+        let has_failed =
+            |link: &&mut Link| link.retry_at.is_some() && link.calls.iter().all(Option::is_none);
+        for link in self.links.iter_mut().filter(has_failed) {
+            link.sent_round = link.answered_round;
+        }
+    }
+
     pub fn record_reply<P>(&mut self, token: u64, reply: Option<&Reply<P>>, now: Duration) {
         for link in &mut self.links {
             let mut calls = link.calls.iter_mut();

@@ -4,7 +4,8 @@
 //! |---|---|
 //! | The owner | A read lease, or the votes of its group |
 //! | A peer | The end of the log from the other peer |
-//! | The owner, or any server if the log names none | A free slot in the bucket |
+//! | The owner | A free slot in the bucket, and in a group of three a peer that has not promised |
+//! | Any, if the log names no owner | A free slot in the bucket |
 
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ use crate::{
 
 /// A read waits this long for the group before it asks the bucket, or is passed to an owner.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(25);
+/// Longer than an owner takes to replace two failed peers.
+const UNDECIDED_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Reads {
@@ -24,28 +27,31 @@ pub(crate) struct Reads {
     decided_round: u64,
     queried_round: u64,
     probed_round: u64,
+    /// The newest round whose probe has found a free slot.
+    free_slot_round: u64,
     /// The token of the query of `queried_round`, while it is in flight.
     query_token: Option<u64>,
     probe_at: Option<Duration>,
+    refuse_at: Option<Duration>,
 }
 
 /// Another owner's record may be on its way to a slot that is still free. Only a seal settles that
 /// write, and a client that has not found it by a read repeats it.
-fn is_free_slot_proof(head: &Head, role: &Role) -> bool {
+fn can_use_free_slot(head: &Head, role: &Role) -> bool {
     role.is_active() || head.is_deleted || head.group.is_none()
 }
 
 impl Reads {
     fn confirm_round<P>(&mut self, round: u64, step: &mut Step<P>) {
         if round > self.decided_round {
-            (self.decided_round, self.probe_at) = (round, None);
+            (self.decided_round, self.probe_at, self.refuse_at) = (round, None, None);
             step.emit(Action::Confirmed { round });
         }
     }
 
     pub fn refuse_round<P>(&mut self, round: u64, step: &mut Step<P>) {
         if round > self.decided_round {
-            (self.decided_round, self.probe_at) = (round, None);
+            (self.decided_round, self.probe_at, self.refuse_at) = (round, None, None);
             step.emit(Action::Unconfirmed { round });
         }
     }
@@ -89,10 +95,31 @@ impl Reads {
         self.probe_at = Some(step.now.time);
     }
 
-    pub fn record_probe<P>(&mut self, round: u64, head: &Head, role: &Role, step: &mut Step<P>) {
-        match is_free_slot_proof(head, role) {
-            true => self.confirm_round(round, step),
-            false => self.refuse_round(round, step),
+    pub fn record_probe(&mut self, round: u64) {
+        self.free_slot_round = self.free_slot_round.max(round);
+    }
+
+    /// Returns whether a round has found a free slot, and waits for a peer's answer or for a seal.
+    pub fn has_undecided_probe(&self) -> bool {
+        self.decided_round < self.free_slot_round
+    }
+
+    /// Decides the rounds that have found a free slot, unless a successor's seal may be on its way
+    /// there with a write.
+    fn decide_probed_rounds<P>(&mut self, head: &Head, role: &Role, step: &mut Step<P>) {
+        let round = self.free_slot_round;
+        match role {
+            Role::Owner(owner) => {
+                self.confirm_round(round.min(owner.find_unpromised_round()), step)
+            }
+            // Its own seal decides.
+            _ if role.is_active() => {}
+            _ if can_use_free_slot(head, role) => self.confirm_round(round, step),
+            _ => self.refuse_round(round, step),
+        }
+        let deadline = step.now.time + UNDECIDED_PROBE_TIMEOUT;
+        if self.has_undecided_probe() && step.is_due(*self.refuse_at.get_or_insert(deadline)) {
+            self.refuse_round(round, step);
         }
     }
 
@@ -127,6 +154,7 @@ impl Reads {
         if let Role::Owner(owner) = role {
             self.confirm_round(owner.find_confirmed_round(self.last_round, step), step);
         }
+        self.decide_probed_rounds(head, role, step);
         if !self.has_waiting_round() {
             return;
         }
@@ -140,7 +168,7 @@ impl Reads {
         {
             (self.probed_round, self.probe_at) = (self.last_round, None);
             let round = self.last_round;
-            match is_free_slot_proof(head, role) {
+            match can_use_free_slot(head, role) {
                 true => step.emit(Action::Probe { round }),
                 false => self.refuse_round(round, step),
             }
