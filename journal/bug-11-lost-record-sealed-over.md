@@ -12,7 +12,7 @@
 
 Listing beside the seal would save a round trip, but leaves a seal in the hole, which a follower that is behind would accept.
 
-**What stays undetected.** A log that has lost its last records equals, object for object, the log from before they were written. The same holds if the only later records were sent while the lost one was in flight, since a failed owner leaves such a gap too. If no server that saw them is asked and no local file has them, nothing tells the two apart.
+**What stays undetected.** A log that has lost its last records equals, object for object, the log from before they were written. The same holds if the only later records were sent while the lost one was in flight, since a failed owner leaves such a gap too. If no server that saw them is asked and no local file has them, nothing tells the two apart. A read that ended up to 500 ms before the seal counts, so a record that is written, followed by others and lost within that time can be sealed over too; any check before a write has such a window.
 
 **Tests.** `lost_records_beyond_any_window_fail_a_new_reader_and_a_follower` and `lost_last_record_fails_a_reader_that_knows_a_peers_progress` in `crates/pagefill-storage/tests/storage/log.rs`; `standby_does_not_seal_the_slot_of_a_lost_record` and `missing_manifest_does_not_release_unshipped_commits` in `crates/pagefill-cluster/tests/recovery.rs`; `disk_that_is_ahead_of_the_log_proves_a_lost_record`; `mark_that_was_absent_at_the_start_is_not_replaced_by_that_of_a_new_log`.
 

@@ -115,7 +115,7 @@ impl CommitQueue {
             || oldest.zip(newest).is_some_and(|(oldest, newest)| {
                 oldest.txid <= durable_txid
                     && (oldest.sent_at.elapsed() > MAX_UNSTORED_AGE
-                        || newest.total_bytes - oldest.total_bytes > MAX_UNSTORED_BYTES)
+                        || newest.total_bytes - self.stored_bytes > MAX_UNSTORED_BYTES)
             })
     }
 }

@@ -94,6 +94,19 @@ async fn large_commit_in_a_store_outage_is_durable_on_the_members() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn backlog_limit_counts_the_oldest_unshipped_commit() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    cluster.stop_store().await;
+    let sql = "INSERT INTO item SELECT zeroblob(14000000) FROM (VALUES (1), (2), (3), (4), (5))";
+    for _ in 0..2 {
+        cluster.execute(owner, sql).await.unwrap();
+    }
+    let error = cluster.execute(owner, INSERT).await.unwrap_err();
+    assert!(error.message.contains("refused"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_upload_of_a_large_commit_moves_no_tenant() {
     let cluster = Cluster::start(3, Durability::Bucket).await;
     let [owner, ..] = cluster.get_group(0).await;

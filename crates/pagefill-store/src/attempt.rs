@@ -107,6 +107,10 @@ impl Attempt {
             let chunk = chunk?;
             length += chunk.len() as u64;
             chunks.push(chunk);
+            let mut longest_body = self.request.longest_body.lock();
+            if longest_body.is_none_or(|(longest, _)| longest < length) {
+                *longest_body = Some((length, Instant::now()));
+            }
         }
         (self.request).increment_counter("pagefill_store_read_bytes_total", length);
         if actual != expected || length != expected_length {

@@ -90,6 +90,8 @@ pub(crate) struct Request {
     created_at: Instant,
     /// When an attempt last received a part of its reply.
     pub progressed_at: Mutex<Instant>,
+    /// The most bytes of the body that any one attempt has received, and when it had them.
+    pub longest_body: Mutex<Option<(u64, Instant)>>,
     pub is_finished: AtomicBool,
     pub large_reply_started: Notify,
 }
@@ -116,6 +118,7 @@ impl Request {
             flow_id: hasher.finish(),
             created_at: Instant::now(),
             progressed_at: Mutex::new(Instant::now()),
+            longest_body: Mutex::default(),
             is_finished: AtomicBool::new(false),
             large_reply_started: Notify::new(),
         }))
@@ -277,6 +280,15 @@ impl Request {
                 () = sleep_until(next_attempt_at.min(deadline)) => None,
             };
             let now = Instant::now();
+            // An object of unknown size has no allowance, and a new call would start from its first byte.
+            if let Some((_, time)) = (*self.longest_body.lock())
+                .filter(|(length, _)| self.size == 0 && *length > SMALL_REQUEST_BYTES)
+            {
+                deadline = deadline.max(time + self.get_timeout());
+            }
+            if reply.is_none() && now < next_attempt_at.min(deadline) {
+                continue;
+            }
             // These calls share their link with many others, so a repetition would only slow them.
             if reply.is_none()
                 && (self.priority == Priority::Bulk || self.is_bulk_upload())

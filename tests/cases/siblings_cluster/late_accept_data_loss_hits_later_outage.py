@@ -8,15 +8,21 @@ Expected (docs/guarantees.md): the commits survive a power loss, and return with
 `--control` leaves the link up.
 """
 
+import re
 import time
 
 from siblings_cluster_support import SERVER_FLAGS, count_rows, insert_rows, kill_servers
 
 from groups.groups_common import create_replicated_tenant
-from harness import BugFound, Cluster, run_case, wait_until
+from harness import BugFound, Cluster, Server, run_case, send_request, wait_until
 from history.history_links import cut_link_and_connections
 
 OUTAGE_SECONDS = 35
+
+
+def count_urgent_store_requests(server: Server) -> int:
+    metrics = send_request("GET", f"{server.url}/metrics")[1]
+    return sum(map(int, re.findall(r'pagefill_store_requests_total{[^}]*"urgent"[^}]*} (\d+)', metrics)))
 
 
 def run_scenario(cluster: Cluster, is_control: bool) -> str:
@@ -29,9 +35,17 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     for server in group:
         server.stop_process(wipe_disk=True)
     assert "accept-data-loss" in str(count_rows(cluster, "app", outsiders[0]))
-    # The first candidate is the server that has tried to take the tenant over.
-    [candidate] = [server for server in outsiders if "cannot follow the log" in server.log_path.read_text()]
+    # The first candidate is the server that tries to take the tenant over, and so keeps reading its log.
+    earlier_counts = [count_urgent_store_requests(server) for server in outsiders]
+    time.sleep(3)
+    counts = [
+        count_urgent_store_requests(server) - count for server, count in zip(outsiders, earlier_counts, strict=True)
+    ]
+    assert max(counts) > 0, counts
+    candidate = outsiders[counts.index(max(counts))]
     [router] = [server for server in outsiders if server is not candidate]
+    # The command's first attempt needs an open connection to the candidate.
+    assert "accept-data-loss" in str(count_rows(cluster, "app", router))
     if not is_control:
         cut_link_and_connections(router, candidate, lambda: None)
     cluster.call_admin("POST", "tenants/app/accept-data-loss", via=router)

@@ -27,8 +27,8 @@ pub struct World {
     /// The running process of each host. A host that is down is one whose process takes no step.
     pub(crate) servers: Vec<Arc<Server>>,
     pub(crate) recovered_logs: BTreeMap<MemberId, RecoveredLog>,
-    /// The processes whose logs have been replaced by old copies, which may since have been wiped.
-    members_with_old_log: BTreeSet<MemberId>,
+    /// The processes for which an old copy of the log has donated, each with the epoch.
+    old_donors: BTreeSet<(MemberId, Epoch)>,
     pub(crate) bucket: Bucket,
     /// Sorted by key, so that states which differ only in the order of creation are equal.
     pub(crate) tasks: Vec<Task>,
@@ -53,7 +53,7 @@ impl World {
             time: Duration::ZERO,
             servers: (0..).zip(clock_rates).map(create_server).collect(),
             recovered_logs: BTreeMap::new(),
-            members_with_old_log: BTreeSet::new(),
+            old_donors: BTreeSet::new(),
             bucket: Bucket::default(),
             tasks: Vec::new(),
             revealed: Vec::new(),
@@ -135,7 +135,7 @@ impl World {
     }
 
     /// Answers a `Fence` of `epoch` for `member`, whose process has stopped.
-    fn donate_log(&self, member: MemberId, epoch: Epoch) -> Reply<Write> {
+    fn donate_log(&mut self, member: MemberId, epoch: Epoch) -> Reply<Write> {
         let tail = match self.recovered_logs.get(&member) {
             Some(RecoveredLog::Intact(log) | RecoveredLog::Old(log)) => log.read_tail(epoch),
             None if self.planted_bug == Some(PlantedBug::EmptyDiskDonates) => {
@@ -143,15 +143,21 @@ impl World {
             }
             None => None,
         };
+        if tail.is_some() && matches!(self.recovered_logs.get(&member), Some(RecoveredLog::Old(_)))
+        {
+            self.old_donors.insert((member, epoch));
+            self.forfeit_tail_of_old_logs();
+        }
         tail.map_or(Reply::LogMissing, Reply::Donated)
     }
 
-    /// Allows the loss of the current epoch's tail if two members have old logs, or if one has and
-    /// neither of the others has its log.
+    /// Allows the loss of the current epoch's tail if two old logs have donated, or if one has and
+    /// neither of the other members has its log.
     fn forfeit_tail_of_old_logs(&mut self) {
         let head = &self.bucket.get_log().head;
         let members = || head.group.iter().flat_map(Group::iter_members);
-        let old_count = (members().filter(|id| self.members_with_old_log.contains(id))).count();
+        let old_count =
+            (members().filter(|id| self.old_donors.contains(&(*id, head.position.epoch)))).count();
         let has_intact_log = |id| {
             self.find_server(id).is_some()
                 || matches!(self.recovered_logs.get(&id), Some(RecoveredLog::Intact(_)))
@@ -296,7 +302,6 @@ impl World {
                 (self.recovered_logs).retain(|member, _| get_host_index(*member) != host_index)
             }
             Restart::OldDisk => {
-                self.members_with_old_log.insert(previous.id);
                 self.recovered_logs
                     .insert(previous.id, RecoveredLog::Old(previous.log_copy.clone()));
             }

@@ -22,6 +22,8 @@ use crate::{
 
 /// A running server lists and deletes a notice within this, even if each request takes it 2 s.
 const RUNNING_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A server that is stuck in its start answers pings, and holds every request.
+const DONATION_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn list_members(route: &Route) -> impl Iterator<Item = &NodeIdentity> {
@@ -101,7 +103,8 @@ impl Node {
         let listing = (self.peers.registry.read_records().await).map_err(StorageError::from)?;
         let find_silent = async |member| {
             let answer = self.request_donation(tenant, route.position.epoch, member);
-            answer.await.is_none().then_some(member)
+            let answer = timeout(DONATION_TIMEOUT, answer).await.ok().flatten();
+            answer.is_none().then_some(member)
         };
         let silent_members = join_all(list_members(route).map(find_silent)).await;
         let silent_members = Vec::from_iter(silent_members.into_iter().flatten());

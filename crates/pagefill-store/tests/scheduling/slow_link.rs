@@ -56,6 +56,13 @@ async fn download_has_no_timeout_while_its_bytes_arrive() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn foreground_read_of_a_large_object_has_no_timeout_while_its_bytes_arrive() {
+    let (_, store) = create_store(CONTENTS.len() as f64 / 1e6 / 30.0);
+    let object = store.get("a/a", Urgent).await.unwrap();
+    assert!(object.unwrap().bytes == *CONTENTS);
+}
+
+#[tokio::test(start_paused = true)]
 async fn transfers_fail_in_time_if_the_store_stalls_or_refuses() {
     for (is_down, max_seconds) in [(true, 50), (false, 100)] {
         let (network, store) = create_store(2.5);

@@ -198,7 +198,8 @@ impl ObjectStore for SimulatedBackend {
         }
         let range = match options.range {
             Some(GetRange::Bounded(range)) => range,
-            _ => 0..0,
+            _ if options.head => 0..0,
+            _ => 0..CONTENTS.len() as u64,
         };
         let body = self.stream_body(
             prefix,
