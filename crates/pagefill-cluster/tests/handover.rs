@@ -40,7 +40,7 @@ async fn write_transaction_that_stays_active_expires_after_five_seconds() {
     );
     drain.unwrap();
     assert_eq!(result.unwrap_err().kind, ErrorKind::StreamExpired);
-    assert!(started_at.elapsed() >= Duration::from_secs(5));
+    assert_eq!(started_at.elapsed().as_secs(), 5);
     assert_eq!(cluster.count_rows(witness).await.unwrap(), 0);
 }
 
@@ -50,12 +50,14 @@ async fn transaction_whose_statement_is_running_may_commit_before_the_handover()
     let cluster = Cluster::start(4, Durability::Bucket).await;
     let [owner, ..] = cluster.get_group(0).await;
     let (node, owner_id) = (cluster.get_node(owner), owner.to_string());
-    cluster.set_store_delay(owner, 5 * INTERVAL);
+    let store = cluster.network.stores.lock()[&cluster.processes[owner].address].clone();
+    store.config_mut(|config| config.wait_put_per_call = 10 * INTERVAL);
     let run_transaction = async {
         let mut stream = Stream::new(node, &cluster.tenant);
         stream.execute(&["BEGIN"]).await?;
         sleep(INTERVAL).await;
         stream.execute(&["SELECT * FROM item"]).await?;
+        sleep(INTERVAL).await;
         stream.execute(&[INSERT, "COMMIT"]).await
     };
     let drain = async {
