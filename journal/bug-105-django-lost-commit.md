@@ -1,4 +1,4 @@
-# Django's driver dropped writes after a lost commit
+# Bug 105: Django's driver dropped writes after a lost commit
 
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/django_drops_writes_after_lost_commit.py`, which uses the old driver and still fails.

@@ -1,4 +1,4 @@
-# A lone `PRAGMA auto_vacuum` succeeded with no effect
+# Bug 108: A lone `PRAGMA auto_vacuum` succeeded with no effect
 
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/lone_auto_vacuum_pragma_is_discarded.py`.

@@ -1,4 +1,4 @@
-# Django's driver misreported the writes that it buffers
+# Bug 104: Django's driver misreported the writes that it buffers
 
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/django_save_in_atomic_inserts_nothing.py`,

@@ -1,4 +1,4 @@
-# An intact write-ahead log stopped supplying its commits after many starts
+# Bug 103: An intact write-ahead log stopped supplying its commits after many starts
 
 **Found by** a model-run check of the core.
 

@@ -1,4 +1,4 @@
-# A failed outermost RELEASE lost its writes and stayed open
+# Bug 114: A failed outermost RELEASE lost its writes and stayed open
 
 - **Found by:** a model-written test for bug 1.
 - **Cases:** none; the tests show it.

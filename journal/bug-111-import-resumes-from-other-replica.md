@@ -1,4 +1,4 @@
-# An import resumed from another replica's rows
+# Bug 111: An import resumed from another replica's rows
 
 - **Found by:** a model-run check of the operator's tools.
 - **Cases:** `tests/cases/migrate/import_resumes_from_other_replica.py`.

@@ -1,4 +1,4 @@
-# `PRAGMA temp.user_version` passed to another stream
+# Bug 109: `PRAGMA temp.user_version` passed to another stream
 
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/temporary_user_version_passes_between_streams.py`.

@@ -1,4 +1,4 @@
-# Statements after `INSERT OR ROLLBACK` autocommitted
+# Bug 106: Statements after `INSERT OR ROLLBACK` autocommitted
 
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/or_rollback_autocommits_rest_of_transaction.py`.

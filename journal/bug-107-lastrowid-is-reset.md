@@ -1,4 +1,4 @@
-# Python's `lastrowid` became 0 after a later statement
+# Bug 107: Python's `lastrowid` became 0 after a later statement
 
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/lastrowid_is_reset_to_zero.py`,

@@ -1,4 +1,4 @@
-# `drain` succeeded for a server with the only copy of commits
+# Bug 102: `drain` succeeded for a server with the only copy of commits
 
 **Found by** a model-run check of the operator's tools.
 

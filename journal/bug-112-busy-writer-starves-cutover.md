@@ -1,4 +1,4 @@
-# A busy writer starved the cutover
+# Bug 112: A busy writer starved the cutover
 
 - **Found by:** a model-run check of the operator's tools.
 - **Cases:** `tests/cases/migrate/busy_writer_starves_cutover.py`.

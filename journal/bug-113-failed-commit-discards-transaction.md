@@ -1,4 +1,4 @@
-# A failed COMMIT of the Python client discarded its transaction
+# Bug 113: A failed COMMIT of the Python client discarded its transaction
 
 - **Found by:** a model-run check of the clients.
 - **Cases:** none; the tests show it.

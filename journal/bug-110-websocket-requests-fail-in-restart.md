@@ -1,4 +1,4 @@
-# A graceful restart failed requests on a WebSocket
+# Bug 110: A graceful restart failed requests on a WebSocket
 
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/websocket_requests_fail_in_graceful_restart.py` (also `--transactions`).
