@@ -1,12 +1,13 @@
-//! What a deferred transaction has read before its first write.
+//! The statements of a deferred transaction before its first write to the main database.
 //!
 //! SQLite cannot write on a snapshot that another commit has made stale. If the transaction's
 //! statements give the same results on the newest state, it is equivalent to one that began there.
+//! Writes to temporary tables count as reads: a rollback undoes them, so they can run again too.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use crate::statement::RowSink;
-use crate::{Col, Error, Stmt, Value};
+use crate::{Changes, Col, Counters, Error, Stmt, Value};
 
 /// The statements run again under the write lock, which these limits keep to about 10 ms.
 const MAX_BYTES: u64 = 1 << 20;
@@ -18,31 +19,41 @@ pub(crate) struct LoggedRead {
     /// `None` if the client did not receive the result.
     pub result_hash: Option<u64>,
     /// A failure reveals something of the snapshot too.
-    pub error: Option<Error>,
+    pub outcome: Result<Changes, Error>,
 }
 
-#[derive(Default)]
 pub(crate) struct ReadLog {
+    /// The stream's counters when the transaction began.
+    pub counters: Counters,
     pub reads: Vec<LoggedRead>,
     byte_count: u64,
     step_count: u64,
 }
 
 impl ReadLog {
+    pub fn new(counters: Counters) -> Self {
+        Self {
+            counters,
+            reads: Vec::new(),
+            byte_count: 0,
+            step_count: 0,
+        }
+    }
+
     /// Adds a statement that took `step_count` progress callbacks. Returns `None` past a limit.
     pub fn append(
         mut self,
         sql: &str,
         stmt: &Stmt,
         result: Option<&ResultHasher<'_, '_>>,
-        error: Option<&Error>,
+        outcome: &Result<Changes, Error>,
         step_count: u64,
     ) -> Option<Self> {
         let named_values = stmt.named_args.iter().map(|argument| &argument.value);
         let values = stmt.args.iter().chain(named_values);
         self.byte_count += (size_of::<LoggedRead>() + sql.len()) as u64
             + values.map(Value::estimate_bytes).sum::<u64>()
-            + error.map_or(0, |error| error.message.len() as u64)
+            + (outcome.as_ref().err()).map_or(0, |error| error.message.len() as u64)
             + result.map_or(0, |result| result.byte_count);
         self.step_count += step_count;
         (self.byte_count <= MAX_BYTES && self.step_count <= MAX_STEP_COUNT).then(|| {
@@ -55,7 +66,7 @@ impl ReadLog {
                     want_rows: stmt.want_rows,
                 },
                 result_hash: result.map(ResultHasher::get_hash),
-                error: error.cloned(),
+                outcome: outcome.clone(),
             });
             self
         })

@@ -9,6 +9,7 @@ use std::time::Instant;
 use rusqlite::TransactionState as LockState;
 
 use crate::lexer::{StatementKind, classify_statement, has_rollback_clause, is_full_rollback};
+use crate::pragma::PragmaKind;
 use crate::read_log::{ReadLog, ResultHasher};
 use crate::statement::{Executor, RowSink};
 use crate::{Access, Changes, Error, Stmt};
@@ -23,7 +24,7 @@ pub(crate) struct TransactionState {
     abort_error: Option<Error>,
     /// Whether the cause was the client's own OR ROLLBACK, after which BEGIN serves as ROLLBACK does.
     accepts_begin: bool,
-    /// Present while a deferred transaction has only read.
+    /// Present until a deferred transaction writes to the main database.
     read_log: Option<ReadLog>,
 }
 
@@ -88,9 +89,11 @@ impl Executor {
         if self.connection.is_autocommit() {
             self.check_request(kind)?;
             let is_deferred = matches!(kind, StatementKind::Begin | StatementKind::Savepoint);
+            let create_read_log =
+                || ReadLog::new(self.counter_offsets.lock().get_counters(&self.connection));
             self.transaction = TransactionState {
                 has_begin: kind.is_begin(),
-                read_log: (is_deferred && self.access == Access::ReadWrite).then(ReadLog::default),
+                read_log: (is_deferred && self.access == Access::ReadWrite).then(create_read_log),
                 ..TransactionState::default()
             };
         }
@@ -171,12 +174,13 @@ impl Executor {
         mut sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
         let first_step = self.sandbox.lock().pacer.step_count;
-        let change_count = self.connection.total_changes();
         let mut hasher = sink.as_deref_mut().map(ResultHasher::new);
         let hashing_sink = hasher.as_mut().map(|hasher| hasher as &mut dyn RowSink);
         let result = match self.execute_statement(sql, kind, stmt, hashing_sink) {
             Err(error) if self.is_snapshot_stale.take() => {
+                let counters = self.counter_offsets.lock().get_counters(&self.connection);
                 if let Err(cause) = self.repeat_reads(read_log, error) {
+                    (self.counter_offsets.lock()).set_counters(&self.connection, counters);
                     self.roll_back_connection()?;
                     return Err(cause);
                 }
@@ -184,20 +188,23 @@ impl Executor {
             }
             result => result,
         };
-        let has_written = self.connection.transaction_state(Some("main")) == Ok(LockState::Write)
-            || self.connection.total_changes() != change_count;
+        let has_written =
+            |name| self.connection.transaction_state(Some(name)) == Ok(LockState::Write);
+        // A rollback keeps a setting, under which a repeated write could store other rows.
+        let is_setting = matches!(
+            kind,
+            StatementKind::Pragma {
+                kind: PragmaKind::Setting,
+                ..
+            }
+        );
+        let is_repeatable = !(has_written("main") || (is_setting && has_written("temp")));
         let step_count = self.sandbox.lock().pacer.step_count - first_step;
         self.transaction.read_log = match &result {
-            _ if has_written => None,
+            _ if !is_repeatable => None,
             // A lock timeout reveals nothing of the snapshot.
             Err(error) if error.code == "SQLITE_BUSY" => Some(read_log),
-            _ => read_log.append(
-                sql,
-                stmt,
-                hasher.as_ref(),
-                result.as_ref().err(),
-                step_count,
-            ),
+            _ => read_log.append(sql, stmt, hasher.as_ref(), &result, step_count),
         };
         result
     }
@@ -206,15 +213,16 @@ impl Executor {
     /// has taken the write lock for the rest of the request, so the new snapshot stays the newest.
     fn repeat_reads(&mut self, read_log: ReadLog, conflict: Error) -> Result<(), Error> {
         self.roll_back_connection()?;
+        (self.counter_offsets.lock()).set_counters(&self.connection, read_log.counters);
         for read in read_log.reads {
             let (kind, mut hasher) = (classify_statement(&read.sql), ResultHasher::default());
             let sink = read.result_hash.map(|_| &mut hasher as &mut dyn RowSink);
-            let error = (self.execute_statement(&read.sql, kind, &read.stmt, sink)).err();
-            let is_same = error == read.error
+            let outcome = self.execute_statement(&read.sql, kind, &read.stmt, sink);
+            let is_same = outcome == read.outcome
                 && (read.result_hash).is_none_or(|hash| hash == hasher.get_hash())
                 && !self.connection.is_autocommit();
             if !is_same {
-                let read_error = error.filter(|error| error.code == "SQLITE_IOERR");
+                let read_error = outcome.err().filter(|error| error.code == "SQLITE_IOERR");
                 return Err(read_error.unwrap_or(conflict));
             }
         }

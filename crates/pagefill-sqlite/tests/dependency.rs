@@ -419,3 +419,39 @@ async fn statement_without_a_main_table_follows_the_schema_and_fixes_no_snapshot
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn temporary_writes_conflict_only_if_their_results_change() {
+    run_on_tenant(|tenant| {
+        let (unrelated, related) = (
+            "UPDATE b SET value = value + 1 WHERE id = 1",
+            "UPDATE a SET value = value + 1 WHERE id = 1",
+        );
+        let begin = "CREATE TEMP TABLE scratch (value); INSERT INTO scratch VALUES (0); BEGIN;
+                     INSERT INTO scratch SELECT value FROM a WHERE id < 3";
+        let summary = "SELECT (SELECT count(*) FROM scratch), total_changes(), last_insert_rowid()";
+        for (statement, other_script, expected_code) in [
+            ("SELECT changes(), total_changes()", unrelated, "OK"),
+            ("SELECT * FROM scratch", unrelated, "OK"),
+            ("SELECT * FROM scratch", related, "SQLITE_BUSY"),
+            (
+                "DELETE FROM scratch WHERE value = 101",
+                related,
+                "SQLITE_BUSY",
+            ),
+            ("PRAGMA case_sensitive_like = ON", unrelated, "SQLITE_BUSY"),
+        ] {
+            let connection = &mut tenant.connect();
+            tenant.execute(connection, &format!("{begin}; {statement}"));
+            let expected = tenant.execute(connection, summary).results;
+            tenant.execute(&mut tenant.connect(), other_script);
+            let outcome = tenant.execute(connection, "DELETE FROM a WHERE id = 0");
+            assert_eq!(outcome.get_code(), expected_code, "{statement}");
+            if expected_code == "OK" {
+                assert_eq!(tenant.execute(connection, summary).results, expected);
+            }
+            assert_eq!(tenant.execute(connection, "ROLLBACK").get_code(), "OK");
+        }
+    })
+    .await;
+}
