@@ -177,9 +177,11 @@ impl Executor {
         self.run_step("SAVEPOINT pagefill_alter_column")?;
         self.connection
             .set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
-        let result = self.rebuild_table(alteration);
+        let mut result = self.rebuild_table(alteration);
         // Existing rows are not checked against a new foreign key. An outermost RELEASE needs no check.
-        self.violation_count.has_uncounted_orphans |= has_foreign_keys && !was_autocommit;
+        if has_foreign_keys && !was_autocommit {
+            result = result.and_then(|()| self.record_rebuilt_table(&alteration.table));
+        }
         self.connection
             .set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, has_foreign_keys)?;
         let result = result.and_then(|()| self.run_step("RELEASE pagefill_alter_column"));

@@ -1,50 +1,98 @@
 //! DROP TABLE without foreign key actions, and the check that this makes necessary at a commit.
 //!
-//! SQLite only counts deferred violations. Rows that were orphaned without being counted are still
-//! subtracted when their parent returns, which can cancel a real violation.
+//! SQLite only counts deferred violations. DROP TABLE and ALTER COLUMN run with foreign keys off, so
+//! they add and remove violations without counting. A write that repairs an uncounted orphan is still
+//! subtracted, which can cancel a real violation or make the count negative.
+//!
+//! Rule: after such a statement, the count decides a commit only if it is zero and no write can have
+//! repaired an uncounted orphan. Otherwise it is replaced by a check of every foreign key that the
+//! transaction can have violated.
+
+use std::collections::BTreeSet;
+use std::ffi::c_int;
 
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
-use rusqlite::{Connection, OptionalExtension, ffi};
+use rusqlite::{Connection, ffi};
 
 use crate::Error;
 use crate::alter_column::{list_tokens, unquote_name};
-use crate::lexer::{StatementKind, is_full_rollback, starts_with_keywords};
+use crate::lexer::{
+    StatementKind, is_any_keyword, is_full_rollback, split_tokens, starts_with_keywords,
+};
 use crate::statement::Executor;
 
-/// What the open transaction has done to SQLite's count of deferred violations.
+/// Every foreign key, with its table names in lower case.
+const KEYS_SQL: &str = r#"
+    SELECT DISTINCT child.schema, lower(child.name), lower(key."table")
+    FROM pragma_table_list AS child, pragma_foreign_key_list(child.name, child.schema) AS key
+    WHERE child.type = 'table'"#;
+
+/// Table names in lower case, without their schema. No name is removed, so ROLLBACK TO needs no undo.
+type TableSet = BTreeSet<String>;
+
+/// The tables of the compiled writes, their triggers and their foreign key actions. An UPDATE is in both sets.
 #[derive(Default)]
-pub(crate) struct ViolationCount {
-    /// Whether a statement may have orphaned rows without counting them.
-    pub has_uncounted_orphans: bool,
-    /// Whether a counted violation was pending between two statements since then.
-    is_unreliable: bool,
-    dropped_tables: Vec<String>,
-    /// Whether a row write followed a drop. One that reloads a table can add and cancel a violation.
-    has_later_write: bool,
-    /// `total_changes()` before the previous statement, if that was such a write.
-    change_count: Option<u64>,
-    /// Whether such a write has changed rows through a trigger or a foreign key action, by which it
-    /// can add a violation to any table and cancel it.
-    has_indirect_write: bool,
+pub(crate) struct TableWrites {
+    is_recording: bool,
+    inserted: TableSet,
+    deleted: TableSet,
 }
 
-/// Returns the child and the parent of a violation in `table`. With `needs_parent`, its parent table
-/// must exist. A foreign key that names no unique columns cannot be checked, nor be violated by a write.
-fn find_violation(
-    connection: &Connection,
-    [schema, table]: &[String; 2],
-    needs_parent: bool,
-) -> Result<Option<(String, String)>, Error> {
-    let query = r#"SELECT "table", parent FROM pragma_foreign_key_check(?2, ?1)
-                   WHERE NOT ?3 OR EXISTS (SELECT 1 FROM pragma_table_list(parent) WHERE schema = ?1) LIMIT 1"#;
-    let result = connection.query_one(query, (schema, table, needs_parent), |row| row.try_into());
-    match result.optional().map_err(Error::from) {
-        Err(error) if error.message.starts_with("foreign key mismatch") => Ok(None),
-        result => result,
+impl TableWrites {
+    /// `action` is a code of SQLite's authorizer.
+    pub fn record_action(&mut self, action: c_int, table: &str) {
+        if self.is_recording && matches!(action, ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE) {
+            self.inserted.insert(table.to_ascii_lowercase());
+        }
+        if self.is_recording && matches!(action, ffi::SQLITE_DELETE | ffi::SQLITE_UPDATE) {
+            self.deleted.insert(table.to_ascii_lowercase());
+        }
     }
 }
 
+/// The foreign keys whose violations the open transaction has changed without counting.
+#[derive(Default)]
+pub(crate) struct UncountedKeys {
+    parents: TableSet,
+    children: TableSet,
+    /// Whether a violation from before the recorded writes, and so of any key, was pending.
+    has_earlier_violation: bool,
+    /// Whether the previous statement was ROLLBACK TO, which can bring such a violation back.
+    follows_rollback: bool,
+    /// Whether an INSERT may delete rows, of which the authorizer is not told.
+    may_replace: bool,
+}
+
+/// Returns the parent of a violation in `child` for which `is_checked` holds.
+fn find_missing_parent(
+    connection: &Connection,
+    (schema, child): (&str, &str),
+    is_checked: impl Fn(&str) -> bool,
+) -> Result<Option<String>, Error> {
+    let mut statement = connection.prepare("SELECT parent FROM pragma_foreign_key_check(?, ?)")?;
+    let mut parents = statement.query_map([child, schema], |row| row.get::<_, String>(0))?;
+    let parent = parents.find(|parent| {
+        (parent.as_ref()).map_or(true, |parent| is_checked(&parent.to_ascii_lowercase()))
+    });
+    Ok(parent.transpose()?)
+}
+
+/// Returns the old and the new name, if `sql` renames a table.
+fn parse_rename(sql: &str) -> Option<[String; 2]> {
+    let tokens = starts_with_keywords(sql, &["ALTER", "TABLE"]).then(|| list_tokens(sql))?;
+    let [old_name, rename, to, new_name] = tokens.last_chunk()?;
+    (is_any_keyword(rename.text, &["RENAME"]) && is_any_keyword(to.text, &["TO"]))
+        .then(|| [old_name, new_name].map(|name| unquote_name(name.text).to_ascii_lowercase()))
+}
+
+fn has_replace_keyword(sql: &str) -> bool {
+    let tokens = split_tokens(sql);
+    (tokens.clone().zip(tokens.skip(1).chain([""])))
+        .any(|(token, next_token)| is_any_keyword(token, &["REPLACE"]) && next_token != "(")
+}
+
 impl Executor {
+    /// Returns whether SQLite's count is above zero. A negative count cannot be observed.
     fn has_pending_violations(&self) -> bool {
         let (mut current, mut highest) = (0, 0);
         // SAFETY: the handle and both pointers are valid during the call.
@@ -61,6 +109,59 @@ impl Executor {
         current != 0
     }
 
+    /// Sets SQLite's count to zero, as turning `defer_foreign_keys` off does.
+    fn clear_violation_count(&self) -> Result<(), Error> {
+        let is_deferred: bool = self.run_queries(|connection| {
+            Ok(connection.query_one("PRAGMA defer_foreign_keys", [], |row| row.get(0))?)
+        })?;
+        Ok(self.run_internal_sql(&format!(
+            "PRAGMA defer_foreign_keys = OFF; PRAGMA defer_foreign_keys = {is_deferred}"
+        ))?)
+    }
+
+    /// Returns the schema, the child and the parent of each foreign key.
+    fn list_foreign_keys(&self) -> Result<Vec<(String, String, String)>, Error> {
+        self.run_queries(|connection| {
+            let mut statement = connection.prepare(KEYS_SQL)?;
+            let keys = statement.query_map([], |row| row.try_into())?;
+            Ok(keys.collect::<Result<_, _>>()?)
+        })
+    }
+
+    /// Records that `keys`, each a child and a parent, may have uncounted orphans.
+    /// The caller turns foreign keys off, after which SQLite compiles and authorizes every write again.
+    fn record_uncounted_keys(&mut self, keys: Vec<(String, String)>) -> Result<(), Error> {
+        let mut uncounted = match self.uncounted_keys.take() {
+            Some(uncounted) => uncounted,
+            None => UncountedKeys {
+                has_earlier_violation: self.has_pending_violations(),
+                may_replace: self.run_queries(|connection| {
+                    let sql = "SELECT CAST(sql AS BLOB) FROM
+                               (SELECT sql FROM main.sqlite_schema UNION ALL SELECT sql FROM temp.sqlite_schema)
+                               WHERE instr(lower(sql), 'replace')";
+                    let mut statement = connection.prepare(sql)?;
+                    let texts = statement.query_map([], |row| row.get::<_, Vec<u8>>(0))?;
+                    let texts: Vec<_> = texts.collect::<Result<_, _>>()?;
+                    Ok((texts.iter()).any(|text| has_replace_keyword(&String::from_utf8_lossy(text))))
+                })?,
+                ..UncountedKeys::default()
+            },
+        };
+        for (child, parent) in keys {
+            uncounted.children.insert(child);
+            uncounted.parents.insert(parent);
+        }
+        self.uncounted_keys = Some(uncounted);
+        Ok(())
+    }
+
+    /// Records that `table` was rebuilt with foreign keys off, and so may have a new key or have lost one.
+    pub fn record_rebuilt_table(&mut self, table: &str) -> Result<(), Error> {
+        let keys = (self.list_foreign_keys()?.into_iter())
+            .filter(|(_, child, _)| child.eq_ignore_ascii_case(table));
+        self.record_uncounted_keys(keys.map(|(_, child, parent)| (child, parent)).collect())
+    }
+
     /// Returns whether foreign keys must be off while `sql` runs, which is then recorded.
     ///
     /// DROP TABLE deletes the table's rows first, and with them their children. Migrations that
@@ -74,68 +175,110 @@ impl Executor {
         }
         let table =
             (list_tokens(sql).last()).map_or_else(String::new, |token| unquote_name(token.text));
-        let query = r#"SELECT 1 FROM pragma_table_list AS child, pragma_foreign_key_list(child.name, child.schema)
-                       WHERE "table" = ?1 COLLATE NOCASE AND child.name != ?1 COLLATE NOCASE
-                           AND EXISTS (SELECT 1 FROM pragma_table_list(?1) WHERE schema = child.schema)"#;
-        if !self.run_queries(|connection| Ok(connection.prepare(query)?.exists([&table])?))? {
+        let query = format!(
+            "WITH keys (schema, child, parent) AS ({KEYS_SQL})
+             SELECT child, parent FROM keys WHERE parent = lower(?1) AND child != parent
+                 AND schema IN (SELECT schema FROM pragma_table_list(?1))"
+        );
+        let keys: Vec<_> = self.run_queries(|connection| {
+            let mut statement = connection.prepare(&query)?;
+            let keys = statement.query_map([&table], |row| row.try_into())?;
+            Ok(keys.collect::<Result<_, _>>()?)
+        })?;
+        if keys.is_empty() && self.uncounted_keys.is_none() {
             // No row is orphaned, and the implicit DELETE only subtracts the table's own violations.
             return Ok(!self.has_pending_violations());
         }
-        self.violation_count.has_uncounted_orphans = true;
-        self.violation_count.dropped_tables.push(table);
+        self.record_uncounted_keys(keys)?;
         Ok(true)
     }
 
     /// Must precede every statement. If `sql` may commit, returns the error for a violation that
-    /// SQLite's count may have lost.
+    /// SQLite's count may have lost, or else corrects the count.
     pub fn find_lost_violation(
         &mut self,
         sql: &str,
         kind: StatementKind<'_>,
     ) -> Result<Option<Error>, Error> {
-        if self.connection.is_autocommit() {
-            self.violation_count = ViolationCount::default();
+        if self.connection.is_autocommit() && self.uncounted_keys.take().is_some() {
+            self.sandbox.lock().table_writes = TableWrites::default();
         }
-        if !self.violation_count.has_uncounted_orphans {
+        let is_pending = self.uncounted_keys.is_some() && self.has_pending_violations();
+        let Some(uncounted) = &mut self.uncounted_keys else {
             return Ok(None);
+        };
+        uncounted.has_earlier_violation |= uncounted.follows_rollback && is_pending;
+        uncounted.follows_rollback = kind == StatementKind::RollbackTo;
+        uncounted.may_replace |= kind.is_write() && has_replace_keyword(sql);
+        let has_foreign_keys = self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?;
+        let mut sandbox = self.sandbox.lock();
+        let writes = &mut sandbox.table_writes;
+        writes.is_recording = has_foreign_keys && kind == StatementKind::RowWrite;
+        if let Some([old_name, new_name]) = parse_rename(sql) {
+            let (parents, children) = (&mut uncounted.parents, &mut uncounted.children);
+            for tables in [parents, children, &mut writes.inserted, &mut writes.deleted] {
+                if tables.contains(&old_name) {
+                    tables.insert(new_name.clone());
+                }
+            }
         }
-        self.violation_count.is_unreliable |= self.has_pending_violations();
-        self.violation_count.has_later_write |= kind == StatementKind::RowWrite;
-        let (change_count, count) = (self.connection.total_changes(), &mut self.violation_count);
-        count.has_indirect_write |= (count.change_count)
-            .is_some_and(|previous| change_count - previous > self.connection.changes());
-        count.change_count = (kind == StatementKind::RowWrite).then_some(change_count);
         let may_commit = match kind {
             StatementKind::End => !is_full_rollback(sql),
             StatementKind::Release => !self.transaction.has_begin,
             _ => false,
         };
-        let count = &self.violation_count;
-        if !may_commit || !(count.is_unreliable || count.has_later_write) {
+        if !may_commit {
             return Ok(None);
         }
-        let violation: Option<(String, String)> = self.run_queries(|connection| {
-            let query = "SELECT schema, name FROM pragma_table_list WHERE type = 'table'";
-            let mut statement = connection.prepare(query)?;
-            let tables = statement.query_map([], |row| Ok([row.get(0)?, row.get(1)?]))?;
-            let tables: Vec<[String; 2]> = tables.collect::<Result<_, _>>()?;
-            let is_recreated = |[_, table]: &&[String; 2]| {
-                (count.dropped_tables.iter()).any(|dropped| dropped.eq_ignore_ascii_case(table))
-            };
-            // Only a table that exists again can return an orphan's parent.
-            let checks_all = count.is_unreliable
-                || (count.has_indirect_write && tables.iter().any(|table| is_recreated(&table)));
-            (tables
-                .iter()
-                .filter(|table| checks_all || is_recreated(table)))
-            .find_map(|table| find_violation(connection, table, !count.is_unreliable).transpose())
-            .transpose()
-        })?;
-        Ok(violation.map(|(child, parent)| {
-            let message = format!(
-                "FOREIGN KEY constraint failed: a row of {child} has no parent in {parent}"
-            );
-            Error::new("SQLITE_CONSTRAINT", message)
-        }))
+        let (inserted, mut deleted) = (writes.inserted.clone(), writes.deleted.clone());
+        drop(sandbox);
+        if uncounted.may_replace {
+            deleted.extend(inserted.iter().cloned());
+        }
+        let checks_all = uncounted.has_earlier_violation;
+        let is_count_exact =
+            inserted.is_disjoint(&uncounted.parents) && deleted.is_disjoint(&uncounted.children);
+        match is_count_exact && !is_pending {
+            true => Ok(None),
+            false => self.check_foreign_keys(|child, parent| {
+                checks_all || inserted.contains(child) || deleted.contains(parent)
+            }),
+        }
+    }
+
+    /// Returns the error for a violation of a key for whose child and parent `is_checked` holds.
+    /// Clears SQLite's count if there is none.
+    fn check_foreign_keys(
+        &self,
+        is_checked: impl Fn(&str, &str) -> bool,
+    ) -> Result<Option<Error>, Error> {
+        let keys = self.list_foreign_keys()?;
+        let tables: BTreeSet<_> = (keys.iter())
+            .filter(|(_, child, parent)| is_checked(child, parent))
+            .map(|(schema, child, _)| (schema.as_str(), child.as_str()))
+            .collect();
+        let mut is_complete = true;
+        for table @ (_, child) in tables {
+            match self.run_queries(|connection| {
+                find_missing_parent(connection, table, |parent| is_checked(child, parent))
+            }) {
+                Ok(None) => {}
+                Ok(Some(parent)) => {
+                    let message = format!(
+                        "FOREIGN KEY constraint failed: a row of {child} has no parent in {parent}"
+                    );
+                    return Ok(Some(Error::new("SQLITE_CONSTRAINT", message)));
+                }
+                // SQLite cannot check a table that has a key whose parent columns are not unique.
+                Err(error) if error.message.starts_with("foreign key mismatch") => {
+                    is_complete = false
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if is_complete {
+            self.clear_violation_count()?;
+        }
+        Ok(None)
     }
 }

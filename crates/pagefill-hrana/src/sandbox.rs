@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Limits;
 use crate::allocation_guard::clear_deadline;
 use crate::columns::decode_text;
+use crate::foreign_keys::TableWrites;
 use crate::pacing::Pacer;
 use crate::pragma::{PragmaKind, classify_pragma, reads_allocation};
 use crate::string_functions::register_string_functions;
@@ -70,6 +71,7 @@ pub(crate) struct Sandbox {
     pub is_committing: bool,
     /// The tables into which the running statement has inserted a row with rowid 0.
     pub rowid_zero_tables: BTreeSet<String>,
+    pub table_writes: TableWrites,
 }
 
 impl Sandbox {
@@ -144,6 +146,7 @@ impl Sandbox {
 
     /// `names` are the two that SQLite documents for `action`, and then that of the database.
     fn authorize(&mut self, action: c_int, names: [Option<&str>; 3]) -> c_int {
+        (self.table_writes).record_action(action, names[0].unwrap_or_default());
         match (action, names) {
             _ if self.activity == Activity::Internal => {}
             // VACUUM attaches an anonymous temporary database; VACUUM INTO attaches a named file.

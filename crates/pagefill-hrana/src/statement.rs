@@ -16,7 +16,7 @@ use crate::alter_column::{AlterColumn, list_tokens, unquote_name};
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
-use crate::foreign_keys::ViolationCount;
+use crate::foreign_keys::UncountedKeys;
 use crate::lexer::{
     StatementKind, classify_statement, is_delete, is_full_rollback, split_statements,
 };
@@ -67,7 +67,8 @@ pub(crate) struct Executor {
     pub checked_schema_version: Cell<Option<u32>>,
     pub transaction: TransactionState,
     pub request: RequestState,
-    pub violation_count: ViolationCount,
+    /// Present once the transaction has made SQLite's count of foreign key violations inexact.
+    pub uncounted_keys: Option<UncountedKeys>,
     pub row_counts: Cell<RowCounts>,
     /// Whether every write statement of the transaction, the running one included, is a DELETE.
     pub has_only_deletes: Arc<AtomicBool>,
@@ -98,7 +99,7 @@ impl Executor {
             checked_schema_version: Cell::new(None),
             transaction: TransactionState::default(),
             request: RequestState::default(),
-            violation_count: ViolationCount::default(),
+            uncounted_keys: None,
             row_counts: Cell::default(),
             has_only_deletes: Arc::default(),
             is_snapshot_stale: Cell::new(false),

@@ -56,59 +56,6 @@ fn missing_result_column_is_not_a_string() {
     assert_eq!(names, ["name", r#"max("id")"#]);
 }
 
-const CHILD_SCHEMA: &str = "CREATE TABLE child (id REFERENCES t DEFERRABLE INITIALLY DEFERRED);
-    INSERT INTO child VALUES (1)";
-const RECREATE_SQL: &str = "DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY,
-    other REFERENCES t DEFERRABLE INITIALLY DEFERRED)";
-
-#[test]
-fn dropped_table_does_not_hide_a_deferred_violation() {
-    let (violation, reload) = (
-        "INSERT INTO child VALUES (9)",
-        "INSERT INTO t (id) VALUES (1)",
-    );
-    for script in [
-        format!("{RECREATE_SQL}; {violation}; {reload}"),
-        format!("{violation}; {RECREATE_SQL}; {reload}"),
-        format!("{RECREATE_SQL}; INSERT INTO t VALUES (1, 9)"),
-        format!(
-            "{RECREATE_SQL}; CREATE TRIGGER adopt AFTER INSERT ON t BEGIN {violation}; END; {reload}"
-        ),
-    ] {
-        for (begin, commit) in [("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")] {
-            let database = Database::new();
-            let mut session = database.open_session();
-            run_script(&mut session, &format!("{CHILD_SCHEMA}; {begin}; {script}"));
-            let error = run_sql(&mut session, commit).expect_err(&script);
-            assert!(error.message.contains("FOREIGN KEY"), "{script}: {error}");
-            run_script(&mut session, "ROLLBACK");
-            assert_eq!(database.count_rows(), 2);
-        }
-    }
-}
-
-#[test]
-fn dropped_table_does_not_fail_a_valid_commit() {
-    for script in [
-        format!("{RECREATE_SQL}; INSERT INTO t (id) VALUES (1)"),
-        "INSERT INTO child VALUES (9); DROP TABLE child".to_owned(),
-        format!(
-            "CREATE TABLE labels (name); CREATE TABLE mismatched (name REFERENCES labels (name));
-             {RECREATE_SQL}; INSERT INTO child VALUES (9); INSERT INTO t (id) VALUES (1), (9)"
-        ),
-        "CREATE TABLE old (id PRIMARY KEY); CREATE TABLE orphans (id REFERENCES old);
-         INSERT INTO old VALUES (1); INSERT INTO orphans VALUES (1); DROP TABLE old; COMMIT;
-         BEGIN; DROP TABLE IF EXISTS old; CREATE TABLE scratch (id); DROP TABLE scratch;
-         INSERT INTO child VALUES (9); INSERT INTO t (id) VALUES (9)"
-            .to_owned(),
-        "CREATE TABLE log (id); DROP TABLE t; INSERT INTO log VALUES (1)".to_owned(),
-    ] {
-        let database = Database::new();
-        let script = format!("{CHILD_SCHEMA}; BEGIN; {script}; COMMIT");
-        run_script(&mut database.open_session(), &script);
-    }
-}
-
 #[test]
 fn changes_in_a_trigger_does_not_depend_on_the_connection() {
     const SCHEMA: &str = "CREATE TABLE events (id); CREATE TABLE seen (count);

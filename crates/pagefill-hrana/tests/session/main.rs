@@ -3,6 +3,7 @@ mod close;
 mod dialect;
 mod dump;
 mod failures;
+mod foreign_keys;
 mod intent;
 mod protocol;
 mod row_counts;
