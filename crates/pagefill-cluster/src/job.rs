@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use pagefill_format::{ExecutionCost, Receipt, RequestId, Txid};
+use pagefill_format::{Epoch, ExecutionCost, Receipt, RequestId, Txid};
 use pagefill_hrana::{Access, Intent, PipelineResponse, StreamRequest};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::run_blocking;
@@ -123,6 +123,7 @@ impl Job {
                 None => database.acquire_connection()?,
             };
             connection.session.set_counters(self.baton.counters);
+            connection.session.has_discarded_transaction |= self.baton.has_discarded_transaction();
             if self.may_abort {
                 connection.allow_abort();
             } else if may_yield && run_count < MAX_YIELD_COUNT {
@@ -167,7 +168,11 @@ impl Job {
         });
         let baton = (!session.is_closed()).then(|| Baton {
             counters: session.get_counters(),
-            stream: (self.owner.as_ref().map(|(owner, _)| owner.get_epoch())).zip(stream_id),
+            stream: (self.owner.as_ref().map(|(owner, _)| owner.get_epoch()))
+                .zip(stream_id)
+                .or(session
+                    .has_discarded_transaction
+                    .then_some((Epoch::default(), RequestId::NIL))),
         });
         let response = PipelineResponse {
             baton: baton.as_ref().map(Baton::encode),

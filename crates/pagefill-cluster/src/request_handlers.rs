@@ -191,7 +191,7 @@ impl Node {
             }
             // An open stream may hold the write lock for which all admitted requests are waiting.
             // Streams have a limit of their own, and one request each.
-            let _permits = if pipeline.baton.stream.is_some() {
+            let _permits = if pipeline.baton.get_stream_id().is_some() {
                 replica.request_count.fetch_add(1, Relaxed);
                 None
             } else {

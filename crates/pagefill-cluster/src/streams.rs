@@ -21,11 +21,23 @@ const MAX_STREAM_COUNT: usize = 256;
 pub(crate) struct Baton {
     pub counters: Counters,
     /// The owner's epoch, and the id of the request that last used the stream. Absent if the stream has
-    /// no other state than `counters`, and so continues on any connection of any server.
+    /// no other state than `counters`, and so continues on any connection of any server. The id is
+    /// `RequestId::NIL` after a discarded transaction, which an earlier release takes for an expired stream.
     pub stream: Option<(Epoch, RequestId)>,
 }
 
 impl Baton {
+    /// Returns the id under which the owner keeps the stream's connection.
+    pub fn get_stream_id(&self) -> Option<RequestId> {
+        (self.stream.map(|(_, id)| id)).filter(|id| *id != RequestId::NIL)
+    }
+
+    /// Returns whether the stream refuses writes until its next BEGIN or ROLLBACK. That takes no
+    /// connection, and so never expires.
+    pub fn has_discarded_transaction(&self) -> bool {
+        matches!(self.stream, Some((_, RequestId::NIL)))
+    }
+
     pub fn decode(text: &str) -> Result<Self, RequestError> {
         let baton = BASE64_URL_SAFE_NO_PAD
             .decode(text)
@@ -67,7 +79,7 @@ pub(crate) struct Streams {
 impl Streams {
     /// Takes the connection of `baton`, if it has one.
     pub fn resume(&self, baton: &Baton) -> Result<Option<Connection>, RequestError> {
-        let Some((_, stream_id)) = baton.stream else {
+        let Some(stream_id) = baton.get_stream_id() else {
             return Ok(None);
         };
         let stream = self.suspended.lock().remove(&stream_id);

@@ -115,6 +115,9 @@ impl Ownership {
 pub struct RequestId([u8; 12]);
 
 impl RequestId {
+    /// Identifies no request.
+    pub const NIL: Self = Self([0; 12]);
+
     /// Batons hold these, so they come from a hash that the operating system has keyed.
     pub fn generate() -> Self {
         let hasher = RandomState::new();

@@ -7,7 +7,7 @@ use crate::lexer::{
 use crate::pragma::PragmaKind;
 use crate::{
     Batch, BatchCond, BatchResult, DescribeResult, Error, PipelineRequest, PipelineResponse,
-    StmtResult, StreamRequest, StreamResponse, StreamResult,
+    StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult,
 };
 
 /// Settings whose loss changes results or data without an error, with their defaults.
@@ -219,4 +219,53 @@ pub fn make_transaction_atomic(batch: &mut Batch) -> bool {
         }
     }
     is_transaction
+}
+
+/// Fails if `batch` is one that a client has wrapped in a transaction, with a final COMMIT and a
+/// ROLLBACK that runs unless that succeeds, and if a statement of it ends that transaction early.
+/// The statements after that one would autocommit.
+pub(crate) fn check_wrapped_batch(batch: &Batch, stored_sql: &StoredSql) -> Result<(), Error> {
+    let get_sql = |index: usize| {
+        let sql = stored_sql.resolve(&batch.steps[index].stmt.source);
+        split_statements(sql.unwrap_or_default())
+            .next()
+            .unwrap_or_default()
+    };
+    let is_wrapper_commit = |&index: &usize| {
+        matches!(&batch.steps[index + 1].condition,
+            Some(BatchCond::Not { cond }) if **cond == BatchCond::Ok { step: index })
+            && starts_with_keywords(get_sql(index), &["COMMIT"])
+            && is_full_rollback(get_sql(index + 1))
+    };
+    let Some(commit_index) = (0..batch.steps.len().saturating_sub(1)).find(is_wrapper_commit)
+    else {
+        return Ok(());
+    };
+    let is_begin = |index| classify_statement(get_sql(index)).is_begin();
+    let ends_early = |&index: &usize| {
+        classify_statement(get_sql(index)) == StatementKind::End
+            && depends_on_step(batch.steps[index + 1].condition.as_ref(), index)
+            && !is_begin(index + 1)
+    };
+    match (0..commit_index).find(ends_early) {
+        Some(index) => Err(Error::new(
+            "TRANSACTION_ABORTED",
+            format!(
+                "the batch was not run, because step {index} would end its transaction before the \
+                 batch's own COMMIT; remove {:?}",
+                get_sql(index).trim()
+            ),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Returns whether `condition` requires that step `index` has succeeded.
+fn depends_on_step(condition: Option<&BatchCond>, index: usize) -> bool {
+    match condition {
+        Some(BatchCond::And { conds }) => {
+            (conds.iter()).any(|cond| depends_on_step(Some(cond), index))
+        }
+        condition => condition == Some(&BatchCond::Ok { step: index }),
+    }
 }

@@ -13,6 +13,7 @@ mod counters;
 mod cursor;
 mod dump;
 mod error;
+mod expected_transaction;
 mod foreign_keys;
 mod intent;
 mod lexer;
@@ -43,6 +44,7 @@ pub use client_patterns::{
 };
 pub use counters::Counters;
 pub use error::{CommitState, Error, FileFailure, LostResult};
+pub use expected_transaction::{Boundary, ExpectedTransaction};
 pub use intent::{Intent, classify_requests, may_read_after_commit};
 pub use limits::Limits;
 pub use math::register_math_functions;

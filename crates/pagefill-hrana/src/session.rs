@@ -11,7 +11,9 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 
 use self::close::Position;
+use crate::client_patterns::check_wrapped_batch;
 use crate::cursor::{SpoolReader, SpoolWriter};
+use crate::expected_transaction::evaluate_condition;
 use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_statements};
 use crate::statement::{Executor, RowCounts, RowSink, get_single_statement};
 use crate::{
@@ -35,6 +37,9 @@ pub struct Session {
     position: Position,
     /// The pipeline's successful writes whose transaction has not ended.
     uncommitted_writes: Vec<Position>,
+    /// Whether a `close` has rolled back a transaction that the client still expects. This is not
+    /// stream state: the caller carries it from one request to the next, like [`Counters`].
+    pub has_discarded_transaction: bool,
 }
 
 impl Session {
@@ -54,6 +59,7 @@ impl Session {
             response_bytes: 0,
             position: Position::default(),
             uncommitted_writes: Vec::new(),
+            has_discarded_transaction: false,
         })
     }
 
@@ -217,7 +223,7 @@ impl Session {
     }
 
     fn close_stream(&mut self) -> rusqlite::Result<()> {
-        self.is_closed = true;
+        (self.is_closed, self.has_discarded_transaction) = (true, false);
         self.spool = None;
         if !self.stored_sql.is_empty() {
             self.stored_sql = StoredSql::default();
@@ -326,6 +332,7 @@ impl Session {
         stmt: &Stmt,
         sink: Option<&mut dyn RowSink>,
     ) -> Result<Changes, Error> {
+        self.check_discarded_transaction(sql)?;
         let result = self.executor.run_statement(sql, stmt, sink);
         if !self.is_in_transaction() {
             self.uncommitted_writes.clear();
@@ -374,28 +381,16 @@ impl Session {
                 .iter()
                 .try_for_each(|condition| validate_condition(condition, index))?;
         }
+        check_wrapped_batch(batch, &self.stored_sql)?;
         let mut outcomes = Vec::with_capacity(batch.steps.len());
         for (index, step) in batch.steps.iter().enumerate() {
-            let is_enabled = step
-                .condition
-                .as_ref()
-                .is_none_or(|condition| self.evaluate_condition(condition, &outcomes));
+            let is_enabled = step.condition.as_ref().is_none_or(|condition| {
+                evaluate_condition(condition, &outcomes, !self.is_in_transaction())
+            });
             self.position.1 = Some(index);
             outcomes.push(is_enabled.then(|| run_step(self, index, &step.stmt)));
         }
         Ok(())
-    }
-
-    fn evaluate_condition(&self, condition: &BatchCond, outcomes: &[Option<bool>]) -> bool {
-        let evaluate = |condition| self.evaluate_condition(condition, outcomes);
-        match condition {
-            BatchCond::Ok { step } => outcomes[*step] == Some(true),
-            BatchCond::Error { step } => outcomes[*step] == Some(false),
-            BatchCond::Not { cond } => !evaluate(cond),
-            BatchCond::And { conds } => conds.iter().all(evaluate),
-            BatchCond::Or { conds } => conds.iter().any(evaluate),
-            BatchCond::IsAutocommit => !self.is_in_transaction(),
-        }
     }
 
     fn collect_batch_result(&mut self, batch: &Batch) -> Result<BatchResult, Error> {

@@ -1,24 +1,22 @@
 //! Predicts from a request's text how it affects the later requests of its stream.
 
+use crate::expected_transaction::list_boundaries;
 use crate::lexer::{
     StatementKind, classify_statement, is_any_keyword, split_statements, split_tokens,
     starts_with_keywords,
 };
 use crate::pragma::PragmaKind;
-use crate::{StoredSql, StreamRequest};
+use crate::{Boundary, StoredSql, StreamRequest};
 
 /// The length of `CREATE VIRTUAL TABLE IF NOT EXISTS temp .`
 const MAX_PREFIX_TOKEN_COUNT: usize = 8;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StreamEffects {
     pub statement_count: usize,
     /// The first statement is a BEGIN.
     pub starts_with_begin: bool,
-    /// A statement is a BEGIN or a SAVEPOINT.
-    pub may_open_transaction: bool,
-    /// A statement is a COMMIT, END, ROLLBACK or RELEASE.
-    pub may_end_transaction: bool,
+    pub boundaries: Vec<Boundary>,
     /// A statement changes a pragma or a temporary object, which a new connection would not have.
     pub may_modify_connection: bool,
 }
@@ -26,21 +24,24 @@ pub struct StreamEffects {
 impl StreamEffects {
     /// Ignores SQL that `request` refers to by `sql_id`.
     pub fn predict(request: &StreamRequest) -> Self {
-        let mut effects = Self::default();
+        let mut effects = Self {
+            boundaries: list_boundaries(request, &StoredSql::default()),
+            ..Self::default()
+        };
         StoredSql::default().visit_statements(std::slice::from_ref(request), |sql, _| {
             split_statements(sql).for_each(|statement| effects.add_statement(statement))
         });
         effects
     }
 
+    pub fn may_open_transaction(&self) -> bool {
+        (self.boundaries.iter()).any(|boundary| boundary.may_open_transaction())
+    }
+
     fn add_statement(&mut self, statement: &str) {
-        let starts_with = |keyword| starts_with_keywords(statement, &[keyword]);
-        self.starts_with_begin |= self.statement_count == 0 && starts_with("BEGIN");
+        self.starts_with_begin |=
+            self.statement_count == 0 && starts_with_keywords(statement, &["BEGIN"]);
         self.statement_count += 1;
-        self.may_open_transaction |= ["BEGIN", "SAVEPOINT"].into_iter().any(starts_with);
-        self.may_end_transaction |= ["COMMIT", "END", "ROLLBACK", "RELEASE"]
-            .into_iter()
-            .any(starts_with);
         self.may_modify_connection |= match classify_statement(statement) {
             // SQLite resets this pragma at the end of each transaction.
             StatementKind::Pragma {

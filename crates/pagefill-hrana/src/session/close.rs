@@ -5,14 +5,25 @@
 //! only if a request of the pipeline fails.
 
 use super::Session;
-use crate::lexer::{StatementKind, classify_statement, split_statements};
-use crate::{Error, StreamRequest, StreamResponse, StreamResult, find_lone_auto_vacuum};
+use crate::expected_transaction::list_boundaries;
+use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_statements};
+use crate::{
+    Error, ExpectedTransaction, StreamRequest, StreamResponse, StreamResult, find_lone_auto_vacuum,
+};
 
 /// The index of a request, and for a batch that of the step.
 pub(super) type Position = (usize, Option<usize>);
 
 fn create_error(message: &str) -> Error {
     Error::new("STREAM_STATE_DISCARDED", message)
+}
+
+fn report_discarded_transaction() -> Error {
+    Error::new(
+        "TRANSACTION_ABORTED",
+        "the transaction was rolled back, because the client closes its stream after a SAVEPOINT \
+         outside BEGIN; execute ROLLBACK or BEGIN before the next write",
+    )
 }
 
 fn find_error(result: &StreamResult) -> Option<&Error> {
@@ -47,6 +58,7 @@ impl Session {
         }
         let mut results: Vec<StreamResult> = Vec::with_capacity(requests.len());
         self.uncommitted_writes.clear();
+        let mut expected = ExpectedTransaction::new(self.is_in_transaction());
         for (index, request) in requests.iter().enumerate() {
             let remainder = &requests[index..];
             if remainder == [GetAutocommit, Close] && self.is_in_transaction() {
@@ -63,7 +75,16 @@ impl Session {
                     results.resize(requests.len(), Err(error).into());
                     break;
                 }
+                self.has_discarded_transaction |= expected.is_continued();
                 _ = self.executor.roll_back();
+            }
+            if remainder == [GetAutocommit, Close] && self.has_discarded_transaction {
+                // The failure makes the client keep its baton, which identifies its later writes.
+                self.fail_uncommitted_writes(&mut results);
+                let error = (results.iter().find_map(find_error).cloned())
+                    .unwrap_or_else(report_discarded_transaction);
+                results.resize(requests.len(), Err(error).into());
+                break;
             }
             // A client that has sent COMMIT or ROLLBACK expects no more than their results say.
             if *request == Close && !is_last_end {
@@ -73,10 +94,36 @@ impl Session {
                 self.fail_pending_auto_vacuum(&requests[..index], &mut results);
             }
             self.position = (index, None);
+            expected.apply_boundaries(&list_boundaries(request, &self.stored_sql));
             let result = self.execute_request(request);
-            results.push(result.map_err(|error| self.charge_error(error)).into());
+            let result = result.map_err(|error| self.charge_error(error)).into();
+            if expected.is_opened() && !self.is_in_transaction() {
+                let skip_error = Error::new("SQLITE_ERROR", "its batch step was skipped");
+                let error = find_error(&result).unwrap_or(&skip_error);
+                (self.executor).record_failure(Some(StatementKind::Begin), error);
+            }
+            results.push(result);
         }
         results
+    }
+
+    /// After a discarded transaction, refuses `sql` unless it reads, or ends that state.
+    pub(super) fn check_discarded_transaction(&mut self, sql: &str) -> Result<(), Error> {
+        if !self.has_discarded_transaction {
+            return Ok(());
+        }
+        let kind = classify_statement(sql);
+        if is_full_rollback(sql) {
+            // SQLite fails a ROLLBACK outside a transaction.
+            self.executor.run_internal_sql("BEGIN")?;
+        } else if !kind.is_begin() {
+            return match kind.is_write() || kind.is_transaction_control() {
+                true => Err(report_discarded_transaction()),
+                false => Ok(()),
+            };
+        }
+        self.has_discarded_transaction = false;
+        Ok(())
     }
 
     /// Returns whether the first and the last statement that begins or ends a transaction in

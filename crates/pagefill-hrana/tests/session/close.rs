@@ -172,3 +172,90 @@ fn script_that_fails_in_its_second_transaction_leaves_that_open() {
     assert_eq!(list_codes(&mut session, &[INSERT, "ROLLBACK"]), ["OK"; 2]);
     assert_eq!(database.count_rows(), 2);
 }
+
+#[test]
+fn writes_after_a_script_that_leaves_a_savepoint_open_fail_until_rollback_or_begin() {
+    const ABORTED: &str = "TRANSACTION_ABORTED";
+    let run_closing_script = |session: &mut Session, statements: &[&str]| {
+        list_request_codes(session, &[create_script(statements), GetAutocommit, Close])
+    };
+    for (script, expected_code) in [
+        (&["SAVEPOINT a"][..], ABORTED),
+        (&["SAVEPOINT a", INSERT], DISCARDED),
+        (&["SAVEPOINT a", FAILING_INSERT], "SQLITE_CONSTRAINT"),
+        (
+            &["SAVEPOINT a", "SAVEPOINT b", INSERT, "RELEASE b"],
+            DISCARDED,
+        ),
+    ] {
+        for recovery in [&["ROLLBACK"][..], &["BEGIN", "COMMIT"]] {
+            let database = Database::new();
+            let mut session = database.open_session();
+            let codes = run_closing_script(&mut session, script);
+            assert_eq!(codes.last().unwrap(), expected_code, "{script:?}");
+            for sql in [INSERT, "RELEASE a", "COMMIT", INSERT] {
+                assert_eq!(run_closing_script(&mut session, &[sql]), [ABORTED; 3]);
+            }
+            assert_eq!(query_text(&mut session, "SELECT count(*) FROM t"), "2");
+            assert!(!session.has_stream_state());
+            let codes = run_closing_script(&mut session, &[recovery, &[INSERT]].concat());
+            assert!(codes.iter().all(|code| code == "OK"), "{codes:?}");
+            assert_eq!(database.count_rows(), 3);
+        }
+    }
+}
+
+#[test]
+fn stream_closes_after_a_failed_script_that_releases_its_savepoint() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    let script = [
+        "SAVEPOINT a",
+        "SAVEPOINT b",
+        INSERT,
+        FAILING_INSERT,
+        "RELEASE [A]",
+    ];
+    list_request_codes(
+        &mut session,
+        &[create_script(&script), GetAutocommit, Close],
+    );
+    assert!(session.is_closed());
+    assert_eq!(database.count_rows(), 2);
+}
+
+#[test]
+fn wrapped_batch_with_a_statement_that_ends_its_transaction_is_not_run() {
+    for (statements, row_count) in [
+        (&[INSERT, "COMMIT", INSERT][..], 2),
+        (&[INSERT, "ROLLBACK", INSERT], 2),
+        (&[INSERT, "END"], 2),
+        (&[INSERT, "COMMIT", "BEGIN", INSERT], 4),
+    ] {
+        let statements = [&["BEGIN"], statements, &["COMMIT", "ROLLBACK"]].concat();
+        let mut request = create_script(&statements);
+        if let StreamRequest::Batch { batch } = &mut request {
+            let condition = &mut batch.steps.last_mut().unwrap().condition;
+            *condition = (condition.take()).map(|cond| BatchCond::Not { cond: cond.into() });
+        }
+        let database = Database::new();
+        let codes = list_request_codes(&mut database.open_session(), &[request, Close]);
+        assert_eq!(
+            codes[0] == "TRANSACTION_ABORTED",
+            row_count == 2,
+            "{codes:?}"
+        );
+        assert_eq!(database.count_rows(), row_count, "{statements:?}");
+    }
+}
+
+#[test]
+fn write_that_was_pipelined_after_a_skipped_begin_is_refused() {
+    let statements = [FAILING_INSERT, "BEGIN"];
+    let sequence = StreamRequest::Sequence(statements.join(";").as_str().into());
+    for request in [sequence, create_script(&statements)] {
+        let requests = [request, create_request(INSERT)];
+        let codes = list_request_codes(&mut Database::new().open_session(), &requests);
+        assert_eq!(codes, ["SQLITE_CONSTRAINT", "TRANSACTION_ABORTED"]);
+    }
+}

@@ -49,6 +49,10 @@ impl From<Error> for RawResult {
 }
 
 impl RawResult {
+    pub fn get_error(&self) -> Option<&Error> {
+        self.error.as_ref()
+    }
+
     pub fn into_result(self) -> Result<Box<RawValue>, Error> {
         self.error
             .map_or(Ok(self.response.unwrap_or_default()), Err)

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use pagefill_cluster::Grant;
 use pagefill_hrana::{
-    Access, Error, LostResult, PipelineRequest, StreamEffects, StreamRequest, StreamResponse,
-    answer_rollback, find_discarded_state, find_lone_auto_vacuum,
+    Access, Boundary, Error, ExpectedTransaction, LostResult, PipelineRequest, StreamEffects,
+    StreamRequest, StreamResponse, answer_rollback, find_discarded_state, find_lone_auto_vacuum,
 };
 use tokio::io::AsyncBufReadExt;
 use tokio::sync::mpsc;
@@ -151,8 +151,8 @@ impl StreamTask {
         let Operation::Pipeline(request) = &job.operation else {
             return;
         };
-        let (requests, effects) = (std::slice::from_ref(request), job.effects);
-        let state = (effects.may_modify_connection || effects.may_open_transaction)
+        let (requests, effects) = (std::slice::from_ref(request), &job.effects);
+        let state = (effects.may_modify_connection || effects.may_open_transaction())
             .then(|| find_discarded_state(requests))
             .flatten();
         let is_lone_statement = state.is_some()
@@ -182,7 +182,7 @@ impl StreamTask {
                         self.run_pipeline(&mut jobs).await;
                         continue;
                     }
-                    Operation::OpenCursor(request) => self.open_cursor(request, job.effects).await,
+                    Operation::OpenCursor(request) => self.open_cursor(request, &job.effects).await,
                     Operation::FetchCursor { max_count } => {
                         let authorization = self.check_revocation(&job).await;
                         let result = self.fetch_cursor(max_count, authorization).await;
@@ -223,9 +223,9 @@ impl StreamTask {
         if job.operation.is_close() {
             return self.failure.as_ref().map(|_| Ok(CLOSE_RESPONSE.to_owned()));
         }
-        let effects = job.effects;
+        let effects = &job.effects;
         if let Err(error) = self.check_token(job).map_err(Error::from) {
-            if effects.may_open_transaction
+            if effects.may_open_transaction()
                 || effects.may_modify_connection
                 || (effects.statement_count > 0 && self.may_be_in_transaction)
             {
@@ -306,22 +306,21 @@ impl StreamTask {
         // Closing an unused stream needs no backend call.
         if !responders.is_empty() || self.stream.baton.is_some() {
             let rollback_responses = requests.iter().zip(&effects).map(|(request, effects)| {
-                (effects.may_end_transaction).then(|| answer_rollback(request))?
+                (effects.boundaries == [Boundary::End]).then(|| answer_rollback(request))?
             });
             let rollback_responses: Vec<_> = rollback_responses.collect();
             match self.stream.execute(requests, grant).await {
                 Ok(mut results) => {
-                    self.set_autocommit(close_responder.is_some() || is_autocommit(results.pop()));
+                    let is_autocommit = close_responder.is_some() || is_autocommit(results.pop());
+                    let error = results.iter().find_map(RawResult::get_error);
+                    self.record_results(&effects, is_autocommit, error);
                     if let Some(state) = discarded_state {
                         results[state.request_index] = state.error.into();
                     }
-                    for ((mut responder, mut result), effects) in
-                        zip(zip(responders, results), effects)
-                    {
+                    for (mut responder, mut result) in zip(responders, results) {
                         responder.is_in_transaction = self.transaction.is_some();
                         responder.reservation = result.reservation.take();
                         let result = result.into_result();
-                        self.record_result(effects, result.as_ref().err());
                         let json = result.as_ref().map(|response| response.get());
                         responder.send_result(json).await;
                     }
@@ -361,17 +360,21 @@ impl StreamTask {
         }
     }
 
-    /// Follows a request of a pipeline that has run. The autocommit state is that after the pipeline.
-    fn record_result(&mut self, effects: StreamEffects, error: Option<&Error>) {
-        self.is_connection_modified |= effects.may_modify_connection;
-        if effects.may_open_transaction || effects.may_end_transaction {
-            self.failure = None;
+    /// Follows requests that have run and left the stream in the state `is_autocommit`. Fails the
+    /// stream if the client expects a transaction that it does not have. `error` is their first, if known.
+    fn record_results(
+        &mut self,
+        effects: &[StreamEffects],
+        is_autocommit: bool,
+        error: Option<&Error>,
+    ) {
+        let mut expected = ExpectedTransaction::new(self.may_be_in_transaction);
+        for effects in effects {
+            self.is_connection_modified |= effects.may_modify_connection;
+            expected.apply_boundaries(&effects.boundaries);
         }
-        // A later request of the pipeline that has ended the transaction clears this failure.
-        if effects.may_open_transaction
-            && !effects.may_end_transaction
-            && !self.may_be_in_transaction
-        {
+        self.set_autocommit(is_autocommit);
+        if is_autocommit && expected.is_opened() {
             let step_error = Error::new("SQLITE_ERROR", "a batch did not open its transaction");
             self.abort_transaction(error.unwrap_or(&step_error));
         }
@@ -400,7 +403,7 @@ impl StreamTask {
     async fn open_cursor(
         &mut self,
         request: StreamRequest,
-        effects: StreamEffects,
+        effects: &StreamEffects,
     ) -> Result<String, Error> {
         let started_at = Instant::now();
         let result = self.stream.open_cursor(request, self.grant).await;
@@ -409,11 +412,20 @@ impl StreamTask {
         self.grant_checked_at = Some(started_at);
         self.is_connection_modified |= effects.may_modify_connection;
         self.unfinished_cursor = Some(self.socket.drain.track_transaction());
-        if effects.may_open_transaction {
-            self.set_autocommit(false);
+        if !effects.boundaries.is_empty() {
+            let requests = vec![StreamRequest::GetAutocommit];
+            match self.stream.execute(requests, self.grant).await {
+                Ok(mut results) => {
+                    let effects = std::slice::from_ref(effects);
+                    self.record_results(effects, is_autocommit(results.pop()), None)
+                }
+                // The cursor has run, so only later requests get this error.
+                Err(error) => {
+                    self.may_be_in_transaction = true;
+                    self.record_failure(error.into());
+                }
+            }
         }
-        // The next keepalive finds out whether the batch has ended the transaction.
-        self.transaction.take_if(|_| effects.may_end_transaction);
         Ok(r#"{"type":"open_cursor"}"#.to_owned())
     }
 

@@ -310,17 +310,49 @@ async fn version_1_reports_state_and_writes_that_its_close_discards() {
 }
 
 #[tokio::test]
-async fn begin_that_fails_in_a_batch_or_sequence_fails_its_stream() {
+async fn stream_fails_exactly_if_it_lacks_the_transaction_that_its_statements_open() {
     let server = Server::start(Authenticator::disabled());
-    let insert = "INSERT INTO t VALUES (1)";
-    let steps = ["BEGIN CONCURRENT", insert].map(|sql| json!({"stmt": {"sql": sql}}));
-    for request in [
-        json!({"type": "batch", "stream_id": 1, "batch": {"steps": steps}}),
-        json!({"type": "sequence", "stream_id": 1, "sql": format!("BEGIN CONCURRENT; {insert}")}),
+    let (aborted, delete) = ("TRANSACTION_ABORTED", "DELETE FROM t");
+    for (script, expected) in [
+        ("BEGIN CONCURRENT; DELETE FROM t", aborted),
+        ("BEGIN CONCURRENT; SAVEPOINT a; RELEASE a", aborted),
+        ("BEGIN; COMMIT; BEGIN CONCURRENT", aborted),
+        (
+            "BEGIN CONCURRENT; SAVEPOINT a; ROLLBACK TO a; RELEASE a",
+            aborted,
+        ),
+        ("BEGIN CONCURRENT; COMMIT", "ok"),
+        ("SAVEPOINT a; SAVEPOINT b; RELEASE A", "ok"),
     ] {
-        let mut client = open_client(&server, None).await;
-        client.send_request(request).await;
-        (client.assert_outcomes(&[(insert, "TRANSACTION_ABORTED"), ("ROLLBACK", "ok")])).await;
-        assert_eq!(client.query_integer("SELECT count(*) FROM t").await, "0");
+        let steps = Vec::from_iter(script.split(';').map(|sql| json!({"stmt": {"sql": sql}})));
+        for mut request in [
+            json!({"type": "batch", "batch": {"steps": steps}}),
+            json!({"type": "open_cursor", "cursor_id": 1, "batch": {"steps": steps}}),
+            json!({"type": "sequence", "sql": script}),
+        ] {
+            let mut client = open_client(&server, None).await;
+            request["stream_id"] = 1.into();
+            client.send_request(request.clone()).await;
+            if request["type"] == "open_cursor" {
+                (client.send_request(json!({"type": "close_cursor", "cursor_id": 1}))).await;
+            }
+            let response = client.run_sql(1, delete).await;
+            assert_eq!(get_outcome(&response), expected, "{request}");
+            client.run_sql(1, "ROLLBACK").await;
+            client.assert_outcomes(&[(delete, "ok")]).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn release_of_a_savepoint_from_an_earlier_request_ends_the_transaction() {
+    let server = Server::start(Authenticator::disabled());
+    let mut client = open_client(&server, None).await;
+    for script in [
+        "SAVEPOINT a; SELECT 1",
+        "SAVEPOINT b; RELEASE a",
+        "DELETE FROM t",
+    ] {
+        assert_eq!(get_outcome(&client.run_script(script).await), "ok");
     }
 }

@@ -1,0 +1,46 @@
+//! A baton carries a discarded transaction without any state on a server. Time is virtual.
+
+#[path = "support/crashes.rs"]
+#[allow(dead_code, reason = "no server restarts here")]
+mod crashes;
+#[allow(dead_code, reason = "`crashes` starts the servers")]
+mod support;
+
+use std::time::Duration;
+
+use crashes::Cluster;
+use pagefill_format::Durability;
+use pagefill_hrana::Access;
+use serde_json::{Value, json};
+
+#[tokio::test(start_paused = true)]
+async fn writes_after_a_discarded_savepoint_fail_until_rollback_however_late() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let insert = "INSERT INTO item VALUES (1)";
+    for (row_count, index) in cluster.get_group(0).await.into_iter().enumerate() {
+        let mut baton = Value::Null;
+        for (sql, expected_code) in [
+            ("SAVEPOINT a", Some("TRANSACTION_ABORTED")),
+            (insert, Some("TRANSACTION_ABORTED")),
+            ("ROLLBACK", None),
+            (insert, None),
+        ] {
+            let requests = json!([
+                {"type": "execute", "stmt": {"sql": sql}}, {"type": "get_autocommit"}, {"type": "close"},
+            ]);
+            let request = serde_json::from_value(json!({"baton": baton, "requests": requests}));
+            let node = cluster.get_node(index);
+            let body = node.execute(&cluster.tenant, request.unwrap(), Access::ReadWrite);
+            let mut response: Value = serde_json::from_slice(&body.await.unwrap()).unwrap();
+            let mut results = response["results"].as_array().unwrap().iter();
+            let code = results.find_map(|result| result["error"]["code"].as_str());
+            assert_eq!(code, expected_code, "{sql}");
+            baton = response["baton"].take();
+            tokio::time::sleep(Duration::from_secs(70)).await;
+        }
+        assert_eq!(
+            cluster.count_rows(index).await.unwrap() as usize,
+            row_count + 1
+        );
+    }
+}
