@@ -43,6 +43,7 @@ impl Owner {
         let is_behind = || replica.check_page_memory().is_err() || replica.volume.is_tail_large();
         let wait = async {
             while is_behind() && !self.is_stalled() && !replica.has_store_error() {
+                self.compaction_due.notify_waiters();
                 sleep(POLL_INTERVAL).await;
             }
         };

@@ -306,7 +306,11 @@ impl Owner {
                 _ = self.run_job(node, replica, job).await;
             }
             if self.compactor.is_idle() && last_commit.1.elapsed() > 3 * POLL_INTERVAL {
-                _ = timeout(IDLE_POLL_INTERVAL, replica.log.wait_past(round_position)).await;
+                tokio::select! {
+                    biased;
+                    _ = timeout(IDLE_POLL_INTERVAL, replica.log.wait_past(round_position)) => {}
+                    () = self.compaction_due.notified() => {}
+                }
             }
         }
     }

@@ -60,6 +60,8 @@ pub(crate) struct Owner {
     pub stream_gate: RwLock<()>,
     pub stream_opened: Notify,
     pub compactor: Arc<Compactor>,
+    /// Wakes an idle compactor. Other tenants' commits can make this one's tail too large.
+    pub compaction_due: Notify,
     pub fill: Mutex<FillState>,
     pub is_fill_paused: watch::Sender<bool>,
     /// Set once the page indexes and interior pages are local.
@@ -104,6 +106,7 @@ impl Node {
                 self.get_scratch_directory(),
                 replica.volume.clone(),
             ),
+            compaction_due: Default::default(),
             fill: Default::default(),
             is_fill_paused: Default::default(),
             has_working_set: Default::default(),

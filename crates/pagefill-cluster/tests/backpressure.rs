@@ -13,11 +13,12 @@ use std::{sync::Arc, time::Duration};
 use bytesize::ByteSize;
 use crashes::Cluster;
 use futures::future::try_join_all;
-use pagefill_cluster::{ErrorKind, Node};
+use pagefill_cluster::{ErrorKind, Node, Operation};
 use pagefill_format::{Durability, TenantName};
 use streams::Stream;
 use support::{execute_sql, start_cluster};
 use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
 
 const PAGE_MEMORY: ByteSize = ByteSize::mib(4);
 
@@ -68,6 +69,70 @@ async fn writer_waits_until_a_large_tail_is_compacted() {
     }
 }
 
+/// Creates the tenant `name`, with two rows of `byte_count` bytes.
+async fn create_tenant_with_rows(node: &Arc<Node>, name: &str, byte_count: u64) -> TenantName {
+    let tenant = name.parse().unwrap();
+    node.create_tenant(&tenant).await.unwrap();
+    let sql = format!(
+        "CREATE TABLE item AS SELECT zeroblob({byte_count}) AS body FROM (VALUES (1), (2))"
+    );
+    Stream::new(node, &tenant).execute(&[&sql]).await.unwrap();
+    tenant
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_wakes_the_idle_compactor_of_a_tail_that_other_tenants_have_made_too_large() {
+    let (node, tenant, _directory) = start_small_server().await;
+    let mut stream = Stream::new(&node, &tenant);
+    // The new epoch's first compaction is over by then.
+    sleep(Duration::from_secs(2)).await;
+    let insert = ["INSERT INTO item VALUES (randomblob(800000))"];
+    stream.execute(&insert).await.unwrap();
+    sleep(Duration::from_secs(6)).await;
+    let other = create_tenant_with_rows(&node, "other", 1).await;
+    sleep(Duration::from_secs(2)).await;
+    let insert = ["INSERT INTO item VALUES (randomblob(400000))"];
+    Stream::new(&node, &other).execute(&insert).await.unwrap();
+    let started_at = Instant::now();
+    (stream.execute(&["INSERT INTO item VALUES (1)"]).await).unwrap();
+    let duration = started_at.elapsed();
+    assert!(duration < Duration::from_secs(2), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_two_merges_that_use_the_disk_run_at_once() {
+    const PUT_DURATION: Duration = Duration::from_secs(1);
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 1).await;
+    let (node, mut tenants) = (&nodes[0], Vec::new());
+    for name in ["first", "second", "third"] {
+        let tenant = create_tenant_with_rows(node, name, 9 << 20).await;
+        // These merges include the snapshot that the tenant's size makes due.
+        node.run_operation(&tenant, Operation::Snapshot)
+            .await
+            .unwrap();
+        let mut stream = Stream::new(node, &tenant);
+        (stream.execute(&["INSERT INTO item VALUES (1)"]).await).unwrap();
+        node.run_operation(&tenant, Operation::Compact)
+            .await
+            .unwrap();
+        tenants.push(tenant);
+    }
+    network.stores.lock()["0"].config_mut(|config| config.wait_put_per_call = PUT_DURATION);
+    let started_at = Instant::now();
+    let take_snapshot = async |tenant| {
+        let result = node.run_operation(tenant, Operation::Snapshot).await;
+        result.map(|_| started_at.elapsed())
+    };
+    let mut durations = (try_join_all(tenants.iter().map(take_snapshot)).await).unwrap();
+    durations.sort();
+    // The third starts when the first ends, and then stores its layer and the manifest.
+    assert!(
+        durations[2] >= durations[0] + 2 * PUT_DURATION,
+        "{durations:?}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn read_whose_snapshot_has_expired_names_the_page_memory() {
     let (node, tenant, _directory) = start_small_server().await;
@@ -80,7 +145,7 @@ async fn read_whose_snapshot_has_expired_names_the_page_memory() {
         .await
         .unwrap();
     writer.execute(&insert).await.unwrap();
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    sleep(Duration::from_secs(1)).await;
     let error = reader
         .execute(&["SELECT instr(body, 'x') FROM item"])
         .await

@@ -215,15 +215,8 @@ impl LiveFile {
         }
     }
 
-    /// Waits until the transaction may write another page.
-    fn reserve_memory(&mut self) -> Result<(), FileError> {
-        let page_count = require_transaction(&mut self.transaction)?
-            .written_pages
-            .len();
-        let byte_count = self.volume.page_size.to_byte_count(page_count as u64);
-        if self.memory.try_reserve(byte_count) {
-            return Ok(());
-        }
+    /// Waits until the transaction may hold `byte_count` bytes and another page.
+    fn reserve_memory(&mut self, byte_count: u64) -> Result<(), FileError> {
         let reserve = async { timeout(MEMORY_TIMEOUT, self.memory.reserve(byte_count)).await };
         block_on(reserve).map_err(|_| {
             FileError::Refused(format!(
@@ -331,7 +324,16 @@ impl DatabaseFile for LiveFile {
 
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
         self.check_size_quota(offset + data.len() as u64)?;
-        self.reserve_memory()?;
+        let transaction = require_transaction(&mut self.transaction)?;
+        let page_count = transaction.written_pages.len() as u64;
+        let byte_count = self.volume.page_size.to_byte_count(page_count);
+        // A rollback must not wait. It writes only pages that were written, or are unchanged.
+        if !transaction.has_written_page(offset) && !self.memory.try_reserve(byte_count) {
+            if transaction.is_page_unchanged(offset, data)? {
+                return Ok(());
+            }
+            self.reserve_memory(byte_count)?;
+        }
         // The request's earlier commits are in memory until it ends, so they share the limit.
         let committed_bytes = self.volume.page_size.to_byte_count(self.change_page_count);
         let max_bytes = self.max_transaction_bytes.saturating_sub(committed_bytes);

@@ -69,6 +69,22 @@ impl Transaction {
         Ok(true)
     }
 
+    /// Returns whether a write at `offset` replaces a page that the transaction holds already.
+    pub fn has_written_page(&self, offset: u64) -> bool {
+        let page_number = (offset / self.page_size.get() as u64) as PageNumber + 1;
+        self.written_pages.contains_key(&page_number)
+    }
+
+    /// Returns whether the snapshot's page at `offset` is local and reads as `data`.
+    pub fn is_page_unchanged(&self, offset: u64, data: &[u8]) -> Result<bool, FileError> {
+        let (mut page, mut is_local) = (vec![0; data.len()], false);
+        self.read(offset, &mut page, |snapshot, page_number, page| {
+            is_local = snapshot.read_page(page_number, page)?.is_some();
+            Ok(())
+        })?;
+        Ok(is_local && page == data)
+    }
+
     /// `max_bytes` limits the pages that the transaction holds.
     pub fn write(&mut self, offset: u64, data: &[u8], max_bytes: u64) -> Result<(), FileError> {
         if data.len() != self.page_size.get() || !offset.is_multiple_of(data.len() as u64) {

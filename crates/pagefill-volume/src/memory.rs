@@ -8,19 +8,17 @@
 //! | Changes | 3/4 | Writes wait and are then refused, and a stalled checkpoint is skipped |
 //! | Log tails | 1/4 | Writes wait for a compaction |
 //! | Log tails | 1/2 | Writes are refused |
-//! | Uncommitted pages and changes | 1/2 | Only one large transaction grows |
+//! | Uncommitted pages and changes | 1/2 | Only one large transaction grows. A larger one replaces it |
 //!
 //! A limit on changes or tails applies only to volumes that hold at least the mean.
 
 use std::sync::{
-    Arc,
+    Arc, Weak,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::sleep,
-};
+use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use crate::{BackgroundLimits, Volume, disk_task::CHECKPOINT_INTERVAL};
 
@@ -79,8 +77,8 @@ pub(crate) struct PageMemory {
     pub changes: Arc<Account>,
     pub tails: Arc<Account>,
     uncommitted: Arc<Account>,
-    /// Its one permit lets a transaction grow past the budget.
-    overflow: Arc<Semaphore>,
+    /// The byte count of the one transaction that may grow past the budget.
+    overflow_holder: Mutex<Weak<AtomicU64>>,
 }
 
 impl PageMemory {
@@ -91,7 +89,7 @@ impl PageMemory {
             changes: Arc::default(),
             tails: Arc::default(),
             uncommitted: Arc::default(),
-            overflow: Semaphore::new(1).into(),
+            overflow_holder: Mutex::default(),
         }
     }
 
@@ -108,7 +106,8 @@ impl PageMemory {
 pub struct TransactionMemory {
     volume: Arc<Volume>,
     charge: Charge,
-    overflow: Option<OwnedSemaphorePermit>,
+    /// Set once the transaction has been the `overflow_holder`.
+    overflow_bytes: Option<Arc<AtomicU64>>,
 }
 
 impl TransactionMemory {
@@ -116,7 +115,7 @@ impl TransactionMemory {
         Self {
             charge: Charge::new(&volume.limits.memory.uncommitted),
             volume,
-            overflow: None,
+            overflow_bytes: None,
         }
     }
 
@@ -124,7 +123,13 @@ impl TransactionMemory {
     pub fn try_reserve(&mut self, byte_count: u64) -> bool {
         self.charge.set_bytes(byte_count);
         let memory = &self.volume.limits.memory;
-        if byte_count < memory.budget_bytes / SMALL_SHARE_DIVISOR || self.overflow.is_some() {
+        if byte_count < memory.budget_bytes / SMALL_SHARE_DIVISOR {
+            return true;
+        }
+        if let Some(overflow_bytes) = &self.overflow_bytes
+            && memory.overflow_holder.lock().as_ptr() == Arc::as_ptr(overflow_bytes)
+        {
+            overflow_bytes.store(byte_count, Relaxed);
             return true;
         }
         // The volume's own changes may be those of this request, which end only after it.
@@ -133,10 +138,14 @@ impl TransactionMemory {
         if memory.uncommitted.byte_count.load(Relaxed) + change_bytes <= memory.budget_bytes / 2 {
             return true;
         }
-        if change_bytes <= memory.budget_bytes / 2 {
-            self.overflow = memory.overflow.clone().try_acquire_owned().ok();
+        // A replaced holder is smaller than a transaction that has grown within the budget.
+        let mut holder = memory.overflow_holder.lock();
+        let may_overflow = change_bytes <= memory.budget_bytes / 2
+            && (holder.upgrade()).is_none_or(|other| other.load(Relaxed) < byte_count);
+        if may_overflow {
+            *holder = Arc::downgrade(self.overflow_bytes.insert(Arc::new(byte_count.into())));
         }
-        self.overflow.is_some()
+        may_overflow
     }
 
     /// Waits until `try_reserve` succeeds.
@@ -149,7 +158,7 @@ impl TransactionMemory {
     /// Ends the transaction.
     pub fn release(&mut self) {
         self.charge.set_bytes(0);
-        self.overflow = None;
+        self.overflow_bytes = None;
     }
 }
 

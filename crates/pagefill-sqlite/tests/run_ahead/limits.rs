@@ -16,15 +16,41 @@ async fn run_statements(
     database: Arc<Database>,
     statements: &[&str],
 ) -> (Connection, Vec<StreamResult>) {
+    let pool = database.clone();
+    let connection = run_blocking(move || pool.acquire_connection().unwrap()).await;
+    continue_stream(database, connection, statements).await
+}
+
+async fn continue_stream(
+    database: Arc<Database>,
+    mut connection: Connection,
+    statements: &[&str],
+) -> (Connection, Vec<StreamResult>) {
     let workload = create_workload(statements);
     run_blocking(move || {
-        let mut connection = database.acquire_connection().unwrap();
         let access = Some(WriteAccess::new(&database.volume));
         let execution =
             database.execute(&mut connection, &workload, Access::ReadWrite, access, None);
         (connection, execution.results)
     })
     .await
+}
+
+fn create_limits(page_memory_bytes: u64) -> Arc<BackgroundLimits> {
+    Arc::new(BackgroundLimits::new(ResourceBudget {
+        page_memory_bytes,
+        ..ResourceBudget::default()
+    }))
+}
+
+/// Returns the response to the last statement.
+fn assert_success(results: &[StreamResult]) -> serde_json::Value {
+    let mut results = Vec::from_iter(results.iter().map(|result| serde_json::json!(result)));
+    assert!(
+        results.iter().all(|result| result["type"] == "ok"),
+        "{results:?}"
+    );
+    results.pop().unwrap()["response"].take()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -53,10 +79,7 @@ async fn misses_after_a_failed_fetch_fail_with_its_error() {
 async fn only_one_transaction_grows_past_the_page_memory() {
     const STATEMENTS: &[&str] = &["BEGIN", "INSERT INTO item VALUES (zeroblob(8000000))"];
     let fixture = Fixture::new("CREATE TABLE item (body)").await;
-    let limits = Arc::new(BackgroundLimits::new(ResourceBudget {
-        page_memory_bytes: 4 << 20,
-        ..ResourceBudget::default()
-    }));
+    let limits = create_limits(4 << 20);
     let open = || fixture.open_with_limits(true, limits.clone());
     let first = run_statements(open().await, STATEMENTS).await;
     let mut second = tokio::spawn(run_statements(open().await, STATEMENTS));
@@ -65,5 +88,51 @@ async fn only_one_transaction_grows_past_the_page_memory() {
     run_blocking(move || drop(first.0)).await;
     for results in [first_results, second.await.unwrap().1] {
         assert_eq!(serde_json::to_value(results).unwrap()[1]["type"], "ok");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn larger_transaction_grows_although_a_small_one_has_passed_the_page_memory_first() {
+    let fixture = Fixture::new("CREATE TABLE item (body)").await;
+    let limits = create_limits(32 << 20);
+    let mut streams = Vec::new();
+    // SQLite's cache holds 2 MB of each. The second takes the total past half of the budget.
+    for byte_count in [16_000_000, 6_000_000] {
+        let database = fixture.open_with_limits(true, limits.clone()).await;
+        let insert = format!("INSERT INTO item VALUES (zeroblob({byte_count}))");
+        let (connection, results) = run_statements(database.clone(), &["BEGIN", &insert]).await;
+        assert_success(&results);
+        streams.push((database, connection));
+    }
+    let (database, connection) = streams.remove(0);
+    let statements = ["INSERT INTO item VALUES (zeroblob(6000000))"];
+    assert_success(&continue_stream(database, connection, &statements).await.1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_does_not_wait_for_page_memory() {
+    const SCHEMA: &str = "CREATE TABLE item (value, body);
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 1000)
+        INSERT INTO item SELECT 0, zeroblob(3000) FROM series";
+    const UPDATE: &[&str] = &["BEGIN", "SAVEPOINT s", "UPDATE item SET value = 7"];
+    const SUM: &str = "SELECT sum(value) FROM item";
+    let fixture = Fixture::new(SCHEMA).await;
+    for rollback in ["ROLLBACK", "ROLLBACK TO s"] {
+        let limits = create_limits(16 << 20);
+        let open = || fixture.open_with_limits(true, limits.clone());
+        let database = open().await;
+        let (connection, results) = run_statements(database.clone(), UPDATE).await;
+        assert_success(&results);
+        let insert = ["BEGIN", "INSERT INTO item VALUES (0, zeroblob(12000000))"];
+        let other = run_statements(open().await, &insert).await;
+        assert_success(&other.1);
+        let statements = [rollback, SUM];
+        let run = continue_stream(database, connection, &statements);
+        // A wait for memory takes 20 s.
+        let (_, results) = timeout(Duration::from_secs(19), run).await.expect(rollback);
+        assert_eq!(
+            assert_success(&results)["result"]["rows"][0][0]["value"],
+            "0"
+        );
     }
 }
