@@ -131,6 +131,8 @@ pub(crate) struct WriteAheadLog {
     batch_due: Notify,
     /// Set while files that could not be read at the start may still exist.
     is_unread: AtomicBool,
+    /// Whether the server has run before, on whichever disk.
+    pub has_earlier_process: AtomicBool,
 }
 
 impl WriteAheadLog {
@@ -271,6 +273,7 @@ impl Node {
                 .map_or_else(|| fastrand::u64(..), |mark| mark.log_id),
         );
         let is_new_log = old_mark.is_none();
+        self.wal.has_earlier_process.store(!is_new_log, Relaxed);
         let (files, missing_logs, result) = run_blocking(move || {
             let (directory, byte_count) = (
                 node.options.get_wal_directory(),

@@ -175,6 +175,26 @@ async fn drain_ships_the_only_copy_of_commits_or_fails() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn drain_fails_while_a_log_that_was_not_mounted_has_the_only_copy_of_commits() {
+    let mut cluster = Cluster::start(4, Durability::Replicated).await;
+    let group @ [owner, _, witness] = cluster.get_group(0).await;
+    cluster.insert_rows(owner, 3).await;
+    cluster.crash_servers(&group);
+    let wal_directory = cluster.get_wal_directory(witness);
+    for index in group {
+        cluster.start_server(index, None).await;
+    }
+    let node_id = witness.to_string();
+    let error = (cluster.get_node(witness).drain_node(&node_id).await).unwrap_err();
+    assert!(error.message.contains("such as app"), "{error}");
+    cluster.crash_servers(&[witness]);
+    cluster.start_server(witness, Some(&wal_directory)).await;
+    (cluster.get_node(witness).drain_node(&node_id).await).unwrap();
+    cluster.crash_servers(&[witness]);
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn busy_tenant_gets_a_loaded_standby() {
     let cluster = Cluster::start(4, Durability::Bucket).await;
     let [owner, standby, _] = cluster.get_group(0).await;

@@ -6,7 +6,7 @@ With `--unmounted`, the log's directory is absent at that start instead.
 With `--idle`, every commit is in the bucket and all three restart with their disks; all three are retired.
 
 Expected (CHANGELOG.md): "`drain` fails while a `replicated` tenant still depends on the server's write-ahead log".
-`--control` leaves out the read error.
+`--control` leaves the log readable.
 """
 
 import signal
@@ -36,7 +36,7 @@ ssize_t read(int descriptor, void *buffer, size_t byte_count) {
 
 
 def check_drain(cluster: Cluster, is_control: bool) -> str:
-    is_idle, is_unmounted = "--idle" in sys.argv, "--unmounted" in sys.argv
+    is_idle, is_unmounted = "--idle" in sys.argv, "--unmounted" in sys.argv and not is_control
     library_path = cluster.directory / "read_error.so"
     command = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", library_path]
     subprocess.run(command, input=READ_ERROR_SOURCE, text=True, check=True)

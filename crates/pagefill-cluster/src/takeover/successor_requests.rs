@@ -4,17 +4,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
-use pagefill_format::{Epoch, TenantName};
+use futures::{StreamExt, TryStreamExt, stream};
+use pagefill_format::{Epoch, Ownership, TenantName};
 use pagefill_protocol::Event;
-use pagefill_storage::{Log, TenantBucket};
+use pagefill_storage::{Log, StorageError, TenantBucket, list_all_names};
+use pagefill_store::Priority;
 use tokio::{
     task::JoinHandle,
-    time::{sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use crate::{
@@ -133,34 +134,81 @@ impl Node {
         }
     }
 
-    /// Returns the epochs that may need this server's write-ahead log.
-    fn list_dependent_epochs(&self) -> Vec<(TenantName, Epoch)> {
+    /// Returns the tenant's current epoch, if it is replicated and has any process of this server as a member.
+    async fn read_member_epoch(
+        &self,
+        tenant: TenantName,
+    ) -> Result<Option<(TenantName, Epoch)>, StorageError> {
+        let (bucket, priority) = (TenantBucket::new(&self.store, &tenant), Priority::Bulk);
+        let log = match Log::open(bucket, priority).await {
+            Err(StorageError::TenantNotFound(_)) => return Ok(None),
+            result => result?,
+        };
+        let window = log.lock_head().manifest.tail_length_hint;
+        log.catch_up(window.into(), priority).await?;
+        let state = &log.lock_head().state;
+        let is_member = (state.ownership.iter())
+            .flat_map(Ownership::iter_members)
+            .any(|member| member.id == self.identity.id);
+        Ok(
+            (is_member && state.may_have_unshipped_tail())
+                .then_some((tenant, state.position.epoch)),
+        )
+    }
+
+    /// Returns the epochs that may need this server's disk: those that this process knows of, and
+    /// those of `tenants` for which the bucket names the server.
+    ///
+    /// Only the bucket knows the groups of an earlier process. Its log may be unread, on a disk that
+    /// is not mounted, or without an entry of the epoch.
+    async fn list_dependent_epochs(
+        &self,
+        tenants: BTreeSet<TenantName>,
+    ) -> Result<Vec<(TenantName, Epoch)>, StorageError> {
+        let reads = stream::iter(tenants).map(|tenant| self.read_member_epoch(tenant));
+        let stored: Vec<_> = reads.buffer_unordered(CONCURRENCY).try_collect().await?;
         let roles = self.list_replicated_roles().into_iter();
-        let epochs = roles.map(|(tenant, role)| (tenant, role.epoch));
-        Vec::from_iter(BTreeSet::from_iter(epochs.chain(self.wal.list_epochs())))
+        let epochs = (roles.map(|(tenant, role)| (tenant, role.epoch)))
+            .chain(self.wal.list_epochs())
+            .chain(stored.into_iter().flatten());
+        Ok(Vec::from_iter(BTreeSet::from_iter(epochs)))
+    }
+
+    /// Has the dependent epochs ended, and returns those that remain after `DRAIN_TIMEOUT`.
+    async fn end_dependent_epochs(
+        self: &Arc<Self>,
+    ) -> Result<Vec<(TenantName, Epoch)>, StorageError> {
+        let mut tenants = match self.wal.has_earlier_process.load(Relaxed) {
+            true => list_all_names(&self.store).await?,
+            false => BTreeSet::new(),
+        };
+        let mut deadline = None;
+        loop {
+            let epochs = self.list_dependent_epochs(tenants).await?;
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + DRAIN_TIMEOUT);
+            if epochs.is_empty() || Instant::now() >= deadline {
+                return Ok(epochs);
+            }
+            let requests = timeout_at(deadline, self.request_successors(&epochs));
+            _ = tokio::join!(biased; requests, sleep(CHECK_INTERVAL));
+            tenants = epochs.into_iter().map(|(tenant, _)| tenant).collect();
+        }
     }
 
     /// Returns once no tenant depends on the write-ahead log of this server, which has been drained.
     pub(crate) async fn release_write_ahead_log(self: &Arc<Self>) -> Result<(), RequestError> {
-        let release = async {
-            loop {
-                self.request_successors(&self.list_dependent_epochs()).await;
-                if self.list_dependent_epochs().is_empty() {
-                    break;
-                }
-                sleep(CHECK_INTERVAL).await;
-            }
-        };
-        _ = timeout(DRAIN_TIMEOUT, release).await;
-        match &self.list_dependent_epochs()[..] {
-            [] => Ok(()),
-            epochs @ [(tenant, _), ..] => Err(ErrorKind::Unavailable.with_message(format!(
-                "the write-ahead log of server {} may hold the only copy of commits of {} replicated \
-                 tenants, such as {tenant}, whose groups were not replaced in {DRAIN_TIMEOUT:?}; keep \
-                 its disk, and drain it again",
-                self.identity.id,
+        let cause = match self.end_dependent_epochs().await.as_deref() {
+            Ok([]) => return Ok(()),
+            Ok(epochs @ [(tenant, _), ..]) => format!(
+                "the groups of {} replicated tenants, such as {tenant}, were not replaced in {DRAIN_TIMEOUT:?}",
                 epochs.len()
-            ))),
-        }
+            ),
+            Err(error) => format!("its groups cannot be read from the bucket: {error}"),
+        };
+        Err(ErrorKind::Unavailable.with_message(format!(
+            "the write-ahead log of server {} may hold the only copy of commits: {cause}; keep its \
+             disk, and drain it again",
+            self.identity.id
+        )))
     }
 }
