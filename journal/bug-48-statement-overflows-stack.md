@@ -15,7 +15,7 @@
   ended in turn while they had it. A ping beside each retry keeps servers that failed together from counting.
   A server that only hangs does not count.
 - **Tests:** `limits::statement_that_is_nested_too_deeply_fails_and_the_server_goes_on`,
-  `routing::request_that_ends_its_server_ends_two_at_most`.
+  `routing::request_that_ends_its_server_ends_three_at_most` (bug 132 raised the limit).
 - **Cost:** 64 MiB of address space for each thread of a command that can run SQL. Reserving it for all
   commands kept `copy` from starting under a data limit (`disaster_recovery::copy_runs_under_a_data_limit_of_1_gib`).
   A request that is caught in two failures in turn ends in

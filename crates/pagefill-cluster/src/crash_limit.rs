@@ -10,8 +10,9 @@ use tokio::time::timeout;
 
 use crate::{CallError, ErrorKind, RequestError, peers::Peers, wire::Message};
 
-/// One more than a single failure needs.
-const MAX_ENDED_SERVER_COUNT: usize = 2;
+/// One more than the loss of an owner and its standby needs. No router can tell that loss from two
+/// crashes that the request has caused.
+const MAX_ENDED_SERVER_COUNT: usize = 3;
 /// The host of a process that has ended refuses a connection within this time.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -48,8 +49,8 @@ impl<'a> TrackedSql<'a> {
             return Ok(());
         }
         Err(ErrorKind::Unavailable.with_message(format!(
-            "servers {} ended in turn while they ran this request, so it was sent to no other",
-            ids.join(" and ")
+            "servers {} ended in turn while they had this request, so it was sent to no other",
+            ids.join(", ")
         )))
     }
 

@@ -453,10 +453,8 @@ impl Node {
             grant: grant.into(),
         };
         let sql = TrackedSql::new(&pipeline.requests, &self.peers);
-        if baton.stream.is_none()
-            && intent == Intent::ReadOnly
-            && let Some(body) = self.route_read(tenant, &pipeline, &sql).await?
-        {
+        let is_read = baton.stream.is_none() && intent == Intent::ReadOnly;
+        if is_read && let Some(body) = self.route_read(tenant, &pipeline, &sql).await? {
             return Ok(body);
         }
         // A baton is the client's word, so its epoch may cause a lookup but never a takeover.
@@ -469,10 +467,15 @@ impl Node {
             attempt,
         };
         let (grantor, prefetch) = (LeaseGrantor::new(&self.peers), Some(&sql));
-        let result = (self.send_attempts(tenant, prefetch, &grantor, create_request)).await;
+        let mut result = (self.send_attempts(tenant, prefetch, &grantor, create_request)).await;
         // After any other result, the owner's request table or a new epoch excludes a late attempt.
-        if (result.as_ref()).is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown) {
-            grantor.wait_for_expiry().await;
+        if let Err(error) = &mut result
+            && error.kind == ErrorKind::OutcomeUnknown
+        {
+            match is_read {
+                true => error.kind = ErrorKind::Unavailable,
+                false => grantor.wait_for_expiry().await,
+            }
         }
         match result? {
             Reply::Response { body, route } => {

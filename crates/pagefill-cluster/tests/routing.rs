@@ -355,7 +355,7 @@ async fn reads_of_an_owner_that_stays_slow_are_not_copied_to_its_standby() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn request_that_ends_its_server_ends_two_at_most() {
+async fn request_that_ends_its_server_ends_three_at_most() {
     for (sql, expected_kind) in [
         ("SELECT 'fatal'", ErrorKind::Unavailable),
         (
@@ -372,11 +372,24 @@ async fn request_that_ends_its_server_ends_two_at_most() {
             .unwrap();
         *fixture.network.fatal_text.lock() = Some("'fatal'");
         let result = execute_sql(router, &fixture.tenant, sql).await;
-        assert_eq!(fixture.network.nodes.lock().len(), fixture.nodes.len() - 2);
+        assert_eq!(fixture.network.nodes.lock().len(), fixture.nodes.len() - 3);
         assert_eq!(result.unwrap_err().kind, expected_kind, "{sql}");
         execute_sql(router, &fixture.tenant, harmless_sql)
             .await
             .unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_outlasts_the_loss_of_two_servers_that_have_it() {
+    for sql in ["SELECT 'fatal'", "INSERT INTO item VALUES ('fatal')"] {
+        let fixture = Fixture::start().await;
+        let ids = fixture.get_owner_and_standby().await;
+        let router = fixture.list_new_routers(&ids)[0];
+        *fixture.network.fatal_text.lock() = Some("'fatal'");
+        *fixture.network.min_node_count.lock() = fixture.nodes.len() - 2;
+        execute_sql(router, &fixture.tenant, sql).await.unwrap();
+        assert_eq!(fixture.network.nodes.lock().len(), fixture.nodes.len() - 2);
     }
 }
 

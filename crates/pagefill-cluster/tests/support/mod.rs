@@ -47,6 +47,8 @@ pub struct Network {
     pub held_reply_ids: watch::Sender<BTreeSet<String>>,
     /// A server that receives a message with this text ends: it is removed from `nodes`.
     pub fatal_text: Mutex<Option<&'static str>>,
+    /// `fatal_text` ends no server once `nodes` has only this many.
+    pub min_node_count: Mutex<usize>,
     /// Calls between the two servers of a pair never end.
     pub cut_links: Mutex<BTreeSet<BTreeSet<String>>>,
     /// The `--page-memory` of the servers that start later, which may be below the flag's minimum.
@@ -89,7 +91,9 @@ impl Transport for NodeTransport {
             tokio::time::sleep(control_delay).await;
         }
         let is_fatal = |text: &str| String::from_utf8_lossy(&message).contains(text);
-        if network.fatal_text.lock().is_some_and(is_fatal) {
+        if network.fatal_text.lock().is_some_and(is_fatal)
+            && network.nodes.lock().len() > *network.min_node_count.lock()
+        {
             network.nodes.lock().remove(address);
             network.ids_without_egress.lock().insert(address.to_owned());
             return Err(CallError::Lost);
