@@ -21,9 +21,6 @@ use crate::string_functions::register_string_functions;
 
 /// Virtual machine instructions between two checks for a timeout or a stop request.
 const PROGRESS_INTERVAL: i32 = 250;
-/// A match takes the product of both lengths and cannot be interrupted. Replacing the function would
-/// keep SQLite from using an index for a prefix.
-pub(crate) const MAX_LIKE_PATTERN_BYTES: i32 = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Access {
@@ -86,10 +83,6 @@ impl Sandbox {
             to_limit(limits.max_sql_size),
         )?;
         connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, to_limit(limits.max_value_size))?;
-        connection.set_limit(
-            Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH,
-            MAX_LIKE_PATTERN_BYTES,
-        )?;
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
         let heap_bytes = i64::try_from(limits.max_sqlite_heap_size.as_u64()).unwrap_or(i64::MAX);

@@ -22,8 +22,9 @@ use crate::lexer::{
 };
 use crate::pragma::PragmaKind;
 use crate::quoted_names::requote_result_columns;
-use crate::sandbox::{Activity, MAX_LIKE_PATTERN_BYTES, Sandbox};
+use crate::sandbox::{Activity, Sandbox};
 use crate::schema_cache::has_integrity_check;
+use crate::string_functions::register_string_functions;
 use crate::temporary_file::take_temporary_file_error;
 use crate::transaction::{RequestState, TransactionState};
 use crate::{
@@ -171,7 +172,16 @@ impl Executor {
             (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         }
         let result = self.run_guarded(|| {
-            self.run_on_current_schema(&rewrite_statement(sql, kind), kind, stmt, sink)
+            let result =
+                self.run_on_current_schema(&rewrite_statement(sql, kind), kind, stmt, sink);
+            // SQLite applies this pragma while it prepares it, so also if the statement fails.
+            if matches!(kind, StatementKind::Pragma { name, kind: PragmaKind::Setting }
+                if name.eq_ignore_ascii_case("case_sensitive_like"))
+            {
+                // SAFETY: the connection's hooks hold the sandbox.
+                unsafe { register_string_functions(&self.connection, Arc::as_ptr(&self.sandbox)) }?;
+            }
+            result
         });
         if is_rollback && result.is_ok() {
             (self.take_file_failure)();
@@ -566,11 +576,8 @@ impl Executor {
                 "statement-timeout is {:?}",
                 limits.statement_timeout
             )),
-            "SQLITE_ERROR" if error.message == "LIKE or GLOB pattern too complex" => {
-                Some(format!("the limit is {MAX_LIKE_PATTERN_BYTES} bytes"))
-            }
             "SQLITE_NOMEM" => Some(format!(
-                "max-sqlite-heap-size is {}",
+                "max-sqlite-heap-size is {}, and a tenant may use 7/8 of what other tenants leave",
                 limits.max_sqlite_heap_size
             )),
             "SQLITE_TOOBIG" => Some(format!(

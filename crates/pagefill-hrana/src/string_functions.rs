@@ -3,17 +3,22 @@
 //! SQLite cannot interrupt a function call, and one such call on two large values takes hours. These
 //! give the same results, also for text that is not UTF-8, in linear time or under the timeout.
 
+mod json_patch;
+mod pattern;
+
 use std::collections::HashSet;
 use std::ffi::{CStr, c_int};
 use std::{ptr, slice};
 
 use memchr::memmem;
 use parking_lot::Mutex;
+use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ffi};
 
+use self::pattern::Syntax;
 use crate::sandbox::Sandbox;
 
-/// `trim` checks for an interrupt each time that it has compared this many bytes.
+/// A function checks for an interrupt each time that it has compared this many bytes.
 const BYTES_PER_INTERRUPT_CHECK: usize = 4096;
 
 /// The error is a result code of SQLite. A function that sets no result returns NULL.
@@ -29,7 +34,29 @@ const FUNCTIONS: [(&CStr, c_int, Function); 6] = [
     (c"unhex", 2, decode_hex),
 ];
 
-/// Registers the functions on `connection`.
+struct Definition {
+    name: &'static CStr,
+    argument_count: c_int,
+    function: Function,
+    /// In addition to those that every function has.
+    flags: c_int,
+    syntax: Syntax,
+}
+
+impl Definition {
+    fn new(name: &'static CStr, argument_count: c_int, function: Function) -> Self {
+        Self {
+            name,
+            argument_count,
+            function,
+            flags: 0,
+            syntax: Syntax::default(),
+        }
+    }
+}
+
+/// Registers the functions on `connection`. `PRAGMA case_sensitive_like` restores the built-in LIKE,
+/// so it must be followed by another call.
 ///
 /// # Safety
 /// `sandbox` must be valid for as long as the connection can run a statement.
@@ -42,9 +69,26 @@ pub(crate) unsafe fn register_string_functions(
         drop(unsafe { Box::from_raw(registration.cast::<Registration>()) });
     }
 
-    let flags = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
-    for (name, argument_count, function) in FUNCTIONS {
-        let registration = Box::into_raw(Box::new(Registration { function, sandbox }));
+    let is_like_case_sensitive =
+        connection.query_one("SELECT 'a' NOT LIKE 'A'", [], |row| row.get(0))?;
+    let definitions = (FUNCTIONS.into_iter())
+        .map(|(name, argument_count, function)| Definition::new(name, argument_count, function))
+        .chain(pattern::list_definitions(is_like_case_sensitive))
+        .chain(json_patch::list_definitions());
+    for Definition {
+        name,
+        argument_count,
+        function,
+        flags,
+        syntax,
+    } in definitions
+    {
+        let flags = flags | ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
+        let registration = Box::into_raw(Box::new(Registration {
+            syntax,
+            function,
+            sandbox,
+        }));
         // SAFETY: the handle and the name are valid, and SQLite owns the box, also after a failure.
         let code = unsafe {
             ffi::sqlite3_create_function_v2(
@@ -63,10 +107,13 @@ pub(crate) unsafe fn register_string_functions(
             return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None));
         }
     }
-    Ok(())
+    connection.query_one(pattern::ACTIVATION_SQL, [], |_| Ok(()))
 }
 
+#[repr(C)]
 struct Registration {
+    /// Must be first.
+    syntax: Syntax,
     function: Function,
     sandbox: *const Mutex<Sandbox>,
 }
@@ -76,6 +123,35 @@ struct Call<'a> {
     context: *mut ffi::sqlite3_context,
     arguments: &'a [*mut ffi::sqlite3_value],
     sandbox: &'a Mutex<Sandbox>,
+    syntax: Syntax,
+}
+
+/// Counts the bytes that a call has compared.
+struct WorkMeter<'a> {
+    sandbox: &'a Mutex<Sandbox>,
+    unchecked_bytes: usize,
+}
+
+impl<'a> WorkMeter<'a> {
+    fn new(call: &Call<'a>) -> Self {
+        Self {
+            sandbox: call.sandbox,
+            unchecked_bytes: 0,
+        }
+    }
+
+    /// Fails if the statement must stop.
+    #[inline]
+    fn add_work(&mut self, byte_count: usize) -> Outcome {
+        self.unchecked_bytes += byte_count;
+        if self.unchecked_bytes >= BYTES_PER_INTERRUPT_CHECK {
+            self.unchecked_bytes = 0;
+            if self.sandbox.lock().should_interrupt() {
+                return Err(ffi::SQLITE_INTERRUPT);
+            }
+        }
+        Ok(())
+    }
 }
 
 unsafe extern "C" fn call_function(
@@ -91,6 +167,7 @@ unsafe extern "C" fn call_function(
             context,
             arguments: slice::from_raw_parts(arguments, argument_count as usize),
             sandbox: &*registration.sandbox,
+            syntax: registration.syntax,
         };
         match (registration.function)(&call) {
             Ok(()) => {}
@@ -142,12 +219,36 @@ impl<'a> Call<'a> {
         }
     }
 
-    fn get_max_length(&self) -> usize {
+    fn get_value(&self, index: usize) -> Result<ValueRef<'a>, c_int> {
+        let value = self.arguments[index];
+        // SAFETY: the value is valid during the call, and is read as the type that it has.
+        Ok(unsafe {
+            match self.get_type(index) {
+                ffi::SQLITE_INTEGER => ValueRef::Integer(ffi::sqlite3_value_int64(value)),
+                ffi::SQLITE_FLOAT => ValueRef::Real(ffi::sqlite3_value_double(value)),
+                ffi::SQLITE_TEXT => ValueRef::Text(read_text(value)?),
+                ffi::SQLITE_BLOB => ValueRef::Blob(self.get_blob(index)?),
+                _ => ValueRef::Null,
+            }
+        })
+    }
+
+    fn get_limit(&self, category: c_int) -> usize {
         // SAFETY: the context and its connection are valid during the call.
         unsafe {
             let connection = ffi::sqlite3_context_db_handle(self.context);
-            ffi::sqlite3_limit(connection, ffi::SQLITE_LIMIT_LENGTH, -1) as usize
+            ffi::sqlite3_limit(connection, category, -1) as usize
         }
+    }
+
+    fn return_error(&self, message: &str) -> Outcome {
+        let (bytes, length) = (
+            get_pointer(message.as_bytes()).cast(),
+            message.len() as c_int,
+        );
+        // SAFETY: the context is valid during the call, and SQLite copies the bytes.
+        unsafe { ffi::sqlite3_result_error(self.context, bytes, length) };
+        Ok(())
     }
 
     fn return_integer(&self, value: usize) -> Outcome {
@@ -258,7 +359,7 @@ fn replace_substring(call: &Call<'_>) -> Outcome {
         return Ok(());
     };
     let (mut output, mut end) = (Vec::with_capacity(text.len()), 0);
-    let max_length = call.get_max_length();
+    let max_length = call.get_limit(ffi::SQLITE_LIMIT_LENGTH);
     for start in memmem::find_iter(text, pattern) {
         output.extend(&text[end..start]);
         output.extend(replacement);
@@ -276,7 +377,7 @@ fn trim_characters(call: &Call<'_>, trims_start: bool, trims_end: bool) -> Outco
         return Ok(());
     };
     let characters = truncate_at_nul(characters);
-    let mut unchecked_bytes = 0;
+    let mut meter = WorkMeter::new(call);
     for (is_start, is_enabled) in [(true, trims_start), (false, trims_end)] {
         let mut candidates = if is_enabled { characters } else { &[] };
         while let Some(character) = take_character(&mut candidates) {
@@ -287,13 +388,7 @@ fn trim_characters(call: &Call<'_>, trims_start: bool, trims_end: bool) -> Outco
             if let Some(remainder) = remainder {
                 (text, candidates) = (remainder, characters);
             }
-            unchecked_bytes += character.len();
-            if unchecked_bytes >= BYTES_PER_INTERRUPT_CHECK {
-                unchecked_bytes = 0;
-                if call.sandbox.lock().should_interrupt() {
-                    return Err(ffi::SQLITE_INTERRUPT);
-                }
-            }
+            meter.add_work(character.len())?;
         }
     }
     call.return_text(text)

@@ -91,20 +91,205 @@ fn calls_on_large_values_end() {
     }
     let sql = format!("SELECT replace({text}, 'z', {text})");
     assert_eq!(get_error_code(&mut session, &sql), "SQLITE_TOOBIG");
-    let error = run_sql(
-        &mut session,
-        &format!("SELECT {text} LIKE '%' || printf('%.*c', 49000, 'z') || 'y'"),
-    )
-    .unwrap_err();
-    assert!(
-        error.message.ends_with("the limit is 2000 bytes"),
-        "{error}"
-    );
 
     let mut session = database.open_limited_session(Limits {
         statement_timeout: Duration::from_millis(200),
         ..Limits::default()
     });
-    let sql = format!("UPDATE t SET name = trim({text}, {set})");
-    assert_eq!(get_error_code(&mut session, &sql), "SQLITE_INTERRUPT");
+    let members = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 1000000)
+                   SELECT json_group_object(i, i) FROM n";
+    let script = format!("CREATE TABLE documents (body); INSERT INTO documents {members}");
+    database.connect().execute_batch(&script).unwrap();
+    let pattern = "printf('%.*c', 49000, 'z') || 'y'";
+    let like = format!("{text} LIKE '%' || {pattern}");
+    for (setting, call) in [
+        ("", format!("trim({text}, {set})")),
+        ("", like.clone()),
+        ("", format!("{like} ESCAPE '!'")),
+        ("", format!("{text} GLOB '*[z]' || {pattern}")),
+        ("", "json_patch('{}', body)".into()),
+        ("", "jsonb_patch('{}', json_object('a', json(body)))".into()),
+        ("PRAGMA case_sensitive_like = ON", like),
+    ] {
+        run_script(&mut session, setting);
+        let sql = format!("UPDATE t SET name = {call} FROM documents");
+        assert_eq!(
+            get_error_code(&mut session, &sql),
+            "SQLITE_INTERRUPT",
+            "{call}"
+        );
+    }
+}
+
+/// Runs `script` on a connection with the built-in functions and on a session, and returns a function
+/// that compares their value or error for an expression.
+fn create_comparison(script: &str) -> impl FnMut(&str) -> String + use<> {
+    let [stock, connection] = [(); 2].map(|()| Connection::open_in_memory().unwrap());
+    let mut session = Session::new(connection, Limits::default(), Box::new(|| None)).unwrap();
+    stock.execute_batch(script).unwrap();
+    run_script(&mut session, script);
+    move |expression| {
+        let sql = format!(
+            "SELECT typeof(value) || ' ' || hex(value) FROM (SELECT {expression} AS value)"
+        );
+        let expected =
+            (stock.query_one(&sql, [], |row| row.get(0))).unwrap_or_else(|error| error.to_string());
+        let actual =
+            match run_sql(&mut session, &sql).map(|mut result| result.rows.remove(0).remove(0)) {
+                Ok(Value::Text { value }) => value,
+                result => result.unwrap_err().message,
+            };
+        assert!(
+            actual == expected,
+            "{expression}: expected {expected:.99}, got {actual:.99}"
+        );
+        expected
+    }
+}
+
+#[test]
+fn patterns_match_as_in_sqlite() {
+    const TEXT: [&str; 13] = [
+        "61", "61", "41", "62", "25", "5F", "2D", "5D", "C3A9", "C389", "A9", "C0AD", "00",
+    ];
+    const LIKE: [&str; 4] = ["25", "25", "5F", "21"];
+    const GLOB: [&str; 9] = [
+        "2A",
+        "2A",
+        "3F",
+        "5B",
+        "5B5E",
+        "5D",
+        "5B612D625D",
+        "5B5E615D",
+        "2D",
+    ];
+    let mut random = fastrand::Rng::with_seed(1);
+    for script in ["", "PRAGMA case_sensitive_like = ON"] {
+        let (mut compare, mut match_count) = (create_comparison(script), 0);
+        for _ in 0..30_000 {
+            let (operator, wildcards) = random
+                .choice([("LIKE", &LIKE[..]), ("GLOB", &GLOB)])
+                .unwrap();
+            let escapes = ["'!'", "'%'", "'_'", "'a'", "'é'", "''", "'ab'", "NULL"];
+            let escape = match operator == "LIKE" && random.bool() {
+                true => format!("ESCAPE {}", random.choice(escapes).unwrap()),
+                false => String::new(),
+            };
+            let [text, pattern] = [&TEXT[..3], wildcards].map(|fragments| {
+                let hex: String = (0..random.usize(..6))
+                    .map(|_| match random.bool() {
+                        true => *random.choice(fragments).unwrap(),
+                        false => random.choice(TEXT).unwrap(),
+                    })
+                    .collect();
+                match random.u8(..20) {
+                    0 => generate_value(&mut random, 3),
+                    _ => format!("CAST(x'{hex}' AS TEXT)"),
+                }
+            });
+            match_count += u32::from(
+                compare(&format!("{text} {operator} {pattern} {escape}")) == "integer 31",
+            );
+        }
+        assert!(match_count > 1500, "{match_count}");
+        for count in [25_000, 25_001] {
+            compare(&format!(
+                "'a' LIKE replace(printf('%.*c', {count}, 'a'), 'a', '%a')"
+            ));
+        }
+    }
+}
+
+#[test]
+fn prefix_of_a_pattern_uses_an_index() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    run_script(
+        &mut session,
+        "CREATE INDEX exact ON t (name); CREATE INDEX folded ON t (name COLLATE NOCASE)",
+    );
+    for (setting, condition, index, expected_count) in [
+        ("", "GLOB 'A*'", "exact", "0"),
+        ("", "LIKE 'A%'", "folded", "1"),
+        ("", "LIKE '!A_' ESCAPE '!'", "folded", "0"),
+        ("PRAGMA case_sensitive_like = ON", "LIKE 'A%'", "exact", "0"),
+        (
+            "PRAGMA case_sensitive_like = OFF",
+            "LIKE 'A%'",
+            "folded",
+            "1",
+        ),
+    ] {
+        run_script(&mut session, setting);
+        let sql = format!("SELECT count(*) FROM t WHERE name {condition}");
+        let plan = format!(
+            "{:?}",
+            run_sql(&mut session, &format!("EXPLAIN QUERY PLAN {sql}"))
+        );
+        assert!(
+            plan.contains(&format!("INDEX {index} (name>? AND name<?)")),
+            "{sql}: {plan}"
+        );
+        assert_eq!(query_text(&mut session, &sql), expected_count, "{sql}");
+    }
+}
+
+/// Returns an object of about `count` members, with repeated and escaped labels.
+fn generate_object(random: &mut fastrand::Rng, count: usize, depth: u32) -> String {
+    let members: Vec<_> = (0..count)
+        .map(|index| {
+            let label = match (index % 1000, random.usize(..count)) {
+                (0, _) => "large".to_owned(),
+                (1, number) => format!("\\u0061{number}"),
+                (_, number) => format!("a{number}"),
+            };
+            let value = match random.u8(..8) {
+                _ if index == 1000 && depth > 0 => generate_object(random, count, depth - 1),
+                _ if label == "large" => "{\"kept\": 1}".into(),
+                0 => "null".into(),
+                1 if count > 2 => generate_object(random, 2, 0),
+                2 => "[{\"a\": null}]".into(),
+                _ => index.to_string(),
+            };
+            format!("\"{label}\": {value}")
+        })
+        .collect();
+    format!("{{{}}}", members.join(","))
+}
+
+#[test]
+fn patches_have_the_results_of_sqlite() {
+    let mut random = fastrand::Rng::with_seed(1);
+    // The patch is split, and so are its nested objects.
+    let [target, patch] = [(); 2].map(|()| generate_object(&mut random, 4000, 2));
+    let mut compare = create_comparison(&format!(
+        "CREATE TABLE documents (target, patch); INSERT INTO documents VALUES ('{target}', '{patch}')"
+    ));
+    let values = [
+        "NULL",
+        "1.5",
+        "'[1]'",
+        "'{'",
+        "'{a: {b: null}}'",
+        "jsonb('{a: 2}')",
+        "x'ff'",
+    ];
+    let pairs = values
+        .iter()
+        .flat_map(|target| values.map(|patch| format!("{target}, {patch}")));
+    for arguments in pairs {
+        compare(&format!("json_array(json_patch({arguments}))"));
+        compare(&format!("jsonb_patch({arguments})"));
+    }
+    for call in [
+        "json_array(json_patch(target, patch))",
+        "jsonb_patch(jsonb(target), jsonb(patch))",
+        "json_patch(7, patch)",
+        "json_patch(NULL, patch || '}')",
+        "json_patch(target, patch || '}')",
+        "json_patch(target, '[' || patch || ']')",
+    ] {
+        compare(&format!("(SELECT {call} FROM documents)"));
+    }
 }
