@@ -15,7 +15,7 @@ use tokio::{sync::OwnedMutexGuard, time::Instant};
 use crate::{
     FileError, MissStatistics, Workload,
     auto_vacuum::observe_vacuums,
-    heap::has_room_for_caches,
+    heap::{TenantScope, has_room_for_caches},
     live_file::{LOCK_TIMEOUT, LiveFile, LockState},
     miss::MissResolver,
     run_ahead::RunAhead,
@@ -195,6 +195,7 @@ impl Database {
             return Ok(connection);
         }
         self.has_connection.store(true, Relaxed);
+        let _scope = TenantScope::enter(self.volume.get_tenant());
         let misses = MissResolver::new(self.volume.clone(), self.run_ahead.clone(), None);
         let vacuum_page_count = misses.vacuum_page_count.clone();
         let file = Arc::new(Mutex::new(LiveFile::new(
@@ -270,6 +271,7 @@ impl Database {
             file.write_guard = file.write_guard.take().or(write_guard);
             file.start_request();
         }
+        let _scope = TenantScope::enter(self.volume.get_tenant());
         set_temporary_file_tenant(self.volume.get_tenant().as_str().into());
         let results = connection.session.execute(&workload.requests, access);
         if connection.file.lock().lock_state == LockState::Aborted {

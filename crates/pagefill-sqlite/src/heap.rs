@@ -2,22 +2,68 @@
 //!
 //! SQLite enforces its own heap limit under one process-wide mutex, which every allocation takes.
 //! A failover opens dozens of connections at once, and their threads convoy on that mutex.
+//!
+//! A tenant's limit is proportional to the free heap, so no tenant can take the last of it.
 
 use std::{
     alloc::{Layout, alloc, dealloc, realloc},
+    cell::Cell,
     ffi::{c_int, c_void},
+    hash::{BuildHasher, RandomState},
     ptr,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
+use pagefill_format::TenantName;
 use pagefill_hrana::admit_allocation;
 use rusqlite::ffi;
 
-/// Each allocation starts with its size. SQLite requires this alignment.
-const HEADER_BYTES: usize = size_of::<u64>();
+/// The start of each allocation.
+#[derive(Clone, Copy)]
+#[repr(align(8))]
+struct Header {
+    size: c_int,
+    /// The element of `TENANT_BYTES` to which the allocation is charged.
+    tenant_index: u16,
+}
+
+/// SQLite requires this alignment.
+const HEADER_BYTES: usize = size_of::<Header>();
+/// A tenant may use this many bytes for each that stays free, which is 7/8 of what others leave.
+const TENANT_BYTES_PER_FREE_BYTE: u64 = 7;
 
 static USED_BYTES: AtomicU64 = AtomicU64::new(0);
 static MAX_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
+/// Indexed by a hash of the tenant's name, because an allocation can outlive its database. Tenants
+/// whose hashes collide share a limit.
+static TENANT_BYTES: [AtomicU64; 1 << u16::BITS] = [const { AtomicU64::new(0) }; 1 << u16::BITS];
+static TENANT_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+thread_local! {
+    static TENANT_INDEX: Cell<u16> = const { Cell::new(0) };
+}
+
+/// Charges the new allocations of its thread to a tenant, until it is dropped.
+pub(crate) struct TenantScope {
+    outer_index: u16,
+}
+
+impl TenantScope {
+    pub fn enter(tenant: &TenantName) -> Self {
+        Self {
+            outer_index: TENANT_INDEX.replace(TENANT_HASHER.hash_one(tenant) as u16),
+        }
+    }
+}
+
+impl Drop for TenantScope {
+    fn drop(&mut self) {
+        TENANT_INDEX.set(self.outer_index);
+    }
+}
 
 /// Makes SQLite use Rust's global allocator. Fails if SQLite is already initialized.
 ///
@@ -64,42 +110,65 @@ fn get_layout(size: c_int) -> Layout {
         .expect("SQLite requests a positive size below 2 GiB")
 }
 
-/// Charges the growth from `old_size` to `size`, and stores `size` in the block that `get_block`
-/// returns. Returns null if a limit is exceeded or the block is null.
+/// Charges the growth from `header.size` to `size`, and stores the new header in the block that
+/// `get_block` returns. Returns null if a limit is exceeded or the block is null.
 ///
 /// # Safety
 /// `get_block` must return null or a block of `get_layout(size)`.
-unsafe fn resize(old_size: c_int, size: c_int, get_block: impl FnOnce() -> *mut u8) -> *mut c_void {
+unsafe fn resize(header: Header, size: c_int, get_block: impl FnOnce() -> *mut u8) -> *mut c_void {
     // A negative growth wraps around, and so subtracts.
-    let growth = i64::from(size - old_size) as u64;
-    let used_bytes = USED_BYTES.fetch_add(growth, Relaxed).wrapping_add(growth);
-    let is_admitted = || used_bytes <= MAX_BYTES.load(Relaxed) && admit_allocation(growth as usize);
-    let block = match size <= old_size || is_admitted() {
+    let growth = i64::from(size - header.size) as u64;
+    let counters = [&USED_BYTES, &TENANT_BYTES[usize::from(header.tenant_index)]];
+    let is_within_limit = |[used_bytes, tenant_bytes]: [u64; 2]| {
+        let free_bytes = MAX_BYTES.load(Relaxed).saturating_sub(used_bytes + growth);
+        tenant_bytes + growth <= free_bytes.saturating_mul(TENANT_BYTES_PER_FREE_BYTE)
+    };
+    let is_growing = size > header.size;
+    // Even a brief charge of a refused allocation could fail those of other tenants.
+    if is_growing && !is_within_limit(counters.map(|counter| counter.load(Relaxed))) {
+        return ptr::null_mut();
+    }
+    let old_counts = counters.map(|counter| counter.fetch_add(growth, Relaxed));
+    let is_admitted = || is_within_limit(old_counts) && admit_allocation(growth as usize);
+    let block = match !is_growing || is_admitted() {
         true => get_block(),
         false => ptr::null_mut(),
     };
     if block.is_null() {
-        USED_BYTES.fetch_sub(growth, Relaxed);
+        for counter in counters {
+            counter.fetch_sub(growth, Relaxed);
+        }
         return ptr::null_mut();
     }
-    // SAFETY: the block is aligned, and begins with `HEADER_BYTES` bytes for the size.
+    // SAFETY: the block is aligned, and begins with `HEADER_BYTES` bytes for the header.
     unsafe {
-        block.cast::<c_int>().write(size);
+        block.cast::<Header>().write(Header { size, ..header });
         block.add(HEADER_BYTES).cast()
     }
 }
 
+/// # Safety
+/// `memory` must be a live, non-null result of `resize`.
+unsafe fn read_header(memory: *mut c_void) -> Header {
+    // SAFETY: `resize` has written the header before `memory`.
+    unsafe { memory.cast::<Header>().sub(1).read() }
+}
+
 extern "C" fn allocate(size: c_int) -> *mut c_void {
+    let header = Header {
+        size: 0,
+        tenant_index: TENANT_INDEX.get(),
+    };
     // SAFETY: the layout is that of `size`, and is never empty.
-    unsafe { resize(0, size, || alloc(get_layout(size))) }
+    unsafe { resize(header, size, || alloc(get_layout(size))) }
 }
 
 unsafe extern "C" fn reallocate(memory: *mut c_void, size: c_int) -> *mut c_void {
     // SAFETY: SQLite passes a live, non-null result of `resize`, whose header gives its layout.
     unsafe {
-        let (block, old_size) = (memory.byte_sub(HEADER_BYTES).cast(), get_size(memory));
-        resize(old_size, size, || {
-            realloc(block, get_layout(old_size), get_layout(size).size())
+        let (block, header) = (memory.byte_sub(HEADER_BYTES).cast(), read_header(memory));
+        resize(header, size, || {
+            realloc(block, get_layout(header.size), get_layout(size).size())
         })
     }
 }
@@ -107,15 +176,16 @@ unsafe extern "C" fn reallocate(memory: *mut c_void, size: c_int) -> *mut c_void
 unsafe extern "C" fn free(memory: *mut c_void) {
     // SAFETY: as in `reallocate`.
     unsafe {
-        let size = get_size(memory);
+        let Header { size, tenant_index } = read_header(memory);
         USED_BYTES.fetch_sub(size as u64, Relaxed);
+        TENANT_BYTES[usize::from(tenant_index)].fetch_sub(size as u64, Relaxed);
         dealloc(memory.byte_sub(HEADER_BYTES).cast(), get_layout(size));
     }
 }
 
 unsafe extern "C" fn get_size(memory: *mut c_void) -> c_int {
     // SAFETY: as in `reallocate`.
-    unsafe { memory.byte_sub(HEADER_BYTES).cast::<c_int>().read() }
+    unsafe { read_header(memory).size }
 }
 
 extern "C" fn round_up(size: c_int) -> c_int {

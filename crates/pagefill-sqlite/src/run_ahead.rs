@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     DatabaseOptions, FileError,
+    heap::TenantScope,
     lookup_hint::{add_hinted_pages, query_texts},
     trace::{Budget, PredictedMisses, Trace},
     transaction::{Transaction, require_transaction},
@@ -122,6 +123,7 @@ impl RunAhead {
             return PredictedMisses::default();
         }
         let started_at = Instant::now();
+        let _scope = TenantScope::enter(self.volume.get_tenant());
         let idle = self.idle_speculators.lock().pop();
         let Speculator { file, session } = idle.unwrap_or_else(|| {
             let file = SpeculativeFile {

@@ -186,3 +186,28 @@ async fn finished_statements_do_not_hold_the_heap() {
     let sql = "SELECT length(randomblob(15000000)), length(randomblob(10000000))";
     client.execute("acme", sql).await.unwrap();
 }
+
+#[tokio::test]
+async fn open_streams_of_one_tenant_leave_heap_for_another() {
+    let fixture = Fixture::new().await;
+    let (cluster, client) =
+        start_server_with_tenant(&fixture, &["--max-sqlite-heap-size=32MB"]).await;
+    (cluster.servers[0].admin().create_tenant("other").await).unwrap();
+    let mut stream = client.open_stream("acme");
+    // The parsed schema of each view stays on the heap.
+    let (literal, mut view_count) = ("x".repeat(200_000), 0);
+    let error = loop {
+        let sql = format!("CREATE TEMP VIEW v{view_count} AS SELECT 1 WHERE '{literal}'");
+        match stream.execute(sql.as_str()).await {
+            Ok(_) => view_count += 1,
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error.get_code().unwrap(), "SQLITE_NOMEM");
+    // The failure has freed the parsed schema, which this loads again.
+    stream.execute("SELECT * FROM v0").await.unwrap();
+    let sql = "SELECT length(randomblob(3000000))";
+    let error = client.execute("acme", sql).await.unwrap_err();
+    assert_eq!(error.get_code().unwrap(), "SQLITE_NOMEM");
+    client.execute("other", sql).await.unwrap();
+}
