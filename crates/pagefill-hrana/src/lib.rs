@@ -50,6 +50,7 @@ pub use limits::Limits;
 pub use math::register_math_functions;
 pub use protocol::*;
 pub use sandbox::Access;
+pub use schema_cache::SchemaSource;
 pub use session::Session;
 pub use statement::RowCounts;
 pub use stored_sql::StoredSql;

@@ -2,6 +2,10 @@
 //!
 //! SQLite checks its parsed schema only in programs that open a table. Schema pragmas that find
 //! nothing, EXPLAIN, and a view of constants open none.
+//!
+//! Rule: a deferred transaction's first statement pins the schema. Its first use of a table takes
+//! the newest state as its snapshot or, if that has another schema, the state of its last statement
+//! before the change.
 
 use rusqlite::{StatementStatus, TransactionState};
 
@@ -17,6 +21,14 @@ const CHECK_NAMES: [&str; 4] = [
     "quick_check",
 ];
 
+/// The committed schema, as the database file sees it without opening a snapshot for SQLite.
+pub trait SchemaSource: Send {
+    /// Returns the schema version of the snapshot that SQLite would get now, if it is known. With
+    /// `should_pin`, every snapshot has that version until [`Self::unpin_version`].
+    fn get_version(&mut self, should_pin: bool) -> Option<u32>;
+    fn unpin_version(&mut self);
+}
+
 pub(crate) fn has_integrity_check(sql: &str) -> bool {
     let unquote = |token| str::trim_matches(token, ['"', '\'', '`', '[', ']']);
     split_tokens(sql).any(|token| is_any_keyword(unquote(token), &CHECK_NAMES))
@@ -28,8 +40,9 @@ impl Executor {
     pub fn refresh_changed_schema(&self) -> rusqlite::Result<()> {
         let has_snapshot =
             self.connection.transaction_state(Some("main"))? != TransactionState::None;
-        let get_version = self.get_schema_version.as_ref().filter(|_| !has_snapshot);
-        let version = get_version.and_then(|get_version| get_version());
+        let source = self.schema_source.as_ref().filter(|_| !has_snapshot);
+        let should_pin = !self.connection.is_autocommit();
+        let version = source.and_then(|source| source.lock().get_version(should_pin));
         if version.is_none() || version != self.checked_schema_version.get() {
             self.refresh_schema()?;
             // The version was read first, so the refreshed schema is at least as new.
@@ -37,6 +50,15 @@ impl Executor {
                 .set(version.or(self.checked_schema_version.get()));
         }
         Ok(())
+    }
+
+    /// Must follow every statement that can end a transaction.
+    pub fn unpin_schema_after_transaction(&self) {
+        if let Some(source) = &self.schema_source
+            && self.connection.is_autocommit()
+        {
+            source.lock().unpin_version();
+        }
     }
 
     /// Reads the schema again if it has changed, and then drops the cached statements.

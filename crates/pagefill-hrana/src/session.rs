@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use bytesize::ByteSize;
+use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 
@@ -18,8 +19,8 @@ use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_st
 use crate::statement::{Executor, RowCounts, RowSink, get_single_statement};
 use crate::{
     Access, Batch, BatchCond, BatchResult, Changes, Col, CommitState, Counters, CursorEntry, Error,
-    FileFailure, Limits, SqlSource, Stmt, StmtResult, StoredSql, StreamRequest, StreamResponse,
-    StreamResult, Value,
+    FileFailure, Limits, SchemaSource, SqlSource, Stmt, StmtResult, StoredSql, StreamRequest,
+    StreamResponse, StreamResult, Value,
 };
 
 /// What remains of each error message once the response has reached its limit.
@@ -69,9 +70,9 @@ impl Session {
         self.executor.get_data_version = Some(get_version);
     }
 
-    /// `get_version` returns the schema version of the newest committed state, if it is known.
-    pub fn set_schema_version_source(&mut self, get_version: Box<dyn Fn() -> Option<u32> + Send>) {
-        self.executor.get_schema_version = Some(get_version);
+    /// Without a `source`, every query opens a snapshot to check the schema.
+    pub fn set_schema_source(&mut self, source: Arc<Mutex<dyn SchemaSource>>) {
+        self.executor.schema_source = Some(source);
     }
 
     /// Executes every request, also after one has failed.

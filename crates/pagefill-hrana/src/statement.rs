@@ -23,7 +23,7 @@ use crate::lexer::{
 use crate::pragma::PragmaKind;
 use crate::quoted_names::requote_result_columns;
 use crate::sandbox::{Activity, Sandbox};
-use crate::schema_cache::has_integrity_check;
+use crate::schema_cache::{SchemaSource, has_integrity_check};
 use crate::string_functions::register_string_functions;
 use crate::temporary_file::take_temporary_file_error;
 use crate::transaction::{RequestState, TransactionState};
@@ -63,7 +63,7 @@ pub(crate) struct Executor {
     pub limits: Limits,
     pub access: Access,
     pub get_data_version: Option<Box<dyn Fn() -> u64 + Send>>,
-    pub get_schema_version: Option<Box<dyn Fn() -> Option<u32> + Send>>,
+    pub schema_source: Option<Arc<Mutex<dyn SchemaSource>>>,
     /// A committed schema version than which no cache of the connection is older.
     pub checked_schema_version: Cell<Option<u32>>,
     pub transaction: TransactionState,
@@ -96,7 +96,7 @@ impl Executor {
             limits,
             access: Access::ReadOnly,
             get_data_version: None,
-            get_schema_version: None,
+            schema_source: None,
             checked_schema_version: Cell::new(None),
             transaction: TransactionState::default(),
             request: RequestState::default(),
@@ -503,13 +503,16 @@ impl Executor {
         if is_transaction_invalid || self.sandbox.lock().has_rolled_back {
             self.roll_back_connection()?;
         }
+        self.unpin_schema_after_transaction();
         result
     }
 
     /// Runs SQL written by the server, outside the sandbox.
     pub fn run_internal_sql(&self, sql: &str) -> rusqlite::Result<()> {
         self.sandbox.lock().activity = Activity::Internal;
-        self.connection.execute_batch(sql)
+        let result = self.connection.execute_batch(sql);
+        self.unpin_schema_after_transaction();
+        result
     }
 
     /// While lenient, writes proceed past missing index entries and failed CHECK constraints.

@@ -219,10 +219,7 @@ impl Database {
                 let shared = file.clone();
                 let get_version = move || shared.lock().dependency.reveal_snapshot_txid().get();
                 session.set_data_version_source(Box::new(get_version));
-                let shared = file.clone();
-                session.set_schema_version_source(Box::new(move || {
-                    shared.lock().read_schema_version()
-                }));
+                session.set_schema_source(file.clone());
                 Ok(Connection { session, file })
             }
             Err(error) => Err(file

@@ -9,9 +9,9 @@ use std::{
 };
 
 use pagefill_format::{PageNumber, Txid, btree::is_interior_page};
-use pagefill_hrana::FileFailure;
+use pagefill_hrana::{FileFailure, SchemaSource};
 use pagefill_storage::block_on;
-use pagefill_volume::{Change, TransactionMemory, Volume, VolumeError};
+use pagefill_volume::{Change, Snapshot, TransactionMemory, Volume, VolumeError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -82,6 +82,8 @@ pub(crate) struct LiveFile {
     cache_emptied_at: Instant,
     /// The last result of `read_schema_version`, and the state that it was read from.
     schema_version: Option<(Txid, u32)>,
+    /// The schema version that the open transaction has used, and the latest known state that has it.
+    pinned_schema: Option<(u32, Arc<Snapshot>)>,
     pub last_error: Option<FileError>,
     /// Set from a failed read until the session has taken `last_error`, which is then its cause.
     has_failed_read: bool,
@@ -113,6 +115,7 @@ impl LiveFile {
             keeps_page_cache: false,
             cache_emptied_at: Instant::now(),
             schema_version: None,
+            pinned_schema: None,
             last_error: None,
             has_failed_read: false,
             is_expired: false,
@@ -140,10 +143,23 @@ impl LiveFile {
         }
     }
 
-    /// Returns the schema version of the volume's newest state, unless that needs the store.
-    pub fn read_schema_version(&mut self) -> Option<u32> {
-        let snapshot = Some(self.volume.begin_snapshot())
-            .filter(|snapshot| snapshot.generation == self.generation)?;
+    /// Returns the newest state, unless its schema differs from the pinned one.
+    fn select_snapshot(&mut self) -> Arc<Snapshot> {
+        let mut snapshot = Arc::new(self.volume.begin_snapshot());
+        if let Some((version, pinned_snapshot)) = self.pinned_schema.take() {
+            if self.read_schema_version(&snapshot) != Some(version) {
+                snapshot = pinned_snapshot;
+            }
+            self.pinned_schema = Some((version, snapshot.clone()));
+        }
+        snapshot
+    }
+
+    /// Returns the schema version of `snapshot`, unless that needs the store.
+    fn read_schema_version(&mut self, snapshot: &Snapshot) -> Option<u32> {
+        if snapshot.generation != self.generation {
+            return None;
+        }
         if self
             .schema_version
             .is_none_or(|(txid, _)| txid != snapshot.txid)
@@ -235,10 +251,26 @@ impl LiveFile {
     }
 }
 
+impl SchemaSource for LiveFile {
+    fn get_version(&mut self, should_pin: bool) -> Option<u32> {
+        let snapshot = self.select_snapshot();
+        let version = self.read_schema_version(&snapshot)?;
+        if should_pin {
+            self.pinned_schema = Some((version, snapshot));
+        }
+        Some(version)
+    }
+
+    fn unpin_version(&mut self) {
+        self.pinned_schema = None;
+    }
+}
+
 impl DatabaseFile for LiveFile {
     fn begin_read(&mut self) -> Result<(), FileError> {
-        let transaction = Transaction::begin(&self.volume);
-        if transaction.snapshot.generation != self.generation {
+        let snapshot = self.select_snapshot();
+        let transaction = Transaction::begin_on(&self.volume, snapshot);
+        if self.volume.get_generation() != self.generation {
             return Err(VolumeError::SnapshotExpired.into());
         }
         self.keeps_page_cache = self.dependency.start_transaction(&transaction.snapshot)

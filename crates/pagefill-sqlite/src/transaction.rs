@@ -12,7 +12,7 @@ use crate::FileError;
 const FILE_FORMAT_VERSIONS: std::ops::Range<usize> = 18..20;
 
 pub(crate) struct Transaction {
-    pub snapshot: Snapshot,
+    pub snapshot: Arc<Snapshot>,
     pub page_count: u32,
     pub written_pages: BTreeMap<PageNumber, Bytes>,
     page_size: PageSize,
@@ -20,7 +20,10 @@ pub(crate) struct Transaction {
 
 impl Transaction {
     pub fn begin(volume: &Arc<Volume>) -> Self {
-        let snapshot = volume.begin_snapshot();
+        Self::begin_on(volume, volume.begin_snapshot().into())
+    }
+
+    pub fn begin_on(volume: &Volume, snapshot: Arc<Snapshot>) -> Self {
         Self {
             page_count: snapshot.page_count,
             snapshot,

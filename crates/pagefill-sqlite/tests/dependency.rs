@@ -455,3 +455,64 @@ async fn temporary_writes_conflict_only_if_their_results_change() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_has_the_schema_that_the_transaction_has_used() {
+    run_on_tenant(|tenant| {
+        let connection = &mut tenant.connect();
+        let set_rate = |rate: usize| {
+            let script = format!(
+                "BEGIN; DROP VIEW IF EXISTS v; UPDATE a SET value = {rate};
+                 CREATE VIEW v AS WITH r (rate) AS (VALUES ({rate})) SELECT * FROM r; COMMIT"
+            );
+            assert_eq!(
+                tenant.execute(&mut tenant.connect(), &script).get_code(),
+                "OK"
+            );
+        };
+        let query_rate = |connection: &mut Connection, script: &str| -> usize {
+            let outcome = tenant.execute(connection, script);
+            let result = outcome.results.as_array().unwrap().last().unwrap();
+            let value = result["response"]["result"]["rows"][0][0]["value"].as_str();
+            value.expect(script).parse().unwrap()
+        };
+        let read_table = "SELECT value FROM a WHERE id = 1";
+        set_rate(0);
+        for (rate, (script, expected_code, end)) in [
+            (read_table, "OK", "COMMIT"),
+            ("SELECT * FROM v", "OK", "COMMIT"),
+            ("SELECT * FROM v; SELECT value FROM a", "OK", "ROLLBACK"),
+            ("DELETE FROM b", "SQLITE_BUSY", "ROLLBACK"),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            assert_eq!(query_rate(connection, "BEGIN; SELECT * FROM v"), rate);
+            set_rate(rate + 1);
+            match expected_code {
+                "OK" => assert_eq!(query_rate(connection, script), rate, "{script}"),
+                _ => assert_eq!(tenant.execute(connection, script).get_code(), expected_code),
+            }
+            assert_eq!(
+                query_rate(connection, &format!("{end}; {read_table}")),
+                rate + 1
+            );
+        }
+
+        // A result that the new schema leaves the same is no conflict.
+        tenant.execute(connection, "BEGIN; SELECT 1");
+        set_rate(5);
+        assert_eq!(
+            tenant
+                .execute(connection, "DELETE FROM b; COMMIT")
+                .commit_count,
+            1
+        );
+
+        tenant.execute(connection, "BEGIN; SELECT * FROM v");
+        set_rate(6);
+        assert!(connection.session.reset());
+        assert_eq!(query_rate(connection, read_table), 6);
+    })
+    .await;
+}
