@@ -114,7 +114,7 @@ impl Sandbox {
         unsafe {
             ffi::sqlite3_set_authorizer(connection.handle(), Some(call_authorizer), argument);
             ffi::sqlite3_update_hook(connection.handle(), Some(observe_change), argument);
-            register_string_functions(connection, Arc::as_ptr(&sandbox))?;
+            register_string_functions(connection, Arc::as_ptr(&sandbox), false)?;
         }
         Ok(sandbox)
     }

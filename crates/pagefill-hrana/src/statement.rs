@@ -24,7 +24,6 @@ use crate::pragma::PragmaKind;
 use crate::quoted_names::requote_result_columns;
 use crate::sandbox::{Activity, Sandbox};
 use crate::schema_cache::{SchemaSource, has_integrity_check};
-use crate::string_functions::register_string_functions;
 use crate::temporary_file::take_temporary_file_error;
 use crate::transaction::{RequestState, TransactionState};
 use crate::{
@@ -66,6 +65,8 @@ pub(crate) struct Executor {
     pub schema_source: Option<Arc<Mutex<dyn SchemaSource>>>,
     /// A committed schema version than which no cache of the connection is older.
     pub checked_schema_version: Cell<Option<u32>>,
+    /// Whether [`Self::enable_pattern_indexes`] has run since the functions were registered.
+    pub has_pattern_indexes: Cell<bool>,
     pub transaction: TransactionState,
     pub request: RequestState,
     /// Present once the transaction has made SQLite's count of foreign key violations inexact.
@@ -98,6 +99,7 @@ impl Executor {
             get_data_version: None,
             schema_source: None,
             checked_schema_version: Cell::new(None),
+            has_pattern_indexes: Cell::new(false),
             transaction: TransactionState::default(),
             request: RequestState::default(),
             uncounted_keys: None,
@@ -178,8 +180,7 @@ impl Executor {
             if matches!(kind, StatementKind::Pragma { name, kind: PragmaKind::Setting }
                 if name.eq_ignore_ascii_case("case_sensitive_like"))
             {
-                // SAFETY: the connection's hooks hold the sandbox.
-                unsafe { register_string_functions(&self.connection, Arc::as_ptr(&self.sandbox)) }?;
+                self.replace_built_in_like()?;
             }
             result
         });
@@ -242,6 +243,9 @@ impl Executor {
         };
         if needs_refresh {
             self.refresh_changed_schema()?;
+        }
+        if kind == StatementKind::Read || kind.is_write() {
+            self.enable_pattern_indexes()?;
         }
         let run = || self.prepare_and_step(sql, kind, stmt, sink);
         let is_query = !kind.is_write() && !kind.is_transaction_control();

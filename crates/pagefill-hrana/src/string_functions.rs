@@ -8,6 +8,7 @@ mod pattern;
 
 use std::collections::HashSet;
 use std::ffi::{CStr, c_int};
+use std::sync::Arc;
 use std::{ptr, slice};
 
 use memchr::memmem;
@@ -17,6 +18,7 @@ use rusqlite::{Connection, ffi};
 
 use self::pattern::Syntax;
 use crate::sandbox::Sandbox;
+use crate::statement::Executor;
 
 /// A function checks for an interrupt each time that it has compared this many bytes.
 const BYTES_PER_INTERRUPT_CHECK: usize = 4096;
@@ -55,22 +57,20 @@ impl Definition {
     }
 }
 
-/// Registers the functions on `connection`. `PRAGMA case_sensitive_like` restores the built-in LIKE,
-/// so it must be followed by another call.
+/// Registers the functions on `connection`, without reading any page.
 ///
 /// # Safety
 /// `sandbox` must be valid for as long as the connection can run a statement.
 pub(crate) unsafe fn register_string_functions(
     connection: &Connection,
     sandbox: *const Mutex<Sandbox>,
+    is_like_case_sensitive: bool,
 ) -> rusqlite::Result<()> {
     unsafe extern "C" fn drop_registration(registration: *mut std::ffi::c_void) {
         // SAFETY: SQLite passes the box of the call below, once.
         drop(unsafe { Box::from_raw(registration.cast::<Registration>()) });
     }
 
-    let is_like_case_sensitive =
-        connection.query_one("SELECT 'a' NOT LIKE 'A'", [], |row| row.get(0))?;
     let definitions = (FUNCTIONS.into_iter())
         .map(|(name, argument_count, function)| Definition::new(name, argument_count, function))
         .chain(pattern::list_definitions(is_like_case_sensitive))
@@ -107,7 +107,28 @@ pub(crate) unsafe fn register_string_functions(
             return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None));
         }
     }
-    connection.query_one(pattern::ACTIVATION_SQL, [], |_| Ok(()))
+    Ok(())
+}
+
+impl Executor {
+    /// Lets the query planner use an index for LIKE and GLOB. The first call reads the schema.
+    pub fn enable_pattern_indexes(&self) -> rusqlite::Result<()> {
+        if !self.has_pattern_indexes.get() {
+            (self.connection).query_one(pattern::ACTIVATION_SQL, [], |_| Ok(()))?;
+            self.has_pattern_indexes.set(true);
+        }
+        Ok(())
+    }
+
+    /// Replaces the built-in LIKE again, which `PRAGMA case_sensitive_like` has restored.
+    pub fn replace_built_in_like(&self) -> rusqlite::Result<()> {
+        let (connection, sandbox) = (&self.connection, Arc::as_ptr(&self.sandbox));
+        let is_case_sensitive =
+            connection.query_one("SELECT 'a' NOT LIKE 'A'", [], |row| row.get(0))?;
+        self.has_pattern_indexes.set(false);
+        // SAFETY: the connection's hooks hold the sandbox.
+        unsafe { register_string_functions(connection, sandbox, is_case_sensitive) }
+    }
 }
 
 #[repr(C)]
