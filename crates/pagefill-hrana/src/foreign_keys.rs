@@ -27,25 +27,48 @@ const KEYS_SQL: &str = r#"
     FROM pragma_table_list AS child, pragma_foreign_key_list(child.name, child.schema) AS key
     WHERE child.type = 'table'"#;
 
+/// Whether an UPDATE of the column `?2` of the table `?1` can change a child key, and a parent key.
+const UPDATED_KEYS_SQL: &str = r#"
+    WITH changed AS (
+        SELECT owner.schema, field.name, field.pk
+        FROM pragma_table_list(?1) AS owner, pragma_table_xinfo(owner.name, owner.schema) AS field
+        WHERE lower(field.name) = ?2 OR field.hidden OR (field.pk AND ?2 = 'rowid'))
+    SELECT
+        EXISTS (SELECT 1 FROM changed, pragma_foreign_key_list(?1, changed.schema) AS key
+                WHERE key."from" = changed.name COLLATE NOCASE),
+        EXISTS (SELECT 1 FROM changed, pragma_table_list AS child,
+                    pragma_foreign_key_list(child.name, child.schema) AS key
+                WHERE lower(key."table") = ?1
+                    AND coalesce(key."to" = changed.name COLLATE NOCASE, changed.pk))"#;
+
 /// Table names in lower case, without their schema. No name is removed, so ROLLBACK TO needs no undo.
 type TableSet = BTreeSet<String>;
 
-/// The tables of the compiled writes, their triggers and their foreign key actions. An UPDATE is in both sets.
-#[derive(Default)]
+/// The tables of the compiled writes, their triggers and their foreign key actions.
+#[derive(Clone, Default)]
 pub(crate) struct TableWrites {
     is_recording: bool,
     inserted: TableSet,
     deleted: TableSet,
+    /// Each table and column that [`Executor::resolve_updates`] has yet to compare with the keys.
+    updated_columns: BTreeSet<[String; 2]>,
+    /// The tables in which a child key, or a parent key, was updated.
+    updated_children: TableSet,
+    updated_parents: TableSet,
 }
 
 impl TableWrites {
-    /// `action` is a code of SQLite's authorizer.
-    pub fn record_action(&mut self, action: c_int, table: &str) {
-        if self.is_recording && matches!(action, ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE) {
-            self.inserted.insert(table.to_ascii_lowercase());
+    /// `action` is a code of SQLite's authorizer, and `names` are its table and column.
+    pub fn record_action(&mut self, action: c_int, names: [Option<&str>; 2]) {
+        if !self.is_recording {
+            return;
         }
-        if self.is_recording && matches!(action, ffi::SQLITE_DELETE | ffi::SQLITE_UPDATE) {
-            self.deleted.insert(table.to_ascii_lowercase());
+        let get_name = |index: usize| names[index].unwrap_or_default().to_ascii_lowercase();
+        match action {
+            ffi::SQLITE_INSERT => _ = self.inserted.insert(get_name(0)),
+            ffi::SQLITE_DELETE => _ = self.deleted.insert(get_name(0)),
+            ffi::SQLITE_UPDATE => _ = self.updated_columns.insert([0, 1].map(get_name)),
+            _ => {}
         }
     }
 }
@@ -193,6 +216,29 @@ impl Executor {
         Ok(true)
     }
 
+    /// Records which keys the updated columns belong to. The schema must not have changed since.
+    fn resolve_updates(&self) -> Result<(), Error> {
+        let columns = self.sandbox.lock().table_writes.updated_columns.clone();
+        let may_replace = (self.uncounted_keys.as_ref()).is_some_and(|keys| keys.may_replace);
+        for names @ [table, column] in &columns {
+            let (is_child_key, is_parent_key) =
+                self.run_queries(|connection| {
+                    Ok(connection
+                        .query_one(UPDATED_KEYS_SQL, [table, column], |row| row.try_into())?)
+                })?;
+            let writes = &mut self.sandbox.lock().table_writes;
+            for (is_affected, tables) in [
+                (is_child_key, &mut writes.updated_children),
+                (is_parent_key, &mut writes.updated_parents),
+                (may_replace, &mut writes.deleted),
+            ] {
+                tables.extend(is_affected.then(|| table.clone()));
+            }
+            writes.updated_columns.remove(names);
+        }
+        Ok(())
+    }
+
     /// Must precede every statement. If `sql` may commit, returns the error for a violation that
     /// SQLite's count may have lost, or else corrects the count.
     pub fn find_lost_violation(
@@ -203,6 +249,10 @@ impl Executor {
         if self.connection.is_autocommit() && self.uncounted_keys.take().is_some() {
             self.sandbox.lock().table_writes = TableWrites::default();
         }
+        if !matches!(kind, StatementKind::Read | StatementKind::RowWrite) && !is_full_rollback(sql)
+        {
+            self.resolve_updates()?;
+        }
         let is_pending = self.uncounted_keys.is_some() && self.has_pending_violations();
         let Some(uncounted) = &mut self.uncounted_keys else {
             return Ok(None);
@@ -211,12 +261,22 @@ impl Executor {
         uncounted.follows_rollback = kind == StatementKind::RollbackTo;
         uncounted.may_replace |= kind.is_write() && has_replace_keyword(sql);
         let has_foreign_keys = self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?;
+        let has_implicit_delete = starts_with_keywords(sql, &["DROP", "TABLE"])
+            && self.counter_offsets.lock().has_set_foreign_keys();
         let mut sandbox = self.sandbox.lock();
         let writes = &mut sandbox.table_writes;
-        writes.is_recording = has_foreign_keys && kind == StatementKind::RowWrite;
+        writes.is_recording =
+            has_foreign_keys && (kind == StatementKind::RowWrite || has_implicit_delete);
         if let Some([old_name, new_name]) = parse_rename(sql) {
             let (parents, children) = (&mut uncounted.parents, &mut uncounted.children);
-            for tables in [parents, children, &mut writes.inserted, &mut writes.deleted] {
+            for tables in [
+                parents,
+                children,
+                &mut writes.inserted,
+                &mut writes.deleted,
+                &mut writes.updated_children,
+                &mut writes.updated_parents,
+            ] {
                 if tables.contains(&old_name) {
                     tables.insert(new_name.clone());
                 }
@@ -230,18 +290,30 @@ impl Executor {
         if !may_commit {
             return Ok(None);
         }
-        let (inserted, mut deleted) = (writes.inserted.clone(), writes.deleted.clone());
+        let TableWrites {
+            inserted,
+            mut deleted,
+            updated_children,
+            updated_parents,
+            ..
+        } = writes.clone();
         drop(sandbox);
         if uncounted.may_replace {
             deleted.extend(inserted.iter().cloned());
         }
         let checks_all = uncounted.has_earlier_violation;
-        let is_count_exact =
-            inserted.is_disjoint(&uncounted.parents) && deleted.is_disjoint(&uncounted.children);
+        let is_count_exact = inserted.is_disjoint(&uncounted.parents)
+            && deleted.is_disjoint(&uncounted.children)
+            && updated_parents.is_disjoint(&uncounted.parents)
+            && updated_children.is_disjoint(&uncounted.children);
         match is_count_exact && !is_pending {
             true => Ok(None),
             false => self.check_foreign_keys(|child, parent| {
-                checks_all || inserted.contains(child) || deleted.contains(parent)
+                checks_all
+                    || inserted.contains(child)
+                    || deleted.contains(parent)
+                    || updated_children.contains(child)
+                    || updated_parents.contains(parent)
             }),
         }
     }

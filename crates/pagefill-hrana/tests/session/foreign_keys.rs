@@ -109,6 +109,59 @@ fn violation_that_the_authorizer_does_not_report_fails_the_commit() {
     }
 }
 
+#[test]
+fn implicit_delete_after_an_altered_column_fails_the_commit() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    let script = format!(
+        "{CHILD_SCHEMA}; CREATE TABLE notes (body); PRAGMA foreign_keys = ON; BEGIN;
+         ALTER TABLE notes ALTER COLUMN body TO body TEXT; {RECREATE_SQL}"
+    );
+    run_script(&mut session, &script);
+    assert_eq!(get_error_code(&mut session, "COMMIT"), "SQLITE_CONSTRAINT");
+    run_script(&mut session, "INSERT INTO t (id) VALUES (1); COMMIT");
+}
+
+#[test]
+fn update_of_another_column_checks_no_key() {
+    for script in [
+        "DROP TABLE t",
+        "ALTER TABLE child ALTER COLUMN seller TO seller REFERENCES t; UPDATE t SET name = name || 'x'",
+    ] {
+        let script = format!(
+            "{CHILD_SCHEMA}; ALTER TABLE child ADD seller DEFAULT 9; ALTER TABLE child ADD status;
+             BEGIN; {script}; UPDATE child SET status = 'open'; COMMIT"
+        );
+        run_script(&mut Database::new().open_session(), &script);
+    }
+}
+
+#[test]
+fn update_of_a_key_by_another_name_is_checked() {
+    const KEY: &str = "REFERENCES t DEFERRABLE INITIALLY DEFERRED";
+    for (columns, update) in [
+        (format!("id INTEGER PRIMARY KEY {KEY}"), "rowid = rowid + 8"),
+        (format!("id, parent AS (id) {KEY}"), "id = id + 8"),
+        (
+            format!("id {KEY}"),
+            "ID = id + 8; ALTER TABLE child RENAME id TO parent",
+        ),
+    ] {
+        let database = Database::new();
+        let mut session = database.open_session();
+        let script = format!(
+            "CREATE TABLE child ({columns}); INSERT INTO child VALUES (1), (2); BEGIN;
+             {RECREATE_SQL}; INSERT INTO t (id) VALUES (10); UPDATE child SET {update}"
+        );
+        run_script(&mut session, &script);
+        assert_eq!(
+            get_error_code(&mut session, "COMMIT"),
+            "SQLITE_CONSTRAINT",
+            "{columns}"
+        );
+    }
+}
+
 /// The table with index `n` refers to that with index `n - 1`.
 const TABLES: [&str; 3] = ["a", "b", "c"];
 
