@@ -1,7 +1,12 @@
-# Bug 127: a deferred transaction reads two states
+# Bug 127: a deferred transaction read two states
 
 - **Found by:** a model-run check of the changes to SQL and its clients.
-- **Cases:** `tests/cases/sql/transaction_reads_two_schemas.py`, an expected failure.
-- **Symptom:** If its first read is of a view of constants, it later reads a newer state, and can commit on the stale result.
-- **Cause:** `refresh_changed_schema` opens no snapshot, and nothing ties the later snapshot to the schema that the read used.
-- **Fix:** open, and not attempted. Proposed: Remember that schema's version, and replay the reads or fail if the first snapshot has another.
+- **Cases:** `tests/cases/sql/transaction_reads_two_schemas.py`.
+- **Symptom:** if its first read was of a view of constants, it later read a newer state, and could commit on the stale result.
+- **Cause:** `refresh_changed_schema` opens no snapshot, and nothing tied the later snapshot to the schema that the read used.
+- **Fix:** such a statement pins its schema version and its state in the file. `LiveFile::select_snapshot`, through which
+  every snapshot opens, gives the newest state if it has that schema, and otherwise the pinned one. A write then repeats
+  the reads, as for any stale snapshot. Opening a snapshot at the first statement would bring bug 119 back.
+- **Tests:** `snapshot_has_the_schema_that_the_transaction_has_used` in pagefill-sqlite's `dependency`.
+- **Cost:** the pinned state holds back checkpoints, as a snapshot does. After `BEGIN; SELECT random()`, another client's
+  schema change fails the first write with `SQLITE_BUSY`.

@@ -1,7 +1,13 @@
-# Bug 128: an UPDATE of the children after a parent's rebuild commits a violation
+# Bug 128: an UPDATE of the children after a parent's rebuild committed a violation
 
 - **Found by:** a model-run check of the changes to SQL and its clients.
-- **Cases:** `tests/cases/sql/update_of_orphans_hides_violation.py`, an expected failure.
-- **Symptom:** This is bug 41 by another path.
-- **Cause:** Within one statement, an uncounted orphan cancels a new violation, and only the recreated table is checked at the commit.
-- **Fix:** open, and not attempted. Proposed: Check the children of a dropped table after a direct write to them.
+- **Cases:** `tests/cases/sql/update_of_orphans_hides_violation.py`.
+- **Symptom:** this is bug 41 by another path.
+- **Cause:** within one statement, an uncounted orphan cancelled a new violation, and only the recreated table was checked at the commit.
+- **Fix:** one rule in `foreign_keys.rs` replaces bug 41's list of cases. After a statement that ran with foreign keys
+  off, the authorizer records what each write can change. SQLite's count decides the commit only if it is zero and no
+  write can have repaired an uncounted orphan. Otherwise the commit checks the keys that those writes can have
+  violated, and clears the count. The first version caused bugs 137 and 138.
+- **Tests:** `foreign_keys::random_transactions_commit_if_valid_and_add_no_violation`, of 4,000 transactions, and
+  `foreign_keys::violation_that_the_authorizer_does_not_report_fails_the_commit`.
+- **Cost:** a scan of each checked child table, in which an older orphan fails the commit too.

@@ -1,7 +1,10 @@
-# Bug 135: a valid COMMIT fails after a parent and then its child are dropped
+# Bug 135: a valid COMMIT failed after a parent and then its child were dropped
 
 - **Found by:** a model-run check of the changes to SQL and its clients.
-- **Cases:** `tests/cases/sql/dropping_parent_then_child_fails_commit.py`, an expected failure.
-- **Symptom:** It needs a deferred violation that is pending at the drops.
-- **Cause:** The parent's drop leaves orphans uncounted, and the child's drop subtracts them, so SQLite's count ends below zero.
-- **Fix:** open, and not attempted. Proposed: Correct the count, or check the keys instead of trusting it.
+- **Cases:** `tests/cases/sql/dropping_parent_then_child_fails_commit.py`.
+- **Symptom:** it needed a deferred violation that was pending at the drops.
+- **Cause:** the parent's drop left orphans uncounted, and the child's drop subtracted them, so SQLite's count ended below zero.
+- **Fix:** once a drop has run with foreign keys off, later ones do too. The commit then checks the keys and clears the
+  count, by the rule of bug 128.
+- **Tests:** `foreign_keys::random_transactions_commit_if_valid_and_add_no_violation`.
+- **Cost:** that of bug 128.

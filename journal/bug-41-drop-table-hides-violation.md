@@ -7,12 +7,10 @@
   dropped a child table with a pending violation could not commit.
 - **Cause:** `DROP TABLE` runs with foreign keys off, so its orphans are not counted, but SQLite subtracts them when
   their parent returns.
-- **Fix:** `foreign_keys.rs` runs `foreign_key_check` before such a transaction commits: on every table if a violation
-  was pending after the drop or after `ALTER COLUMN`, and otherwise on the recreated tables if a row write followed.
-  A table without children is dropped with foreign keys on while a violation is pending. Checking after every drop was
-  rejected, because the manual lets `DROP TABLE` leave orphans. A trigger or cascade can add a violation to any table
-  and cancel it within one statement, so every table is checked after one too, if a dropped table exists again. The first
+- **Fix:** `foreign_keys.rs` runs `foreign_key_check` before such a transaction commits; bug 128 has the rule for which
+  keys. A table without children is dropped with foreign keys on while a violation is pending. Checking after every drop was
+  rejected, because the manual lets `DROP TABLE` leave orphans. The first
   version failed valid commits: it checked after drops that can orphan nothing, and passed on a `foreign key mismatch`.
 - **Tests:** `dropped_table_does_not_hide_a_deferred_violation` and `dropped_table_does_not_fail_a_valid_commit` in
-  `crates/pagefill-hrana/tests/session/dialect.rs`.
+  `crates/pagefill-hrana/tests/session/foreign_keys.rs`.
 - **Cost:** that scan, and a transaction that needs it fails for an older orphan too.

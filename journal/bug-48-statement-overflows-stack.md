@@ -11,7 +11,7 @@
   SQLite allocates as it builds a deep structure, so its allocator now refuses once a thread has used 8 MiB of
   stack, and threads reserve 64 MiB for walks that do not allocate. In 14 nested shapes (expressions,
   functions, compounds, subqueries and generated columns) the peak was 8.03 MiB. LIKE does not allocate, and
-  is bounded by the pattern limit of bug 52. The router sends a request to no further server once two have
+  its replacement (bug 52) does not recurse. The router sends a request to no further server once two have
   ended in turn while they had it. A ping beside each retry keeps servers that failed together from counting.
   A server that only hangs does not count.
 - **Tests:** `limits::statement_that_is_nested_too_deeply_fails_and_the_server_goes_on`,

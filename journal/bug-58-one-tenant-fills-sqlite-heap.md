@@ -11,5 +11,4 @@
   state after all is counted toward the 256 streams when it ends.
 - **Tests:** `limits::finished_statements_do_not_hold_the_heap`,
   `routing::read_that_leaves_state_counts_toward_the_limit_on_streams`.
-- **Cost:** a statement with a larger program is compiled at each run. Running statements still share the heap
-  with no limit for each tenant.
+- **Cost:** a statement with a larger program is compiled at each run. Bug 136 added a limit for each tenant.
