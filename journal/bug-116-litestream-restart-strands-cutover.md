@@ -8,3 +8,6 @@
   and Litestream must write to create one. `cutover` has no credentials, so it cannot wait for the upload.
 - **Tests:** `test_cutover_is_uploaded_by_a_restarted_litestream` in tests/clients.
 - **Cost:** none beyond bug 115.
+- **Tried for `--close`:** making Litestream's `INSERT` a no-op behind the fence. With a trigger that raises
+  `IGNORE` it still fails with `SQLITE_READONLY`, and on a view with "cannot UPSERT a view". A second `cutover`
+  creates the WAL again, and the case's import then ended.

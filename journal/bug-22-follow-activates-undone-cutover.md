@@ -10,5 +10,16 @@
   its start, which needs no clock. `cutover` replaces an existing fence. A token that the operator carries to
   `cutover` would need no clock at all, but breaks the documented commands.
 - **Tests:** `migration::follower_ignores_a_cutover_that_precedes_it`.
-- **Cost:** an import that restarts after the cutover needs `cutover` again. If the source's clock is ahead,
-  an undone cutover within that offset before the start is accepted if the replica also delivers it late.
+- **Cost:** an import that restarts after the cutover needs `cutover` again.
+
+## A source whose clock is ahead
+
+- **Case:** `tests/cases/migrate/source_clock_ahead_revives_undone_cutover.py`; with `--step` an expected failure.
+- **Fix:** an LTX header has the source's time, and the replica records when it stored the file. From up to 32
+  files the follower computes a lower bound of the source's time at its own start (`source_clock.rs`).
+- **Tests:** the third round of `migration::follower_ignores_a_cutover_that_precedes_it`.
+- **Cost:** one listing, 32 small reads and up to 2 s before `Following`. After the source's clock is set back,
+  its older files can make a follower ignore valid cutovers for the length of that step.
+- **Open:** the bound is too low by the shortest upload delay, and by any step of the clock after the last file.
+  The follower then receives the same bytes at the same times as from a valid cutover, so only a token from the
+  follower to `cutover` could tell them apart.

@@ -15,3 +15,15 @@
   marker table, and reconnects after the undo.
 - **Cost:** one more local commit in the pause. After such an interruption the undo needs the store, or
   `--force`.
+
+## A follower that is killed
+
+- **Case:** `tests/cases/migrate/killed_follower_activates_after_undo.py`; with `--unchecked` an expected failure.
+- **Fix:** the follower first announces the activation in the pending manifest, during its last upload. Readers
+  then fail with the cause and the remedy. So a tenant that is reported absent after the follower has ended
+  never appears. Servers of 2c31e40 ignore the announcement.
+- **Tests:** `migration::tenant_is_not_reported_absent_while_a_killed_follower_may_activate_it`.
+- **Cost:** one more read and write of the manifest.
+- **Open:** `cutover --undo FILE` knows neither the store nor the tenant, and nothing flows from the follower to
+  the source. It cannot refuse an operator who skips the check. Requiring the store's options would close this
+  and the rest of bug 22, but would fail the released command in every use.

@@ -74,6 +74,10 @@ pub enum StartError {
     )]
     Version1Running { node_ids: BTreeSet<String> },
     #[error(
+        "servers of an earlier release (protocol version 1) are registered in this bucket, and may be frozen or cut off; stop them or, if they no longer run on this bucket, delete the objects {record_keys:?} below --store"
+    )]
+    Version1Silent { record_keys: Vec<String> },
+    #[error(
         "this process had no bucket lease for {lapse:.0?} and may have missed a revocation; start it again"
     )]
     LeaseLapsed { lapse: Duration },

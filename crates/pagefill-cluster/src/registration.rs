@@ -32,9 +32,6 @@ const FOREIGN_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A server of any version empties its revocation prefix every 0.8 s.
 const NOTICE_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
-/// The last covers three store requests of a server, each at its timeout of 10 s.
-const SLOW_NOTICE_PROBE_TIMEOUTS: [Duration; 2] =
-    [Duration::from_secs(12), Duration::from_secs(32)];
 
 impl Node {
     pub(crate) fn get_members(&self) -> Arc<[NodeIdentity]> {
@@ -116,25 +113,28 @@ impl Node {
         Ok(results.into_iter().flatten().collect())
     }
 
-    /// Fails if a server of version 1 is running on this bucket, and deletes the records of the others.
+    /// Fails unless every registered server of version 1 has stopped, and deletes their records.
     async fn check_version_1_servers(&self, listing: &Listing) -> Result<(), StartError> {
         let (keys, servers): (Vec<_>, Vec<_>) = (listing.iter())
             .filter(|(_, record)| record.versions == VersionRange::UNNEGOTIATED)
             .map(|(key, record)| (key.clone(), &record.identity))
             .unzip();
-        let mut node_ids = self.find_running_servers(&servers).await?;
-        // A server whose store requests are slow misses a short probe.
-        for probe_timeout in SLOW_NOTICE_PROBE_TIMEOUTS {
-            if servers.is_empty() || !node_ids.is_empty() {
-                break;
+        let node_ids = self.find_running_servers(&servers).await?;
+        if !node_ids.is_empty() {
+            return Err(StartError::Version1Running { node_ids });
+        }
+        if !servers.is_empty() {
+            // A server that is frozen, or cut off from the store, misses a probe of any duration.
+            let silent_servers = self.exclude_stopped_servers(&servers).await?;
+            let record_keys: Vec<_> = (keys.iter().zip(&servers))
+                .filter(|(_, server)| silent_servers.contains(server))
+                .map(|(key, _)| key.clone())
+                .collect();
+            if !record_keys.is_empty() {
+                return Err(StartError::Version1Silent { record_keys });
             }
-            let candidates = self.exclude_stopped_servers(&servers).await?;
-            node_ids = self.probe_notices(&candidates, probe_timeout).await?;
         }
-        match node_ids.is_empty() {
-            true => Ok(self.store.delete(&keys, Priority::Commit).await?),
-            false => Err(StartError::Version1Running { node_ids }),
-        }
+        Ok(self.store.delete(&keys, Priority::Commit).await?)
     }
 
     /// Fails if another incarnation of this node id serves this bucket, and deletes the records of the others.

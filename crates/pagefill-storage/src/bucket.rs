@@ -12,7 +12,7 @@ use pagefill_format::{
 };
 use pagefill_store::{ListEntry, Priority, Store, Version};
 
-use crate::{Layer, StorageError};
+use crate::{Layer, StorageError, incremental_import::is_activation_announced};
 
 const REGISTRY_PREFIX: &str = "tenants/";
 const DELETED_PREFIX: &str = "deleted/";
@@ -270,9 +270,13 @@ impl TenantBucket {
         let manifest = self
             .read_object::<Manifest>(&self.format_key("manifest"), priority)
             .await?;
-        let manifest =
-            manifest.filter(|(manifest, _)| manifest.lifecycle == TenantLifecycle::Active);
-        manifest.ok_or_else(|| StorageError::TenantNotFound(self.tenant.clone()))
+        match manifest {
+            Some(object) if object.0.lifecycle == TenantLifecycle::Active => Ok(object),
+            Some((manifest, _)) if is_activation_announced(&manifest) => {
+                Err(StorageError::ActivationPending(self.tenant.clone()))
+            }
+            _ => Err(StorageError::TenantNotFound(self.tenant.clone())),
+        }
     }
 
     /// Replaces the manifest by compare-and-swap, and returns the new one.

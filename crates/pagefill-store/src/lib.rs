@@ -33,7 +33,7 @@ mod window;
 pub use clock::StoreClock;
 pub use error::StoreError;
 pub use listing::ListEntry;
-pub use options::{Credentials, StoreOptions, Tuning};
+pub use options::{Credentials, StoreOptions, Tuning, remove_userinfo};
 pub use store::{CreateOutcome, Object, ReadOutcome, Store, Version};
 
 /// The scheduling class of a request.

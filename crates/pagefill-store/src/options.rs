@@ -63,6 +63,16 @@ pub struct Tuning {
     pub scheduler_disabled: bool,
 }
 
+/// Returns `endpoint` without a user name and password. Requests do not use them, and errors print the URL.
+pub fn remove_userinfo(endpoint: &str) -> String {
+    match url::Url::parse(endpoint.trim()) {
+        Ok(url) if url.authority().contains('@') => {
+            format!("{}://{}", url.scheme(), &url[url::Position::BeforeHost..])
+        }
+        _ => endpoint.trim().to_owned(),
+    }
+}
+
 impl StoreOptions {
     /// Returns the options for a stand-in store at `endpoint` that accepts any credentials.
     pub fn for_stand_in(store: &str, endpoint: &str) -> Self {
@@ -132,7 +142,7 @@ impl StoreOptions {
             .or_else(|| builder.get_config_value(&S3Endpoint))
             .or_else(|| builder.get_config_value(&Endpoint));
         if let Some(endpoint) = endpoint {
-            let url = url::Url::parse(endpoint.trim()).ok();
+            let url = url::Url::parse(&remove_userinfo(&endpoint)).ok();
             let Some(url) = url.filter(|url| matches!(url.scheme(), "http" | "https")) else {
                 return Err(StoreError::Configuration(
                     "--store-endpoint must be a URL that starts with http:// or https://"

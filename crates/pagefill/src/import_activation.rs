@@ -3,6 +3,7 @@
 //! A store can apply a request after its sender has ended. If the cutover has been undone by then,
 //! source and tenant both accept writes.
 
+use std::collections::HashSet;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -10,13 +11,13 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use pagefill_format::{Epoch, TenantName};
 use pagefill_storage::{BackupReport, IncrementalImport, LayerStack, StorageError, TenantBucket};
-use pagefill_store::{Store, StoreOptions, Tuning};
+use pagefill_store::{Store, StoreOptions, Tuning, remove_userinfo};
 use serde::{Deserialize, Serialize};
 
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What another process needs to cancel an activation. It has no credentials.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Activation {
     store: String,
     store_endpoint: Option<String>,
@@ -44,7 +45,7 @@ impl Activation {
 /// Sends the activations of one command, and keeps those whose outcome is unknown.
 pub struct Activator<'a> {
     options: &'a StoreOptions,
-    unsettled: Mutex<Vec<Activation>>,
+    unsettled: Mutex<HashSet<Activation>>,
 }
 
 impl<'a> Activator<'a> {
@@ -56,11 +57,30 @@ impl<'a> Activator<'a> {
     pub fn describe_activation(&self, import: &IncrementalImport) -> Activation {
         Activation {
             store: self.options.store.clone(),
-            store_endpoint: self.options.store_endpoint.clone(),
+            store_endpoint: self.options.store_endpoint.as_deref().map(remove_userinfo),
             store_instance_credentials: self.options.store_instance_credentials,
             tenant: import.get_tenant().clone(),
             reservation: import.get_reservation(),
         }
+    }
+
+    fn add_unsettled_activation(&self, import: &IncrementalImport) -> Activation {
+        let activation = self.describe_activation(import);
+        self.unsettled.lock().unwrap().insert(activation.clone());
+        activation
+    }
+
+    /// Unless `activate_tenant` follows, `settle_activations` withdraws the announcement.
+    pub async fn announce_activation(
+        &self,
+        import: &IncrementalImport,
+    ) -> Result<(), StorageError> {
+        let activation = self.add_unsettled_activation(import);
+        let result = import.announce_activation().await;
+        if matches!(result, Err(StorageError::Superseded(_))) {
+            self.unsettled.lock().unwrap().remove(&activation);
+        }
+        result
     }
 
     pub async fn activate_tenant(
@@ -68,11 +88,10 @@ impl<'a> Activator<'a> {
         import: &IncrementalImport,
         stack: &LayerStack,
     ) -> Result<BackupReport, StorageError> {
-        let activation = self.describe_activation(import);
-        self.unsettled.lock().unwrap().push(activation.clone());
+        let activation = self.add_unsettled_activation(import);
         let result = import.activate(stack).await;
         if !matches!(result, Err(StorageError::CreationUnknown { .. })) {
-            (self.unsettled.lock().unwrap()).retain(|other| *other != activation);
+            self.unsettled.lock().unwrap().remove(&activation);
         }
         result
     }

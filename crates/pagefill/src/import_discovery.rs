@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use pagefill_format::TenantName;
-use pagefill_store::{Credentials, Store, StoreOptions, Tuning};
+use pagefill_store::{Credentials, Store, StoreOptions, Tuning, remove_userinfo};
 
 use crate::import_source::DATABASE_MAGIC;
 use crate::litestream::{Replica, list_bucket_replicas};
@@ -105,7 +105,7 @@ impl SourceOptions {
     }
 
     fn describe_bucket_replica(&self, store: Store, location: &Path, prefix: &str) -> Replica {
-        let endpoint = self.source_endpoint.as_deref().unwrap_or_default();
+        let endpoint = remove_userinfo(self.source_endpoint.as_deref().unwrap_or_default());
         let url = location.join(prefix).display().to_string();
         Replica::Bucket {
             store,

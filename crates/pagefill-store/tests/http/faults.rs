@@ -204,3 +204,15 @@ fn connect_requires_an_access_key() {
         std::env::var_os("AWS_ACCESS_KEY_ID").is_none()
     );
 }
+
+#[tokio::test]
+async fn error_omits_the_password_of_the_endpoint() {
+    let (stand_in, _) = start_store().await;
+    let endpoint = stand_in.url().replace("://", "://user:hunter2@");
+    let options = StoreOptions::for_stand_in("s3://bucket", &endpoint);
+    let store = Store::connect(&options, Tuning::default()).unwrap();
+    store.put(KEY, "x".into(), Commit).await.unwrap();
+    stand_in.set_faults(vec![Fault::new(FaultKind::AccessDenied)]);
+    let error = store.get(KEY, Commit).await.unwrap_err();
+    assert!(!format!("{error:?}").contains("hunter2"), "{error}");
+}

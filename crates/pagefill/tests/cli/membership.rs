@@ -123,15 +123,21 @@ async fn node_id_of_a_live_server_is_refused_and_a_replaced_server_exits() {
 
 #[tokio::test]
 async fn server_of_version_1_is_refused_while_it_runs() {
-    check_refusal_of_version_1(Duration::ZERO).await;
+    let expected = r#"servers {"a"} are running an earlier release"#;
+    check_refusal_of_version_1(Duration::ZERO, expected).await;
 }
 
 #[tokio::test]
 async fn server_of_version_1_is_refused_while_its_store_is_slow() {
-    check_refusal_of_version_1(Duration::from_secs(5)).await;
+    check_refusal_of_version_1(Duration::from_secs(5), "an earlier release").await;
 }
 
-async fn check_refusal_of_version_1(store_delay: Duration) {
+#[tokio::test]
+async fn server_of_version_1_is_refused_while_it_is_frozen() {
+    check_refusal_of_version_1(Duration::MAX, r#"delete the objects ["nodes/a,1,"#).await;
+}
+
+async fn check_refusal_of_version_1(store_delay: Duration, expected_error: &str) {
     let fixture = Fixture::new().await;
     let store = connect_store(&fixture.location);
     // All that a server of version 1, with node id "a" and incarnation 1, does while it is idle.
@@ -163,10 +169,7 @@ async fn check_refusal_of_version_1(store_delay: Duration) {
         result = server.start() => result.unwrap_err().to_string(),
         never = poll_revocations => never,
     };
-    assert!(
-        error.contains(r#"servers {"a"} are running an earlier release"#),
-        "{error}"
-    );
+    assert!(error.contains(expected_error), "{error}");
     assert_eq!(list_keys(&store, "nodes/").await, [record_key]);
     assert_eq!(list_keys(&store, "cluster/").await, [""; 0]);
 

@@ -37,7 +37,13 @@ impl FollowProcess {
     }
 
     fn spawn(fixture: &Fixture, arguments: &[&str]) -> Self {
-        let mut command = Command::from(fixture.build_store_command("import", arguments));
+        Self::spawn_command(
+            fixture,
+            fixture.build_store_command("import", arguments).into(),
+        )
+    }
+
+    fn spawn_command(fixture: &Fixture, mut command: Command) -> Self {
         command.env("TMPDIR", fixture.directory.path());
         command.stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = command.kill_on_drop(true).spawn().unwrap();
@@ -414,9 +420,13 @@ async fn cutover_gets_the_lock_from_a_writer_that_never_pauses() {
 
 #[tokio::test]
 async fn follower_ignores_a_cutover_that_precedes_it() {
-    for is_replica_late in [false, true] {
+    for (is_replica_late, clock_offset_ms) in [(false, 0), (true, 0), (true, 3_600_000)] {
         let fixture = Fixture::new().await;
         let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+        writer.clock_offset_ms = clock_offset_ms;
+        let upload_start = std::time::Instant::now();
+        writer.commit("");
+        let upload_delay = upload_start.elapsed();
         let path = fixture.get_path("source.db").display().to_string();
         expect_success(build_command(&["cutover", &path])).await;
         let fence_txid = writer.record_state("");
@@ -425,6 +435,8 @@ async fn follower_ignores_a_cutover_that_precedes_it() {
         if !is_replica_late {
             writer.write_file(0, fence_txid, fence_txid);
         }
+        // The follower knows the source's clock only to within this delay.
+        tokio::time::sleep(upload_delay).await;
         let (mut follower, output) = FollowProcess::start(&fixture).await;
         if is_replica_late {
             writer.write_file(0, fence_txid, fence_txid);
@@ -542,6 +554,37 @@ async fn follower_settles_or_reports_an_activation_with_an_unknown_outcome() {
     follower.wait_for_output("will not appear").await;
     assert!(!follower.wait_for_exit().await);
     expect_no_tenant(&fixture).await;
+}
+
+#[tokio::test]
+async fn tenant_is_not_reported_absent_while_a_killed_follower_may_activate_it() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    let stall = stall_puts(&fixture, "/boot");
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    stall.await;
+    let build_verify = || fixture.build_store_command("verify", &["acme"]);
+    let check_announcement = || async {
+        let stderr = Command::from(build_verify()).output().await?.stderr;
+        Ok(String::from_utf8_lossy(&stderr)
+            .contains("may yet appear")
+            .then_some(()))
+    };
+    (wait_until("the activation is announced", TIMEOUT, check_announcement).await).unwrap();
+    stall_puts(&fixture, "/manifest").await;
+    follower.child.kill().await.unwrap();
+    expect_failure(build_verify(), "may yet appear").await;
+
+    // Another access key avoids the stall, so this import precedes the activation.
+    let mut command = fixture.build_store_command("import", &["acme", "replica", "--follow"]);
+    command.env("AWS_ACCESS_KEY_ID", "second");
+    let mut second = FollowProcess::spawn_command(&fixture, command.into());
+    second.wait_for_output("Following acme").await;
+    fixture.store.set_faults(Vec::new());
+    expect_no_tenant(&fixture).await;
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    assert!(second.wait_for_exit().await);
 }
 
 #[tokio::test]
