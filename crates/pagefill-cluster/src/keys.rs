@@ -24,6 +24,7 @@ use tokio_rustls::{
 };
 use tokio_util::sync::CancellationToken;
 
+use self::retirement::{Successions, add_succession};
 use crate::{
     ErrorKind, Node, RequestError, StartError, VersionRange,
     membership::Listing,
@@ -136,6 +137,8 @@ pub(crate) struct KeyRing {
     cluster_keys: Mutex<Vec<ClusterKey>>,
     /// The ids of the keys that the bucket is known to record as retired.
     retired_ids: Mutex<BTreeSet<String>>,
+    /// The order of the keys that were loaded together, until the bucket records it.
+    unrecorded_successions: Mutex<Successions>,
     reload_lock: tokio::sync::Mutex<()>,
 }
 
@@ -146,6 +149,7 @@ impl KeyRing {
             keys: Mutex::default(),
             cluster_keys: Mutex::default(),
             retired_ids: Mutex::default(),
+            unrecorded_successions: Mutex::default(),
             reload_lock: Default::default(),
         };
         ring.replace_keys(&ring.source.read_keys()?)?;
@@ -175,6 +179,12 @@ impl KeyRing {
         for previous in std::mem::replace(&mut *keys, replacements) {
             if keys.iter().all(|key| key.id != previous.id) {
                 previous.retired.cancel();
+            }
+        }
+        let mut successions = self.unrecorded_successions.lock();
+        for (index, newer) in keys.iter().enumerate() {
+            for older in &keys[index + 1..] {
+                add_succession(&mut successions, newer.id.to_string(), older.id.to_string());
             }
         }
         *self.cluster_keys.lock() = cluster_keys.to_vec();
@@ -285,11 +295,7 @@ impl Node {
         let key_ids: Vec<_> = keys.iter().map(|key| key.id.to_string()).collect();
         tracing::info!(?key_ids, "reloaded the keys");
         drop(reloading);
-        let update_record = async {
-            self.record_key_order().await?;
-            self.retire_unused_keys().await
-        };
-        update_record.await.map_err(|error| {
+        self.retire_unused_keys().await.map_err(|error| {
             ErrorKind::Unavailable.with_message(format!(
                 "the keys are loaded, but not recorded in the bucket ({error}); repeat the request"
             ))

@@ -19,13 +19,21 @@ const SAMPLE_PEER_COUNT: usize = 8;
 /// A member that is alive and has not listed its keys after this long may have any.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Pairs of the ids of a newer key and an older one.
+pub(super) type Successions = BTreeSet<(String, String)>;
+
+pub(super) fn add_succession(successions: &mut Successions, newer: String, older: String) {
+    successions.remove(&(older.clone(), newer.clone()));
+    successions.insert((newer, older));
+}
+
 /// The object at `RECORD_KEY`, in JSON. Key ids are written as `pagefill key list` shows them.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct KeyRecord {
     /// Increases with every change, so that no contents recur.
     revision: u64,
-    /// Pairs of a newer key and an older one that is not retired.
-    successions: BTreeSet<(String, String)>,
+    /// Only those whose older key is not retired.
+    successions: Successions,
     retired: BTreeSet<String>,
 }
 
@@ -60,12 +68,13 @@ impl KeyRing {
 }
 
 impl Node {
-    /// Applies `change` by compare-and-swap, and drops the keys that the result shows as retired.
+    /// Applies `change` and the ring's unrecorded successions by compare-and-swap, and drops the keys that the result shows as retired.
     async fn update_key_record(
         &self,
         ring: &KeyRing,
         change: impl Fn(&mut KeyRecord),
     ) -> Result<KeyRecord, StartError> {
+        let successions = ring.unrecorded_successions.lock().clone();
         let record = loop {
             let object = self.store.get(RECORD_KEY, Priority::Commit).await?;
             let current = (object.as_ref())
@@ -77,6 +86,11 @@ impl Node {
                 })?
                 .unwrap_or_default();
             let mut record = current.clone();
+            for (newer, older) in successions.iter().cloned() {
+                if !record.retired.contains(&newer) {
+                    add_succession(&mut record.successions, newer, older);
+                }
+            }
             change(&mut record);
             (record.successions).retain(|(_, older)| !record.retired.contains(older));
             if record == current {
@@ -90,6 +104,7 @@ impl Node {
                 break record;
             }
         };
+        (ring.unrecorded_successions.lock()).retain(|pair| !successions.contains(pair));
         let result = ring.drop_retired_keys(&record.retired).await;
         result.map(|()| record).map_err(StartError::Keys)
     }
@@ -99,18 +114,7 @@ impl Node {
         let Some(ring) = self.key_ring.get() else {
             return Ok(());
         };
-        let ids = Vec::from_iter(ring.list_ids().iter().map(KeyId::to_string));
-        let add_successions = |record: &mut KeyRecord| {
-            for (index, newer) in ids.iter().enumerate() {
-                for older in &ids[index + 1..] {
-                    if !record.retired.contains(newer) {
-                        record.successions.remove(&(older.clone(), newer.clone()));
-                        record.successions.insert((newer.clone(), older.clone()));
-                    }
-                }
-            }
-        };
-        self.update_key_record(ring, add_successions).await?;
+        self.update_key_record(ring, |_| {}).await?;
         Ok(())
     }
 

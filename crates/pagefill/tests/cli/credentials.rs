@@ -307,4 +307,19 @@ async fn key_reload_reaches_the_known_servers_while_the_store_is_down() {
     for index in 0..3 {
         assert_eq!(keys[index]["key_ids"].as_array().unwrap().len(), 2);
     }
+
+    // The bucket has not learned which key is newer, and the rotation must still retire the old one.
+    control.set_faults(&json!([])).await.unwrap();
+    fs::copy(get_path("old.key"), get_path("3.key")).unwrap();
+    expect_success(cluster.build_command("key retire cluster.key")).await;
+    (0..3).for_each(|index| cluster.copy_key_file(index));
+    expect_success(cluster.build_admin_command("key reload")).await;
+    for process in &cluster.processes {
+        process.send_signal(Signal::KILL).unwrap();
+        process.wait_for_exit(TIMEOUT).await.unwrap();
+    }
+    let (process, _) = cluster.spawn_server(3);
+    let status = process.wait_for_exit(TIMEOUT).await.unwrap();
+    let log = fs::read_to_string(get_path("3.log")).unwrap();
+    assert!(!status.success() && log.contains("has retired"), "{log}");
 }
