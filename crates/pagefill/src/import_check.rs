@@ -32,6 +32,13 @@ const FULL_TEXT_FINDINGS: [&str; 3] = [
     "malformed inverted index ",
     "unable to validate the inverted index ",
 ];
+/// The parts of the findings of `PRAGMA integrity_check` about an index that differs from its table.
+const STALE_INDEX_FINDINGS: [&str; 4] = [
+    " missing from index ",
+    " values differ from index ",
+    " stores an imprecise floating-point value ",
+    "wrong # of entries in index ",
+];
 const REBUILD_ADVICE: &str = "`INSERT INTO name (name) VALUES ('rebuild')`, with the table's name, \
     rebuilds the index from its content";
 
@@ -176,14 +183,30 @@ fn is_expected_index_difference(connection: &Connection, finding: &str) -> Resul
     )
 }
 
+/// Returns whether the entries of an index depend on an expression, whose results can differ between
+/// versions of SQLite.
+fn has_computed_index(connection: &Connection) -> Result<bool> {
+    let sql = "SELECT 1 FROM sqlite_schema AS tables, pragma_index_list(tables.name) AS indexes,
+            pragma_index_xinfo(indexes.name) AS columns
+        WHERE tables.type = 'table' AND tables.rootpage > 0 AND (indexes.partial OR columns.cid = -2
+            OR columns.cid IN (SELECT cid FROM pragma_table_xinfo(tables.name) WHERE hidden = 2))";
+    Ok(connection.prepare(sql)?.exists([])?)
+}
+
 /// Fails if a B-tree, an index or the freelist is damaged. Leaked pages and violated constraints are accepted,
 /// since SQLite reads and writes such a database normally.
 pub fn check_pages(connection: &Connection) -> Result<()> {
     // The check computes virtual generated columns.
     register_math_functions(connection)?;
     connection.pragma_update(None, "ignore_check_constraints", true)?;
+    // Only the slower check compares indexes with their tables.
+    let has_computed_index = has_computed_index(connection)?;
+    let pragma = match has_computed_index {
+        true => "integrity_check",
+        false => "quick_check",
+    };
     // Accepted findings must not use up the default limit of 100.
-    let sql = format!("PRAGMA quick_check({})", i32::MAX);
+    let sql = format!("PRAGMA {pragma}({})", i32::MAX);
     let (mut statement, mut rows) = (connection.prepare(&sql)?, Vec::new());
     // A damaged page can end the check with an error, after the findings that name it.
     let result = statement.query([]).and_then(|mut cursor| {
@@ -201,6 +224,16 @@ pub fn check_pages(connection: &Connection) -> Result<()> {
     };
     let findings = rows.iter().flat_map(|row| row.lines());
     for finding in findings.filter(|finding| !is_accepted(finding)) {
+        ensure!(
+            !(has_computed_index
+                && STALE_INDEX_FINDINGS
+                    .iter()
+                    .any(|part| finding.contains(part))),
+            "an index differs from its table: {finding}; it is damaged, or the servers' SQLite {} \
+             computes its expression differently; drop the index, import the database, and create \
+             the index in the tenant",
+            rusqlite::version()
+        );
         ensure!(
             (FULL_TEXT_FINDINGS.iter()).any(|start| finding.starts_with(start)),
             "the database is corrupt: {finding}; `sqlite3 FILE .recover` can salvage its rows"

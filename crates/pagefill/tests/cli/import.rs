@@ -307,6 +307,32 @@ async fn full_text_index_that_differs_without_damage_is_imported() {
 }
 
 #[tokio::test]
+async fn index_that_servers_compute_differently_is_refused_with_its_name() {
+    let fixture = Fixture::new().await;
+    let schemas = [
+        "CREATE TABLE t (a); CREATE INDEX computed ON t (a + 100)",
+        "CREATE TABLE t (a, b AS (a + 100)); CREATE UNIQUE INDEX computed ON t (b)",
+        "CREATE TABLE t (a); CREATE INDEX computed ON t (a) WHERE a = 100",
+    ];
+    for (index, schema) in schemas.into_iter().enumerate() {
+        let file = format!("{index}.db");
+        let execute_sql = |sql: &str| {
+            let connection = Connection::open(fixture.get_path(&file)).unwrap();
+            connection.execute_batch(sql).unwrap();
+        };
+        execute_sql(&format!("{schema}; INSERT INTO t (a) VALUES (100), (200)"));
+        let tenant = format!("intact-{index}");
+        expect_success(fixture.build_store_command("import", &[&tenant, &file])).await;
+        // The expression now has other results, as it can in another version of SQLite.
+        execute_sql(
+            "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '100', '200')",
+        );
+        let command = fixture.build_store_command("import", &["stale", &file]);
+        expect_failure(command, "index computed; ").await;
+    }
+}
+
+#[tokio::test]
 async fn schema_that_needs_an_extension_is_refused_with_its_name() {
     let fixture = Fixture::new().await;
     // Each schema is created with a built-in name, which is then replaced by `custom`.
