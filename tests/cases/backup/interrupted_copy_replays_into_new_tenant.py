@@ -53,7 +53,8 @@ def run_interrupted_copy_case(cluster: Cluster, is_control: bool) -> str:
     server.stop_process()
 
     recovered_server = start_server_on_bucket(cluster, "r1", COPY_BUCKET)
-    assert "acme" not in [tenant["name"] for tenant in cluster.call_admin("GET", "tenants", via=recovered_server)]
+    names = {tenant["name"] for tenant in cluster.call_admin("GET", "tenants", via=recovered_server)}
+    assert names - {"acme-staging"} == {"other"}
     new_path = create_database(cluster, "new.db", "new customer", 200)
     import_result = cluster.run_cli("import", "acme", new_path, *build_store_flags(COPY_BUCKET))
     try:

@@ -1,6 +1,7 @@
 """A restore in place runs long after its command failed, and discards writes that were acknowledged since.
 
-Trigger: the links from one server to a tenant's owner and standby drop packets. `restore-in-place` through that
+Trigger: the links from one server to a tenant's owner and standby drop packets, and so does the link from the
+witness to the owner, over which the request would be relayed (bug 96). `restore-in-place` through that
 server fails with OUTCOME_UNKNOWN. `restore-points` shows that no restore happened, and clients go on writing.
 The links heal, TCP delivers the first attempt, and the owner executes it.
 
@@ -42,7 +43,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     txid = cluster.call_admin("GET", "tenants/app", via=owner)["txid"]
     insert_rows(cluster, "app", 4, router)
 
-    script = build_cut_script(router, group[:2])
+    script = build_cut_script(router, group[:2]) + "\n" + build_cut_script(group[2], [owner])
     # A router forwards a request without a lookup only within 300 ms of its last response from the owner.
     cluster.execute_sql("app", "SELECT 1", via=router)
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
