@@ -8,6 +8,6 @@
   off, the authorizer records what each write can change. SQLite's count decides the commit only if it is zero and no
   write can have repaired an uncounted orphan. Otherwise the commit checks the keys that those writes can have
   violated, and clears the count. The first version caused bugs 137 and 138.
-- **Tests:** `foreign_keys::random_transactions_commit_if_valid_and_add_no_violation`, of 4,000 transactions, and
-  `foreign_keys::violation_that_the_authorizer_does_not_report_fails_the_commit`.
+- **Tests:** `foreign_keys::update_that_repairs_one_orphan_and_adds_another_fails_the_commit`, and
+  `foreign_keys::random_transactions_commit_if_valid_and_add_no_violation`, of 4,000 transactions.
 - **Cost:** a scan of each checked child table, in which an older orphan fails the commit too.

@@ -6,5 +6,5 @@
 - **Cause:** the parent's drop left orphans uncounted, and the child's drop subtracted them, so SQLite's count ended below zero.
 - **Fix:** once a drop has run with foreign keys off, later ones do too. The commit then checks the keys and clears the
   count, by the rule of bug 128.
-- **Tests:** `foreign_keys::random_transactions_commit_if_valid_and_add_no_violation`.
+- **Tests:** `foreign_keys::dropping_a_parent_and_then_its_child_with_a_pending_violation_commits`.
 - **Cost:** that of bug 128.

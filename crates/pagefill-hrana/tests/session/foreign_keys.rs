@@ -110,6 +110,28 @@ fn violation_that_the_authorizer_does_not_report_fails_the_commit() {
 }
 
 #[test]
+fn update_that_repairs_one_orphan_and_adds_another_fails_the_commit() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    let script = format!(
+        "{CHILD_SCHEMA}; INSERT INTO child VALUES (2); BEGIN;
+         CREATE TABLE new_t (id INTEGER PRIMARY KEY); INSERT INTO new_t VALUES (1), (102);
+         DROP TABLE t; ALTER TABLE new_t RENAME TO t; UPDATE child SET id = id + 100"
+    );
+    run_script(&mut session, &script);
+    assert_eq!(get_error_code(&mut session, "COMMIT"), "SQLITE_CONSTRAINT");
+}
+
+#[test]
+fn dropping_a_parent_and_then_its_child_with_a_pending_violation_commits() {
+    let script = format!(
+        "{CHILD_SCHEMA}; INSERT INTO child VALUES (2); BEGIN; INSERT INTO child VALUES (9);
+         DROP TABLE t; DROP TABLE child; COMMIT"
+    );
+    run_script(&mut Database::new().open_session(), &script);
+}
+
+#[test]
 fn implicit_delete_after_an_altered_column_fails_the_commit() {
     let database = Database::new();
     let mut session = database.open_session();
