@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use pagefill_format::Txid;
 use pagefill_protocol::Event;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    ErrorKind, Node, RequestError,
+    ErrorKind, RequestError,
+    commit::MAX_UNSTORED_AGE,
+    execution::GateError,
     owner::{DURABILITY_TIMEOUT, Owner},
     replica::Replica,
 };
@@ -55,20 +57,24 @@ impl Owner {
 
     /// Waits until the bucket lacks at most `MAX_BUCKET_LAG_BYTES` of the commits up to `txid`, which
     /// is durable. While the store fails, only the limits of `check_write_backlog` apply.
-    pub async fn wait_for_shipping(&self, node: &Node, replica: &Replica, txid: Txid) {
-        let wait = async {
-            let mut stored = self.stored.subscribe();
-            while self.commits.lock().count_unshipped_bytes(txid) > MAX_BUCKET_LAG_BYTES
-                && node.bucket_lease.is_live()
-                && !replica.has_store_error()
-            {
-                replica.driver.handle_event(Event::Flush);
-                _ = timeout(5 * POLL_INTERVAL, stored.changed()).await;
+    pub async fn wait_for_shipping(&self, replica: &Replica, txid: Txid) -> Result<(), GateError> {
+        let (mut stored, started_at) = (self.stored.subscribe(), Instant::now());
+        while self.commits.lock().count_unshipped_bytes(txid) > MAX_BUCKET_LAG_BYTES
+            && !replica.log.bucket.store.is_down()
+            && !replica.has_store_error()
+        {
+            if self.stepped_down.is_cancelled() {
+                return Err(GateError::SteppedDown);
             }
-        };
-        (self
-            .stepped_down
-            .run_until_cancelled(timeout(DURABILITY_TIMEOUT, wait)))
-        .await;
+            if started_at.elapsed() >= MAX_UNSTORED_AGE {
+                return Err(GateError::Failed(ErrorKind::OutcomeUnknown.with_message(format!(
+                    "the bucket is still over {MAX_BUCKET_LAG_BYTES} bytes behind txid {txid} after \
+                     {MAX_UNSTORED_AGE:?}; the write is on the disks of its group"
+                ))));
+            }
+            replica.driver.handle_event(Event::Flush);
+            _ = timeout(5 * POLL_INTERVAL, stored.changed()).await;
+        }
+        Ok(())
     }
 }

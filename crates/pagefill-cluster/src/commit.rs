@@ -1,6 +1,6 @@
 //! Group commit: turns an owner's changes into the entries that its replica group makes durable.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagefill_format::{
@@ -37,7 +37,7 @@ pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 /// just released needs a round trip to learn that its records are stored, or that it has a successor.
 const STALL_RECOVERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Writes are refused once the bucket is this far behind a replicated tenant.
-const MAX_UNSTORED_AGE: Duration = Duration::from_secs(60);
+pub(crate) const MAX_UNSTORED_AGE: Duration = Duration::from_secs(60);
 const MAX_UNSTORED_BYTES: u64 = 128 << 20;
 
 /// What the next entry will hold.
@@ -45,6 +45,8 @@ const MAX_UNSTORED_BYTES: u64 = 128 << 20;
 struct Batch {
     changes: Vec<Arc<Change>>,
     receipts: Vec<Receipt>,
+    /// The value of `submitted_bytes` before and after the last request.
+    last_request_bytes: Range<u64>,
 }
 
 struct UnstoredEntry {
@@ -59,6 +61,10 @@ pub(crate) struct CommitQueue {
     batch: Option<Batch>,
     /// The last txid that was submitted.
     pub last_txid: Txid,
+    /// The size of all pages and responses that were submitted.
+    submitted_bytes: u64,
+    /// Set once an upload is given up for a store outage, until the bucket takes another entry.
+    is_in_outage: bool,
     /// Oldest first.
     unstored: VecDeque<UnstoredEntry>,
     /// The size and the last txid of the entries before `unstored`.
@@ -72,6 +78,8 @@ impl CommitQueue {
         Self {
             batch: None,
             last_txid,
+            submitted_bytes: 0,
+            is_in_outage: false,
             unstored: VecDeque::new(),
             stored_bytes: 0,
             stored_txid: Txid::ZERO,
@@ -83,6 +91,7 @@ impl CommitQueue {
         let is_stored = |entry: &mut UnstoredEntry| entry.txid <= state.txid;
         while let Some(entry) = self.unstored.pop_front_if(is_stored) {
             (self.stored_bytes, self.stored_txid) = (entry.total_bytes, entry.txid);
+            self.is_in_outage = false;
         }
         self.is_replicated = (state.ownership.as_ref()).is_some_and(|group| group.is_replicated);
     }
@@ -109,13 +118,19 @@ impl CommitQueue {
         entry.map_or(0, |entry| entry.total_bytes - self.stored_bytes)
     }
 
+    /// Returns whether the bucket lacks over `MAX_UNSTORED_BYTES` of the first `total_bytes`.
+    fn exceeds_backlog(&self, total_bytes: u64) -> bool {
+        total_bytes > self.stored_bytes + MAX_UNSTORED_BYTES
+    }
+
     fn is_stalled(&self, durable_txid: Txid) -> bool {
         let (oldest, newest) = (self.unstored.front(), self.unstored.back());
         self.get_age_after(durable_txid) > Some(STALL_THRESHOLD)
+            || (self.is_in_outage && self.exceeds_backlog(self.submitted_bytes))
             || oldest.zip(newest).is_some_and(|(oldest, newest)| {
                 oldest.txid <= durable_txid
                     && (oldest.sent_at.elapsed() > MAX_UNSTORED_AGE
-                        || newest.total_bytes - self.stored_bytes > MAX_UNSTORED_BYTES)
+                        || self.exceeds_backlog(newest.total_bytes))
             })
     }
 }
@@ -140,9 +155,15 @@ impl Owner {
     /// Queues the changes of one request. They enter the log together with `receipt`, or not at all.
     /// The caller holds the write lock.
     pub fn submit_changes(&self, changes: Vec<Arc<Change>>, receipt: Receipt) {
+        let pages = changes.iter().flat_map(|change| change.pages.iter());
+        let buffers = pages.map(|(_, page)| page).chain(&receipt.response);
+        let byte_count = buffers.map(Bytes::len).sum::<usize>() as u64;
         let mut queue = self.commits.lock();
         queue.last_txid = changes.last().map_or(queue.last_txid, |change| change.txid);
+        let start_bytes = queue.submitted_bytes;
+        queue.submitted_bytes += byte_count;
         let batch = queue.batch.get_or_insert_default();
+        batch.last_request_bytes = start_bytes..start_bytes + byte_count;
         batch.changes.extend(changes);
         batch.receipts.push(receipt);
         self.commit_due.notify_one();
@@ -188,10 +209,10 @@ impl Owner {
         &self,
         node: &Node,
         replica: &Replica,
-        changes: &[Arc<Change>],
+        batch: &Batch,
     ) -> Option<(LayerImage, bool)> {
-        let mut page_set = PageSet::new(changes.first()?.txid);
-        for change in changes {
+        let mut page_set = PageSet::new(batch.changes.first()?.txid);
+        for change in &batch.changes {
             page_set.add_pages(change.txid, change.page_count, change.pages.iter().cloned());
         }
         let (page_size, epoch) = (
@@ -246,6 +267,11 @@ impl Owner {
             while !(self.commits.lock().is_replicated && has_store_failed()) {
                 sleep(OUTAGE_CHECK_INTERVAL).await;
             }
+            self.commits.lock().is_in_outage = true;
+            // Requests that were admitted before the outage was detected may be past the limit.
+            while (self.commits.lock()).exceeds_backlog(batch.last_request_bytes.start) {
+                sleep(OUTAGE_CHECK_INTERVAL).await;
+            }
         };
         tokio::select! {
             biased;
@@ -284,20 +310,18 @@ impl Owner {
     ) {
         let (mut total_bytes, mut flushed_bytes) = (0, 0);
         loop {
-            let Some(Batch { changes, receipts }) = self.commits.lock().batch.take() else {
+            let Some(batch) = self.commits.lock().batch.take() else {
                 self.commit_due.notified().await;
                 continue;
             };
+            let changes = &batch.changes;
             let txids = changes.iter().map(|change| change.txid);
             if !txids.eq((1..).map(|offset| txid + offset).take(changes.len())) {
                 tracing::error!(tenant = %replica.tenant, %txid, "a committed change was never submitted; closing the tenant");
                 return node.spawn_closure(replica);
             }
             txid += changes.len() as u64;
-            let page_count: usize = changes.iter().map(|change| change.pages.len()).sum();
-            let responses = receipts.iter().flat_map(|receipt| &receipt.response);
-            let byte_count = replica.volume.page_size.to_byte_count(page_count as u64)
-                + responses.map(Bytes::len).sum::<usize>() as u64;
+            let byte_count = batch.last_request_bytes.end.saturating_sub(total_bytes);
             let formed_at = Instant::now();
             total_bytes += byte_count;
             if !changes.is_empty() {
@@ -307,7 +331,7 @@ impl Owner {
                     total_bytes,
                 });
             }
-            let (layer, is_resident) = self.encode_layer(&node, &replica, &changes).await.unzip();
+            let (layer, is_resident) = self.encode_layer(&node, &replica, &batch).await.unzip();
             let entry = Entry {
                 txid,
                 byte_count,
@@ -317,7 +341,7 @@ impl Owner {
                     durable_slot_count: 0,
                     entry_count: 1,
                     layer,
-                    receipts,
+                    receipts: batch.receipts,
                 }),
             };
             (replica.driver)

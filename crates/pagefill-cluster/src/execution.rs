@@ -121,7 +121,7 @@ pub(crate) fn check_expiry(
     }
 }
 
-/// Waits until `txid` is durable. `has_committed` says whether the request itself committed.
+/// Waits until `txid` is durable and, if the request `has_committed`, the bucket is close enough behind it.
 pub(crate) async fn wait_for_dependency(
     replica: &Replica,
     owner: &Owner,
@@ -139,7 +139,11 @@ pub(crate) async fn wait_for_dependency(
         Err(GateError::Failed(kind.with_message(format!(
             "txid {txid} has not become durable in {limit:.0?}; {consequence}"
         ))))
-    })
+    })?;
+    match has_committed {
+        true => owner.wait_for_shipping(replica, txid).await,
+        false => Ok(()),
+    }
 }
 
 impl Node {
@@ -303,9 +307,6 @@ impl Node {
             Ok(()) => {}
             Err(GateError::SteppedDown) => return Ok(has_committed.then_some(Reply::Interrupted)),
             Err(GateError::Failed(error)) => return Err(error.into()),
-        }
-        if has_committed {
-            (owner.wait_for_shipping(self, replica, outcome.dependency_txid)).await;
         }
         // Nobody gets the baton of a cancelled request, and its stream may hold the write lock.
         let is_cancelled = lease.is_some_and(|lease| lease.is_cancelled());

@@ -154,19 +154,40 @@ async fn read_whose_snapshot_has_expired_names_the_page_memory() {
     assert!(error.message.contains("--page-memory"), "{error}");
 }
 
+/// Inserts `byte_count` bytes through `router`. Returns how many commits the bucket lacks afterwards.
+async fn insert_and_count_unshipped(cluster: &Cluster, router: usize, byte_count: usize) -> u64 {
+    let sql = format!("INSERT INTO item VALUES (zeroblob({byte_count}))");
+    cluster.execute(router, &sql).await.unwrap();
+    let status = cluster.get_status(router).await;
+    assert!(status.is_replicating);
+    status.txid.distance_from(status.stored_txid)
+}
+
 #[tokio::test(start_paused = true)]
 async fn slow_bucket_lacks_at_most_four_mebibytes_of_acknowledged_commits() {
+    for has_bucket_lease in [true, false] {
+        let cluster = Cluster::start(3, Durability::Replicated).await;
+        let ([owner, ..], delay) = (cluster.get_group(0).await, Duration::from_secs(2));
+        cluster.set_put_delay(owner, delay);
+        if !has_bucket_lease {
+            (0..3).for_each(|index| cluster.set_store_delay(index, delay));
+        }
+        for _ in 0..12 {
+            assert!(insert_and_count_unshipped(&cluster, owner, 1_000_000).await <= 4);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_waits_for_a_large_record_that_takes_longer_than_the_durability_timeout() {
     let cluster = Cluster::start(3, Durability::Replicated).await;
     let [owner, ..] = cluster.get_group(0).await;
-    let store = cluster.network.stores.lock()[&cluster.processes[owner].address].clone();
-    store.config_mut(|config| config.wait_put_per_call = Duration::from_secs(2));
-    for _ in 0..12 {
-        let insert = cluster.execute(owner, "INSERT INTO item VALUES (zeroblob(1000000))");
-        insert.await.unwrap();
-        let status = cluster.get_status(owner).await;
-        assert!(
-            status.is_replicating && status.txid <= status.stored_txid + 4,
-            "{status:?}"
-        );
+    for index in 0..3 {
+        cluster.set_store_delay(index, Duration::from_secs(2));
+        cluster.set_put_delay(index, Duration::from_secs(18));
     }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let sql = "INSERT INTO item VALUES (randomblob(12000000))";
+    cluster.execute(owner, sql).await.unwrap();
+    assert_eq!(insert_and_count_unshipped(&cluster, owner, 1).await, 1);
 }

@@ -9,6 +9,7 @@ mod support;
 use std::time::Duration;
 
 use crashes::{Cluster, SETTLING_TIME, STALL_DURATION};
+use futures::future::join_all;
 use pagefill_format::{Durability, LogState};
 use pagefill_storage::{Log, TenantBucket};
 use pagefill_store::{Priority, Store};
@@ -104,6 +105,26 @@ async fn backlog_limit_counts_the_oldest_unshipped_commit() {
     }
     let error = cluster.execute(owner, INSERT).await.unwrap_err();
     assert!(error.message.contains("refused"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_limit_counts_commits_that_wait_for_their_entry() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    cluster.stop_store().await;
+    // With four entries that are not durable, the next is formed only after a delay.
+    cluster.stall_server(standby, Duration::from_secs(1));
+    for _ in 0..4 {
+        let insert = timeout(Duration::from_millis(10), cluster.execute(owner, INSERT));
+        assert!(insert.await.is_err());
+    }
+    let sql = "INSERT INTO item SELECT zeroblob(14000000) FROM (VALUES (1), (2), (3), (4), (5))";
+    let results = join_all([sql; 3].map(|sql| cluster.execute(owner, sql))).await;
+    let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+    assert!(
+        matches!(&errors[..], [error] if error.message.contains("refused")),
+        "{errors:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

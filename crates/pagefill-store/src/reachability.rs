@@ -1,6 +1,6 @@
 //! Tells a store that this process cannot reach from one that is slow. See `journal/store-overload.md`.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tokio::time::Instant;
@@ -14,8 +14,16 @@ use crate::{
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// A store that throttles most requests can fail all of one process's for seconds by chance.
 const THROTTLED_READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// The store is down once it has failed every request for this long, or has answered none for the
+/// longer time. Silence alone cannot tell an outage from a store that answers late.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(crate) struct Reachability {
+    /// When a request of any kind last succeeded.
+    answered_at: Instant,
+    /// When the first and the last attempt since then failed, other than by throttling.
+    failure_times: Option<Range<Instant>>,
     /// When a read or a listing last succeeded.
     read_at: Instant,
     is_throttled: bool,
@@ -26,6 +34,8 @@ pub(crate) struct Reachability {
 impl Reachability {
     pub fn new() -> Self {
         Self {
+            answered_at: Instant::now(),
+            failure_times: None,
             read_at: Instant::now(),
             is_throttled: false,
             get_requested_at: None,
@@ -39,11 +49,17 @@ impl Reachability {
     }
 
     pub fn record_success(&mut self, operation: Operation) {
+        (self.answered_at, self.failure_times) = (Instant::now(), None);
         match operation {
             Operation::Get => *self = Self::new(),
             Operation::List => (self.read_at, self.is_throttled) = (Instant::now(), false),
             _ => {}
         }
+    }
+
+    pub fn record_failure(&mut self) {
+        let now = Instant::now();
+        self.failure_times.get_or_insert(now..now).end = now;
     }
 
     pub fn record_throttle(&mut self) {
@@ -60,6 +76,14 @@ impl Store {
                 true => THROTTLED_READ_TIMEOUT,
                 false => READ_TIMEOUT,
             }
+    }
+
+    /// Returns whether the store has an outage, and is not merely slow. The caller keeps sending requests.
+    pub fn is_down(&self) -> bool {
+        let reachability = self.client.reachability.lock();
+        reachability.answered_at.elapsed() >= SILENCE_TIMEOUT
+            || (reachability.failure_times.as_ref())
+                .is_some_and(|times| times.end - times.start >= FAILURE_TIMEOUT)
     }
 
     /// Returns whether GETs have been requested for seconds, and none has succeeded.

@@ -456,6 +456,8 @@ impl Request {
             self.client.hedging.lock().record_throttle();
             self.client.reachability.lock().record_throttle();
             permit.record_throttle(self.operation == Operation::Get);
+        } else {
+            self.client.reachability.lock().record_failure();
         }
     }
 

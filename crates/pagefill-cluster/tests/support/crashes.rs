@@ -93,10 +93,17 @@ impl Cluster {
 
     /// Delays each later store request of the server.
     pub fn set_store_delay(&self, index: usize, delay: Duration) {
+        self.set_put_delay(index, delay);
         self.network.stores.lock()[&self.processes[index].address].config_mut(|config| {
-            (config.wait_get_per_call, config.wait_put_per_call) = (delay, delay);
+            config.wait_get_per_call = delay;
             (config.wait_list_per_call, config.wait_delete_per_call) = (delay, delay);
         });
+    }
+
+    /// Delays each later PUT of the server.
+    pub fn set_put_delay(&self, index: usize, delay: Duration) {
+        self.network.stores.lock()[&self.processes[index].address]
+            .config_mut(|config| config.wait_put_per_call = delay);
     }
 
     /// Cuts the server off from its peers.
