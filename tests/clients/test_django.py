@@ -3,6 +3,7 @@
 import datetime
 import io
 import json
+import sqlite3
 import urllib.error
 import urllib.request
 from contextlib import suppress
@@ -181,6 +182,66 @@ class BackendTest(DjangoTestCase):
         connection.close_if_unusable_or_obsolete()
         self.add_amount("b", 1)
         self.assert_balances(100, 101)
+
+    def test_turning_autocommit_on_ends_the_transaction(self) -> None:
+        transaction.set_autocommit(False)
+        self.assertEqual(Account.objects.count(), 2)
+        transaction.set_autocommit(True)
+        self.add_amount("a", 1)
+        self.assert_balances(101, 100)
+
+    def test_only_a_temporary_object_counts_as_lost_state(self) -> None:
+        connection = connections["default"]
+        for sql, is_usable in {
+            'CREATE TABLE weather ("temp" REAL, temporary)': True,
+            "/* PRAGMA query_only = ON */ REPLACE INTO weather (temp) VALUES (1)": True,
+            "CREATE TABLE temp (value)": True,
+            "PRAGMA user_version = 3": True,
+            "-- comment\n create/**/temporary table scratch (value)": False,
+            'CREATE VIRTUAL TABLE IF NOT EXISTS "temp" . scratch USING fts5(value)': False,
+        }.items():
+            with self.subTest(sql):
+                connection.close()
+                connection.cursor().execute(sql)
+                self.fail_request(502, b"")
+                self.assertEqual(connection.is_usable(), is_usable)
+
+    def test_rollback_after_a_failed_request_releases_the_write_lock(self) -> None:
+        with transaction.atomic():
+            self.add_amount("a", 1)
+            self.fail_request(502, b"")
+        self.add_amount("b", 1)
+        self.assert_balances(100, 101)
+
+    def test_rollback_statement_ends_a_lost_transaction(self) -> None:
+        cursor = connections["default"].cursor()
+        cursor.execute("BEGIN")
+        self.fail_request(502, b"")
+        self.assertRaisesRegex(OperationalError, "ABORTED", cursor.execute, "ROLLBACK TO name")
+        cursor.execute("rollback;")
+        self.add_amount("b", 1)
+        self.assert_balances(100, 101)
+
+    def test_cursor_of_a_closed_connection_commits_nothing(self) -> None:
+        with self.assertRaisesRegex(sqlite3.ProgrammingError, "closed"), transaction.atomic():
+            cursor = connections["default"].connection.cursor()
+            self.add_amount("a", -50)
+            connections["default"].close()
+            cursor.execute("UPDATE auth_account SET balance = 150 WHERE name = 'b'")
+        self.assert_balances(100, 100)
+
+    def test_failed_statement_leaves_no_earlier_rows(self) -> None:
+        cursor = connections["default"].cursor()
+        cursor.execute("SELECT 1")
+        self.assertRaises(OperationalError, cursor.execute, "SELECT missing")
+        self.assertEqual(cursor.fetchall(), [])
+
+    def test_raw_cursor_keeps_percent_signs(self) -> None:
+        cursor = connections["default"].connection.cursor()
+        cursor.execute("SELECT strftime('%s', ?), '%%'", ["1970-01-02"])
+        self.assertEqual(cursor.fetchall(), [("86400", "%%")])
+        cursor.execute("SELECT :value % 4", {"value": 7, "val": 0})
+        self.assertEqual(cursor.fetchall(), [(3,)])
 
     def test_lost_transaction_commits_no_part(self) -> None:
         with self.assertRaisesRegex(OperationalError, "ABORTED"), transaction.atomic():

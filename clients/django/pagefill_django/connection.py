@@ -17,14 +17,27 @@ Json = dict[str, Any]
 Parameters = Sequence[object] | Mapping[str, object] | None
 Row = tuple[object, ...]
 
-# Matches every statement that may change a setting or create a temporary object.
-STATE_PATTERN = re.compile(
-    r"(?!\s*(SELECT|INSERT|UPDATE|DELETE|WITH)\b).*\b"
-    r"(TEMP\b|TEMPORARY\b|PRAGMA\b(?!\s+\w+(info|list|check)\b).*[=(])",
-    re.IGNORECASE | re.DOTALL,
+COMMENT_PATTERN = re.compile(r"--[^\n]*|/\*.*?(?:\*/|\Z)", re.DOTALL)
+# Captures the named placeholders outside comments, strings and quoted names.
+PLACEHOLDER_PATTERN = re.compile(
+    COMMENT_PATTERN.pattern + r"""|'[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]|([:@$]\w+)""", re.DOTALL
 )
+# Matches every statement, without its comments, that may change a setting or create a temporary
+# object.
+STATE_PATTERN = re.compile(
+    r"""[\s;]* (
+        CREATE \s+ TEMP(ORARY)?\b
+        | CREATE \b [\w\s]* ["'`\[]? \bTEMP ["'`\]]? \s* \.
+        | (EXPLAIN \b [\w\s]*)?
+          PRAGMA \b (?!\s+ (\w+(info|list|check) | user_version | application_id)\b) .* [=(]
+    )""",
+    re.IGNORECASE | re.DOTALL | re.VERBOSE,
+)
+ROLLBACK_PATTERN = re.compile(r"\s*ROLLBACK(\s+TRANSACTION)?[\s;]*", re.IGNORECASE)
 # Django's schema editor changes this one setting, so a new stream repeats its last change.
 FOREIGN_KEYS_PATTERN = re.compile(r"PRAGMA foreign_keys = (ON|OFF)")
+# By default, the server itself rolls back a transaction that has been idle this long.
+CLOSE_TIMEOUT_SECONDS = 5
 
 
 def encode_value(value: object) -> Json:
@@ -74,22 +87,35 @@ class Connection:
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self.timeout_seconds = timeout_seconds
         self.baton: str | None = None
+        # Outlives a failed request. It still closes the stream if that request has not run.
+        self.last_baton: str | None = None
+        self.is_closed = False
         self.in_transaction = False
         self.init_commands = init_commands
         self.foreign_keys_commands: list[str] = []
         # Whether the stream may have state that those commands do not restore.
         self.has_later_state = False
-        # As in `sqlite3`, any other value than None turns autocommit off.
-        self.isolation_level: str | None = None
+        self._isolation_level: str | None = None
 
-    def send_requests(self, *requests: Json) -> list[Json]:
+    @property
+    def isolation_level(self) -> str | None:
+        """As in `sqlite3`, setting None commits, and any other value turns autocommit off."""
+        return self._isolation_level
+
+    @isolation_level.setter
+    def isolation_level(self, level: str | None) -> None:
+        if level is None:
+            self.commit()
+        self._isolation_level = level
+
+    def send_requests(self, requests: list[Json], timeout_seconds: float) -> list[Json]:
         """Leaves no baton unless a whole response arrives, whatever interrupts the request."""
         baton, self.baton = self.baton, None
         body = json.dumps({"baton": baton, "requests": requests}).encode()
         request = urllib.request.Request(self.url, body, self.headers)
         try:
             try:
-                with urllib.request.urlopen(request, timeout=self.timeout_seconds) as response:
+                with urllib.request.urlopen(request, timeout=timeout_seconds) as response:
                     pipeline = json.load(response)
             except urllib.error.HTTPError as error:
                 message = describe_http_error(error.code, error.read())
@@ -97,7 +123,7 @@ class Connection:
         except (OSError, http.client.HTTPException, ValueError) as error:
             message = f"OUTCOME_UNKNOWN: no valid response from {self.url}: {error!r}"
             raise sqlite3.OperationalError(message) from error
-        self.baton = pipeline["baton"]
+        self.baton = self.last_baton = pipeline["baton"]
         return list(pipeline["results"])
 
     def is_usable(self) -> bool:
@@ -116,21 +142,28 @@ class Connection:
             raise
 
     def run_statement(self, statement: Json) -> Json:
+        if self.is_closed:
+            raise sqlite3.ProgrammingError("cannot run a statement on a closed connection")
+        sql = COMMENT_PATTERN.sub(" ", statement["sql"])
         if self.in_transaction and self.baton is None:
+            if ROLLBACK_PATTERN.fullmatch(sql):
+                self.close_stream()
+                return {"cols": [], "rows": [], "affected_row_count": 0}
             message = "TRANSACTION_ABORTED: an earlier request failed; roll the transaction back"
             raise sqlite3.OperationalError(message)
         if self.baton is None:
             self.open_stream()
         result = self.send_statement(statement)
         if not FOREIGN_KEYS_PATTERN.fullmatch(statement["sql"]):
-            self.has_later_state |= bool(STATE_PATTERN.match(statement["sql"]))
+            self.has_later_state |= bool(STATE_PATTERN.match(sql))
         elif not self.in_transaction:
             self.foreign_keys_commands = [statement["sql"]]
         return result
 
     def send_statement(self, statement: Json) -> Json:
         result, state = self.send_requests(
-            {"type": "execute", "stmt": statement}, {"type": "get_autocommit"}
+            [{"type": "execute", "stmt": statement}, {"type": "get_autocommit"}],
+            self.timeout_seconds,
         )
         if error := result.get("error") or state.get("error"):
             # Only the application ends a transaction that an error has rolled back.
@@ -143,7 +176,8 @@ class Connection:
         return dict(result["response"]["result"])
 
     def cursor(self, factory: object = None) -> "Cursor":
-        return Cursor(self)
+        """Django passes a `factory` for the cursors that take its own placeholders."""
+        return Cursor(self) if factory is None else FormatCursor(self)
 
     def commit(self) -> None:
         if self.in_transaction:
@@ -154,19 +188,25 @@ class Connection:
             try:
                 self.run_statement({"sql": "ROLLBACK"})
             except sqlite3.Error:
-                self.close()
+                self.close_stream()
 
     def close(self) -> None:
+        self.is_closed = True
+        self.close_stream()
+
+    def close_stream(self) -> None:
         """The server rolls back a stream that it cannot be told to close once that is idle."""
         self.in_transaction = False
+        self.baton, self.last_baton = self.last_baton, None
         if self.baton is not None:
+            timeout_seconds = min(self.timeout_seconds, CLOSE_TIMEOUT_SECONDS)
             with suppress(sqlite3.Error):
-                self.send_requests({"type": "close"})
+                self.send_requests([{"type": "close"}], timeout_seconds)
         self.baton = None
 
 
 class Cursor:
-    """Takes Django's placeholders, `%s` and `%(name)s`."""
+    """Takes SQLite's placeholders, such as `?` and `:name`."""
 
     def __init__(self, connection: Connection) -> None:
         self.connection = connection
@@ -176,17 +216,15 @@ class Cursor:
         self.lastrowid: int | None = None
 
     def execute(self, sql: str, parameters: Parameters = None) -> "Cursor":
+        self.rows, self.description, self.rowcount = iter(()), None, -1
         statement: Json = {"sql": sql}
         if isinstance(parameters, Mapping):
-            statement["sql"] = sql % {name: f":{name}" for name in parameters}
             statement["named_args"] = [
-                {"name": f":{name}", "value": encode_value(value)}
-                for name, value in parameters.items()
-                if f"%({name})s" in sql
+                {"name": name, "value": encode_value(parameters[name[1:]])}
+                for name in set(PLACEHOLDER_PATTERN.findall(sql))
+                if name[1:] in parameters
             ]
         elif parameters is not None:
-            # Other percent signs stay, as in Django's own SQLite backend.
-            statement["sql"] = "%".join(part.replace("%s", "?") for part in sql.split("%%"))
             statement["args"] = [encode_value(value) for value in parameters]
         connection = self.connection
         if connection.isolation_level is not None and not connection.in_transaction:
@@ -216,3 +254,15 @@ class Cursor:
 
     def close(self) -> None:
         self.rows = iter(())
+
+
+class FormatCursor(Cursor):
+    """Takes Django's placeholders, `%s` and `%(name)s`."""
+
+    def execute(self, sql: str, parameters: Parameters = None) -> Cursor:
+        if isinstance(parameters, Mapping):
+            sql %= {name: f":{name}" for name in parameters}
+        elif parameters is not None:
+            # Other percent signs stay, as in Django's own SQLite backend.
+            sql = "%".join(part.replace("%s", "?") for part in sql.split("%%"))
+        return super().execute(sql, parameters)
