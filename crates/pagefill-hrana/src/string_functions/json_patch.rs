@@ -18,6 +18,8 @@ const MAX_MOVED_BYTES: usize = 1 << 31;
 /// SQLite's `JSON_MAX_DEPTH` and `JSON_SUBTYPE`.
 const MAX_DEPTH: usize = 1000;
 const JSON_SUBTYPE: u32 = b'J' as u32;
+/// The flag of `json_valid` for the check by which JSON functions recognize JSONB.
+const JSONB_HEADER_CHECK: i64 = 4;
 /// The type of a JSONB object, and its first byte with a payload size of 4 bytes.
 const OBJECT_TYPE: u8 = 0x0c;
 const OBJECT_HEADER: u8 = 0xe0 | OBJECT_TYPE;
@@ -184,8 +186,32 @@ fn compute_patch(
     call_built_in(&format!("{format}_patch"), &arguments)
 }
 
+/// SQLite reads a blob that is not JSONB as text, in the encoding of the caller's database.
+fn get_document<'a>(call: &Call<'a>, index: usize) -> Result<ValueRef<'a>, c_int> {
+    let value @ ValueRef::Blob(_) = call.get_value(index)? else {
+        return call.get_value(index);
+    };
+    let is_jsonb = call_built_in(
+        "json_valid",
+        &[value, ValueRef::Integer(JSONB_HEADER_CHECK)],
+    )
+    .map_err(|error| {
+        error
+            .sqlite_extended_error_code()
+            .unwrap_or(ffi::SQLITE_ERROR)
+    })?;
+    match is_jsonb.as_deref() {
+        Some(b"1") => Ok(value),
+        _ => Ok(ValueRef::Text(call.get_text(index)?.unwrap_or_default())),
+    }
+}
+
 fn patch_document(call: &Call<'_>, format: &str) -> Outcome {
-    match compute_patch(call, format, [call.get_value(0)?, call.get_value(1)?]) {
+    match compute_patch(
+        call,
+        format,
+        [get_document(call, 0)?, get_document(call, 1)?],
+    ) {
         Ok(None) => Ok(()),
         Ok(Some(jsonb)) if format == "jsonb" => call.return_blob(&jsonb),
         Ok(Some(text)) => {

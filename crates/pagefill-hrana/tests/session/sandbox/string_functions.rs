@@ -123,8 +123,14 @@ fn calls_on_large_values_end() {
 
 /// Runs `script` on a connection with the built-in functions and on a session, and returns a function
 /// that compares their value or error for an expression.
-fn create_comparison(script: &str) -> impl FnMut(&str) -> String + use<> {
-    let [stock, connection] = [(); 2].map(|()| Connection::open_in_memory().unwrap());
+fn create_comparison(encoding: &str, script: &str) -> impl FnMut(&str) -> String + use<> {
+    let [stock, connection] = [(); 2].map(|()| {
+        let connection = Connection::open_in_memory().unwrap();
+        connection
+            .pragma_update(None, "encoding", encoding)
+            .unwrap();
+        connection
+    });
     let mut session = Session::new(connection, Limits::default(), Box::new(|| None)).unwrap();
     stock.execute_batch(script).unwrap();
     run_script(&mut session, script);
@@ -165,8 +171,12 @@ fn patterns_match_as_in_sqlite() {
         "2D",
     ];
     let mut random = fastrand::Rng::with_seed(1);
-    for script in ["", "PRAGMA case_sensitive_like = ON"] {
-        let (mut compare, mut match_count) = (create_comparison(script), 0);
+    for (encoding, script) in [
+        ("UTF-8", ""),
+        ("UTF-8", "PRAGMA case_sensitive_like = ON"),
+        ("UTF-16", ""),
+    ] {
+        let (mut compare, mut match_count) = (create_comparison(encoding, script), 0);
         for _ in 0..30_000 {
             let (operator, wildcards) = random
                 .choice([("LIKE", &LIKE[..]), ("GLOB", &GLOB)])
@@ -263,9 +273,12 @@ fn patches_have_the_results_of_sqlite() {
     let mut random = fastrand::Rng::with_seed(1);
     // The patch is split, and so are its nested objects.
     let [target, patch] = [(); 2].map(|()| generate_object(&mut random, 4000, 2));
-    let mut compare = create_comparison(&format!(
-        "CREATE TABLE documents (target, patch); INSERT INTO documents VALUES ('{target}', '{patch}')"
-    ));
+    let mut compare = create_comparison(
+        "UTF-8",
+        &format!(
+            "CREATE TABLE documents (target, patch); INSERT INTO documents VALUES ('{target}', '{patch}')"
+        ),
+    );
     let values = [
         "NULL",
         "1.5",
@@ -273,12 +286,16 @@ fn patches_have_the_results_of_sqlite() {
         "'{'",
         "'{a: {b: null}}'",
         "jsonb('{a: 2}')",
+        "CAST('{b: 3}' AS BLOB)",
+        "x''",
         "x'ff'",
     ];
     let pairs = values
         .iter()
         .flat_map(|target| values.map(|patch| format!("{target}, {patch}")));
+    let mut compare_in_utf16 = create_comparison("UTF-16", "");
     for arguments in pairs {
+        compare_in_utf16(&format!("json_patch({arguments})"));
         compare(&format!("json_array(json_patch({arguments}))"));
         compare(&format!("jsonb_patch({arguments})"));
     }
