@@ -212,7 +212,9 @@ async fn error_omits_the_password_of_the_endpoint() {
     let options = StoreOptions::for_stand_in("s3://bucket", &endpoint);
     let store = Store::connect(&options, Tuning::default()).unwrap();
     store.put(KEY, "x".into(), Commit).await.unwrap();
-    stand_in.set_faults(vec![Fault::new(FaultKind::AccessDenied)]);
-    let error = store.get(KEY, Commit).await.unwrap_err();
-    assert!(!format!("{error:?}").contains("hunter2"), "{error}");
+    // Unlike an HTTP status, a transport error has the URL.
+    stand_in.set_faults(vec![Fault::new(FaultKind::Down)]);
+    let error = store.get(KEY, Commit).await.unwrap_err().to_string();
+    assert!(error.contains("http://"), "{error}");
+    assert!(!error.contains("hunter2"), "{error}");
 }
