@@ -119,10 +119,15 @@ impl Node {
                 .last()
                 .cloned(),
         };
-        let peers = match self.options.is_disabled(Mechanism::Standby) {
+        let mut peers = match self.options.is_disabled(Mechanism::Standby) {
             true => GroupPeers::default(),
             false => self.choose_group(&replica.tenant, replica.get_size(), &kept),
         };
+        // With two silent peers the new group could not commit, and would need a revocation too.
+        let is_silent = |peer| self.peers.get_silence(peer) >= self.peers.get_takeover_timeout();
+        if peers.witness.is_some() && peers.iter().all(is_silent) {
+            peers = GroupPeers::default();
+        }
         let durability = replica.log.lock_head().state.durability;
         let ownership = self.create_ownership(peers, durability);
         // A replicated group commits in a LAN round trip, so its seal travels while the pages do.

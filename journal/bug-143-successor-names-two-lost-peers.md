@@ -1,0 +1,10 @@
+# Bug 143: a successor named two lost servers as its peers
+
+- **Found by:** the simulation's `server-loss` profile, which holds recovery to the manual's times.
+- **Symptom:** when two of three servers went silent, the first write took up to 4.8 s, and the manual says 2.7 s.
+- **Cause:** the witness took over before either peer counted as dead, and named both in its new group.
+  That group could not commit, so it needed a second revocation.
+- **Fix:** a successor whose two chosen peers are both silent starts alone.
+- **Tests:** `lost_servers_are_replaced_in_the_documented_time`. Without the fix 6 of 150 seeds failed,
+  among them the test's 8 and 17. With it 1 of 300 fails: seed 140, which was not diagnosed.
+- **Cost:** if both peers were only slow, the tenant has no standby until its next change of group.
