@@ -8,11 +8,13 @@ use pagefill_storage::verify_tenant;
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    attribution::{Cause, record_fault},
     checker::check_history,
     cluster::{Cluster, Server},
     database::read_database,
     lifecycle::check_deleted_history,
     liveness::{check_idle_resources, check_recovery},
+    process::get_time,
     trace::record_event,
     workload::Tenant,
 };
@@ -118,6 +120,7 @@ pub async fn audit_cluster(cluster: &Cluster, checks_resources: bool) -> Result<
                 servers
                     .extract_if(.., |server| server.process.name == owner)
                     .for_each(|server| server.process.kill());
+                record_fault(Cause::ServerStop, get_time());
                 check_recovery(&servers[..1], std::slice::from_ref(tenant)).await?;
             };
             verify_tenant(&cluster.connect_reliable_store(), &tenant.name, &|_, _| {})

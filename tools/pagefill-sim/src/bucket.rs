@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
+    attribution::{Cause, begin_fault, record_fault},
     overload::Overload,
     process::{Process, get_time},
     random::{draw_chance, draw_duration},
@@ -78,7 +79,7 @@ type Objects = BTreeMap<String, (Bytes, ObjectMeta)>;
 #[derive(Default)]
 pub struct Bucket {
     objects: Mutex<Objects>,
-    pub fault_periods: Mutex<Vec<StoreFaultPeriod>>,
+    fault_periods: Mutex<Vec<StoreFaultPeriod>>,
     pub overload: Mutex<Option<Overload>>,
     max_latency: Duration,
     /// By incarnation, the host of each process and when it first listed its notices.
@@ -103,6 +104,11 @@ fn create_not_found_error(path: String, body: &str) -> Error {
 }
 
 impl Bucket {
+    pub fn add_fault(&self, period: StoreFaultPeriod) {
+        record_fault(Cause::Store, period.end);
+        self.fault_periods.lock().push(period);
+    }
+
     pub fn get_request_count(&self) -> u64 {
         *self.request_count.lock()
     }
@@ -226,6 +232,8 @@ impl BucketClient {
                 }
             }
             let (fault, remaining_time) = bucket.draw_fault(host_index, method, &key).unzip();
+            // A slow request outlasts the period in which it was sent.
+            let _fault = fault.map(|_| begin_fault(Cause::Store));
             let max_latency = bucket.max_latency;
             let draw_latency = |slow_fault| match fault == Some(slow_fault) {
                 true => Duration::from_secs(8).mul_f64(fastrand::f64().powi(3)),

@@ -85,8 +85,6 @@ pub struct Cluster {
     pub bucket: Arc<Bucket>,
     pub network: Network,
     pub directory: PathBuf,
-    /// The furthest that any wall clock has been set ahead.
-    pub max_clock_offset_ms: AtomicI64,
     /// Whether tenants start at the `replicated` level.
     pub is_replicated: bool,
     /// Whether a tenant may lose the write-ahead logs of all its members.
@@ -107,8 +105,8 @@ impl Cluster {
         options.fill_mb_per_s = choose(&[None, Some(0.05)]);
         options.page_memory = ByteSize::mib(choose(&[1, 1024, 1024]));
         options.wal_size = ByteSize::kib(choose(&[32, 256]));
-        let is_replicated =
-            profile == Profile::PowerFailures || profile != Profile::OpenBurst && draw_chance(0.4);
+        let is_replicated = matches!(profile, Profile::PowerFailures | Profile::GroupRebuild)
+            || profile != Profile::OpenBurst && draw_chance(0.4);
         let (mut host_count, mut rack_count) = (choose(&[2, 3, 3, 3, 4]), fastrand::usize(1..=3));
         options.disable = vec![Mechanism::Duplicates, Mechanism::RunAhead];
         if is_replicated {
@@ -125,7 +123,7 @@ impl Cluster {
                 options.retention = Some(Duration::from_secs(3600))
             }
             Profile::DiskOutage => options.page_memory = ByteSize::mib(32),
-            Profile::StoreCutoff => host_count = host_count.max(3),
+            Profile::StoreCutoff | Profile::ServerLoss => host_count = host_count.max(3),
             Profile::OpenBurst => options.retention = None,
             Profile::StoreOverload => {
                 (host_count, options.rebalance_interval) = (host_count + 2, Duration::ZERO)
@@ -148,7 +146,6 @@ impl Cluster {
             unaudited_tenant_count: 0.into(),
             bucket: Bucket::new(max_latency).into(),
             network: Network::default(),
-            max_clock_offset_ms: 0.into(),
             is_replicated,
             may_lose_all_logs: profile == Profile::PowerFailures,
             directory,
@@ -204,16 +201,22 @@ impl Cluster {
 
     /// Returns the host indexes of the owner and the standby of `name`, as a random server reports them.
     pub async fn find_roles(&self, name: &TenantName) -> (Option<usize>, Option<usize>) {
+        let [owner_index, standby_index, _] = self.find_members(name).await;
+        (owner_index, standby_index)
+    }
+
+    /// Returns the hosts of the owner, the standby and the witness, as a random server reports them.
+    pub async fn find_members(&self, name: &TenantName) -> [Option<usize>; 3] {
         let (name, Some(server)) = (name.clone(), self.find_server(self.draw_host_index())) else {
-            return (None, None);
+            return [None; 3];
         };
         let parse_index = |id: Option<String>| id?.strip_prefix("host-")?.parse().ok();
         match server
             .run(|node| async move { node.get_tenant_status(&name).await })
             .await
         {
-            Some(Ok(status)) => (parse_index(status.owner), parse_index(status.standby)),
-            _ => (None, None),
+            Some(Ok(status)) => [status.owner, status.standby, status.witness].map(parse_index),
+            _ => [None; 3],
         }
     }
 

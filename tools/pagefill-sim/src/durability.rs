@@ -23,7 +23,6 @@ use crate::{
 /// Long enough for a log's mark to reach the bucket, and too short for its entries to be shipped.
 const MARK_DELAY: Duration = Duration::from_secs(5);
 const BACKUP_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_ACCEPTANCE_ATTEMPT_COUNT: usize = 5;
 
 impl Cluster {
     pub async fn set_level(&self, tenant: TenantName, level: Durability) {
@@ -81,18 +80,15 @@ impl Cluster {
             return Ok(tenant);
         }
         record_event("tail lost", format_args!("{}", tenant.name));
-        for attempt_count in 1.. {
-            let name = tenant.name.clone();
-            let result = server.run(|node| async move { node.accept_data_loss(&name, None).await });
-            match result.await.context("the server was killed")? {
-                Ok(()) if !tenant.is_tail_missing(&server).await => break,
-                result => ensure!(
-                    attempt_count < MAX_ACCEPTANCE_ATTEMPT_COUNT,
-                    "no progress: accept-data-loss of {} returned {result:?}",
-                    tenant.name
-                ),
-            }
-        }
+        let name = tenant.name.clone();
+        let result = server.run(|node| async move { node.accept_data_loss(&name, None).await });
+        let result = result.await.context("the server was killed")?;
+        result.with_context(|| format!("accept-data-loss of {} failed", tenant.name))?;
+        ensure!(
+            !tenant.is_tail_missing(&server).await,
+            "accept-data-loss of {} succeeded without effect",
+            tenant.name
+        );
         let contents = timeout(BACKUP_TIMEOUT, self.read_backup(&tenant.name)).await;
         let contents = contents.context("no progress: no restore after accept-data-loss")??;
         let mut history = tenant.history.lock().clone();

@@ -5,12 +5,13 @@ use std::{
     time::Duration,
 };
 
-use pagefill_cluster::Operation;
+use pagefill_cluster::{ErrorKind, Operation};
 use pagefill_format::TenantName;
 use pagefill_storage::COLLECTION_GRACE;
 use tokio::time::sleep;
 
 use crate::{
+    attribution::{Cause, check_command_error, record_fault},
     bucket::{StoreFault, StoreFaultPeriod},
     cluster::Cluster,
     disk::DiskFault,
@@ -125,6 +126,7 @@ impl Cluster {
                 "link impairment",
                 format_args!("{source} to {destination} {fault:?}"),
             );
+            record_fault(Cause::Network, end);
             self.network.fault_periods.lock().push(LinkFaultPeriod {
                 fault,
                 source,
@@ -144,15 +146,23 @@ impl Cluster {
             side.contains(&source) != side.contains(&destination)
         });
         let fault = choose(&[StoreFault::Down, StoreFault::Unreachable]);
-        self.bucket
-            .fault_periods
-            .lock()
-            .extend(side.map(|host_index| StoreFaultPeriod {
+        for host_index in side {
+            self.bucket.add_fault(StoreFaultPeriod {
                 fault,
                 host_index: Some(host_index),
                 probability: 1.0,
                 end: get_time() + duration,
-            }));
+            });
+        }
+    }
+
+    /// Returns whether a tenant named `name` has been deleted, or is being deleted.
+    fn may_be_absent(&self, name: &TenantName) -> bool {
+        let (tenants, deleted_tenants) = (self.tenants.lock(), self.deleted_tenants.lock());
+        (tenants
+            .iter()
+            .chain(deleted_tenants.iter().map(|(tenant, _)| tenant)))
+        .any(|tenant| tenant.name == *name && tenant.is_possibly_absent())
     }
 
     pub async fn force_maintenance(&self, tenant: TenantName, operations: &[Operation]) {
@@ -160,12 +170,15 @@ impl Cluster {
             return;
         };
         for &operation in operations {
-            let tenant = tenant.clone();
+            let (name, started_at) = (tenant.clone(), get_time());
             let result =
-                server.run(|node| async move { node.run_operation(&tenant, operation).await });
-            let result = result
-                .await
-                .map(|result| result.map_err(|error| error.kind));
+                server.run(|node| async move { node.run_operation(&name, operation).await });
+            let result = result.await;
+            if let Some(Err(error)) = &result
+                && !(error.kind == ErrorKind::TenantNotFound && self.may_be_absent(&tenant))
+            {
+                check_command_error(&operation, started_at, error);
+            }
             record_event(
                 &format!("operation {operation:?}"),
                 format_args!("{result:?}"),
@@ -177,7 +190,7 @@ impl Cluster {
         self.force_maintenance(tenant, &[Operation::PauseFill])
             .await;
         let duration = Duration::from_secs(fastrand::u64(11..25));
-        self.bucket.fault_periods.lock().push(StoreFaultPeriod {
+        self.bucket.add_fault(StoreFaultPeriod {
             fault: StoreFault::LayerReadsDown,
             host_index: None,
             probability: 1.0,
@@ -218,19 +231,19 @@ impl Cluster {
                     probability: choose(&[0.1, 0.5, 1.0]),
                     end: get_time() + duration,
                 };
-                self.bucket.fault_periods.lock().push(period);
+                self.bucket.add_fault(period);
             }
             (Fault::Pause, Some(server)) => server.process.pause(duration),
             (Fault::Suspend, Some(server)) => server.process.suspend(duration),
             (Fault::PageReadOutage, _) => return self.fail_page_reads(tenant).await,
             (Fault::Disk(fault), Some(server)) => {
                 let period = (fault, get_time() + duration);
+                record_fault(Cause::Disk, period.1);
                 server.get_disk().lock().fault_periods.push(period);
             }
             (Fault::ClockJump, Some(server)) => {
                 let offset_ms = fastrand::i64(-MAX_CLOCK_JUMP_MS..MAX_CLOCK_JUMP_MS);
                 let offset_ms = offset_ms >> fastrand::u32(..20);
-                self.max_clock_offset_ms.fetch_max(offset_ms, Relaxed);
                 self.hosts[host_index]
                     .wall_clock_offset_ms
                     .store(offset_ms, Relaxed);

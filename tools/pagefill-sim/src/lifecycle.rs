@@ -3,11 +3,11 @@
 use std::{
     fs,
     path::PathBuf,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use pagefill_cluster::{ErrorKind, Operation};
 use pagefill_format::{TenantName, Txid};
 use pagefill_storage::{
@@ -17,6 +17,7 @@ use pagefill_store::Store;
 use tokio::time::sleep;
 
 use crate::{
+    attribution::{Cause, begin_fault, check_command_error, check_error},
     checker::{self, Contents, Outcome, check_history},
     cluster::Cluster,
     database::{generate_database, read_database},
@@ -31,8 +32,6 @@ use crate::{
 /// A large tenant costs as much as ten schedules.
 const LARGE_TENANT_PROBABILITY: f64 = 0.01;
 const MAX_RESTORE_POINT_AGE: Duration = Duration::from_secs(15);
-/// A server cancels a creation that its wall clock shows to have been pending this long.
-const CREATION_TIMEOUT_MS: i64 = 24 * 3600 * 1000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A restore by timestamp is exact to within this, whatever the servers' wall clocks show.
 const TIMESTAMP_TOLERANCE: Duration = Duration::from_secs(3);
@@ -81,13 +80,9 @@ impl Cluster {
     ) -> Result<Arc<Tenant>> {
         let path = self.create_file_path();
         let contents = generate_database(&path, advance_counter() as i64, row_count, is_large)?;
-        let page_count = loop {
-            match import_database(&self.connect_reliable_store(), &name, &path, &|_, _| {}).await {
-                Err(StorageError::Superseded(_))
-                    if self.max_clock_offset_ms.load(Relaxed) > CREATION_TIMEOUT_MS => {}
-                report => break report.context("import failed")?.page_count,
-            }
-        };
+        let report =
+            import_database(&self.connect_reliable_store(), &name, &path, &|_, _| {}).await;
+        let page_count = report.context("import failed")?.page_count;
         record_event(
             "tenant import",
             format_args!("{name} with {page_count} pages"),
@@ -111,11 +106,13 @@ impl Cluster {
     pub async fn restore_latest(&self, name: &TenantName) -> Result<(PathBuf, Txid)> {
         let store = self.connect_reliable_store();
         loop {
+            let started_at = get_time();
             match self
                 .restore_tenant(&store, name, RestoreTarget::Latest)
                 .await
             {
-                Err(StorageError::UnshippedTail { .. }) => {
+                Err(error @ StorageError::UnshippedTail { .. }) => {
+                    check_error("UNAVAILABLE", started_at, &("restore", error));
                     // Any operation opens the tenant, whose members may all have restarted.
                     self.force_maintenance(name.clone(), &[Operation::ResumeFill])
                         .await;
@@ -137,9 +134,16 @@ impl Cluster {
         };
         let start = advance_counter();
         let restore = async |target| {
+            let started_at = get_time();
             let result = self
                 .restore_tenant(&self.connect_faulty_store(), &tenant.name, target)
                 .await;
+            match &result {
+                Ok(_) => {}
+                Err(StorageError::NoRestorePoint { .. })
+                    if target != RestoreTarget::Latest && self.get_retention() < get_time() => {}
+                Err(error) => check_error("UNAVAILABLE", started_at, &(target, error)),
+            }
             let kind = if result.is_ok() {
                 "tenant restore"
             } else {
@@ -183,9 +187,10 @@ impl Cluster {
         sleep(TIMESTAMP_TOLERANCE).await;
         let end = advance_counter();
         sleep(MAX_RESTORE_POINT_AGE.mul_f64(fastrand::f64())).await;
-        let store = self.connect_reliable_store();
+        let (store, started_at) = (self.connect_reliable_store(), get_time());
         let restored = self.restore_tenant(&store, &tenant.name, target).await;
-        if let Err(StorageError::UnshippedTail { .. }) = restored {
+        if let Err(error @ StorageError::UnshippedTail { .. }) = &restored {
+            check_error("UNAVAILABLE", started_at, &(target, error));
             return Ok(());
         }
         let (path, txid) = restored.with_context(|| {
@@ -220,6 +225,7 @@ impl Cluster {
             self.connect_faulty_store(),
         );
         self.fork_sources.lock().insert(source.name.clone());
+        let started_at = get_time();
         match fork_tenant(&store, &source.name, &name, RestoreTarget::Latest).await {
             Ok(_) => {
                 record_event("tenant fork", format_args!("{name} of {}", source.name));
@@ -229,7 +235,10 @@ impl Cluster {
                     .lock()
                     .push(Tenant::new(name, contents, source.is_large));
             }
-            Err(error) => record_event("tenant fork failed", format_args!("{error}")),
+            Err(error) => {
+                record_event("tenant fork failed", format_args!("{error}"));
+                check_error("UNAVAILABLE", started_at, &("fork", error));
+            }
         }
         Ok(())
     }
@@ -241,20 +250,22 @@ impl Cluster {
             let Some(server) = self.find_server(self.draw_host_index()) else {
                 continue;
             };
-            let name = name.clone();
-            match server
+            let (name, started_at) = (name.clone(), get_time());
+            let fault = begin_fault(Cause::Replacement);
+            let result = server
                 .run(|node| async move { node.delete_tenant(&name).await })
-                .await
-            {
+                .await;
+            drop(fault);
+            match result {
                 Some(Ok(())) => return Ok(()),
                 Some(Err(error)) if error.kind == ErrorKind::TenantNotFound => {
                     ensure!(may_be_deleted, "failed deletion was applied: {error}");
                     return Ok(());
                 }
-                Some(Err(error)) if error.kind == ErrorKind::Internal => {
-                    bail!("deletion failed: {error}")
+                Some(Err(error)) => {
+                    check_command_error(&"deletion", started_at, &error);
+                    may_be_deleted |= error.kind == ErrorKind::OutcomeUnknown;
                 }
-                Some(Err(error)) => may_be_deleted |= error.kind == ErrorKind::OutcomeUnknown,
                 None => may_be_deleted = true,
             }
         }

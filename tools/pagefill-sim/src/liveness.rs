@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    attribution::MAX_RECOVERY_TIME,
     cluster::{Cluster, Server},
     process::get_time,
     trace::{record_event, record_maximum},
@@ -17,8 +18,6 @@ use crate::{
     workload::Tenant,
 };
 
-/// Every tenant answers a read and then a write through every server within this time.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Covers the compaction of an idle tail, a collection after it, and the sweeps of deleted tenants.
 const COMPACTION_PERIOD: Duration = Duration::from_secs(200);
@@ -38,15 +37,16 @@ async fn wait_for_answers(server: &Server, tenant: &Tenant) {
     }
 }
 
+/// Requires that every tenant answers a read and then a write through every server.
 pub async fn check_recovery(servers: &[Server], tenants: &[Arc<Tenant>]) -> Result<()> {
     let started_at = get_time();
     let pairs =
         (servers.iter()).flat_map(|server| tenants.iter().map(move |tenant| (server, tenant)));
     try_join_all(pairs.map(async |(server, tenant)| {
-        let answers = timeout(RECOVERY_TIMEOUT, wait_for_answers(server, tenant)).await;
+        let answers = timeout(MAX_RECOVERY_TIME, wait_for_answers(server, tenant)).await;
         answers.ok().with_context(|| {
             format!(
-                "no progress: {} did not answer a read and a write of {} in {RECOVERY_TIMEOUT:?}",
+                "no progress: {} did not answer a read and a write of {} in {MAX_RECOVERY_TIME:?}",
                 server.process.name, tenant.name
             )
         })

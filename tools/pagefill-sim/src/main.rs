@@ -1,6 +1,7 @@
 //! Seeded deterministic simulation of a cluster: the real routing, ownership, storage, volume and
 //! SQLite code, over a simulated network, bucket, disks and clocks. See `journal/simulation.md`.
 
+mod attribution;
 mod audit;
 mod availability;
 mod blocking;
@@ -11,6 +12,7 @@ mod cluster;
 mod database;
 mod disk;
 mod durability;
+mod failover;
 mod faults;
 mod lifecycle;
 mod liveness;
@@ -20,6 +22,7 @@ mod overload;
 mod process;
 mod profile;
 mod random;
+mod rebuild;
 mod restart;
 mod schedule;
 mod system_calls;

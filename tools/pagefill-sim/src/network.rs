@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    attribution::{Cause, begin_fault},
     cluster::Cluster,
     process::{Process, get_time},
     random::{draw_chance, draw_duration},
@@ -45,6 +46,8 @@ impl Network {
             ((period.source, period.destination) == (source, destination))
                 .then_some((period.fault, remaining_time))
         });
+        // A delayed message outlasts the period in which it was sent.
+        let _fault = fault.map(|_| begin_fault(Cause::Network));
         match fault {
             Some((LinkFault::Blocked, remaining_time)) => {
                 sleep(remaining_time + draw_duration(Duration::from_millis(200))).await;

@@ -8,6 +8,7 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
+    attribution::{Cause, record_fault},
     cluster::Cluster,
     disk::Image,
     liveness::check_recovery,
@@ -98,6 +99,7 @@ impl Cluster {
 
         let overload = Overload::draw();
         record_event("store overload", format_args!("{overload:?}"));
+        record_fault(Cause::Store, overload.end);
         *self.bucket.overload.lock() = Some(overload);
         let run_client = async |tenant: &Arc<Tenant>| {
             while get_time() < overload.end {

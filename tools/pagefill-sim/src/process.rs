@@ -18,7 +18,11 @@ use parking_lot::Mutex;
 use tokio::{runtime::Runtime, sync::oneshot};
 use tokio_util::sync::CancellationToken;
 
-use crate::{disk::Disk, memory::HeapUsage};
+use crate::{
+    attribution::{Cause, record_fault},
+    disk::Disk,
+    memory::HeapUsage,
+};
 
 const UNIX_TIME_AT_START_MS: i64 = 1_800_000_000_000;
 /// The simulated time that a task of tokio's own blocking pool takes.
@@ -145,6 +149,7 @@ impl Process {
     pub fn pause(&self, duration: Duration) {
         let mut schedule = self.schedule.lock();
         schedule.paused_until = schedule.paused_until.max(get_time() + duration);
+        record_fault(Cause::Stall, schedule.paused_until);
     }
 
     pub fn get_pause_end(&self) -> Duration {
@@ -157,6 +162,7 @@ impl Process {
         let pause_end = schedule.paused_until.max(get_time());
         schedule.suspended_time += (get_time() + duration).saturating_sub(pause_end);
         schedule.paused_until = pause_end.max(get_time() + duration);
+        record_fault(Cause::Stall, schedule.paused_until);
     }
 
     /// While the guard lives, the tasks of tokio's own blocking pool, which `tokio::fs` uses, run

@@ -37,14 +37,18 @@ pub enum Profile {
     DiskOutage,
     /// One server has no access to the store, and the tenant must stay available
     StoreCutoff,
+    /// The owner is lost, alone or with its standby, and the tenant must answer in the documented time
+    ServerLoss,
+    /// The members of a replicated group lose their disks in turn, during and after its rebuild
+    GroupRebuild,
     /// Hundreds of tenants open at once
     OpenBurst,
     /// The store is slow or throttles for every server, and no tenant may move
     StoreOverload,
 }
 
-/// Each profile's share of 1,000 seeds. A burst of opens costs as much as 200 other schedules, and
-/// in this order the seeds of `cargo test` draw none.
+/// Each profile's share of 1,000 seeds. A burst of opens costs as much as 200 other schedules.
+/// The profiles that are not listed run only with `--profile`.
 const WEIGHTS: [(Profile, usize); 14] = [
     (Profile::OpenBurst, 1),
     (Profile::Mixed, 457),
@@ -111,6 +115,8 @@ impl Profile {
             Self::Mixed
             | Self::DiskOutage
             | Self::StoreCutoff
+            | Self::ServerLoss
+            | Self::GroupRebuild
             | Self::OpenBurst
             | Self::StoreOverload => {
                 if draw_chance(0.2) {

@@ -5,6 +5,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    attribution::{Cause, begin_fault},
     cluster::{Cluster, Server},
     disk::{Image, WAL_DIRECTORY},
     faults::draw_fault_duration,
@@ -177,6 +178,7 @@ impl Cluster {
         let server = self
             .find_server(host_index)
             .expect("only a restart stops a server");
+        let _fault = begin_fault(Cause::ServerStop);
         self.stop_server(host_index, &server, stop).await;
         if matches!(stop, Stop::PowerLoss | Stop::PowerLossDuringSync) {
             self.isolate_host(host_index, downtime);

@@ -137,7 +137,7 @@ async fn run_rounds(cluster: &Arc<Cluster>, mix: Mix) -> Result<()> {
     Ok(())
 }
 
-async fn run_scenario(directory: PathBuf, profile: Profile) -> Result<()> {
+async fn run_scenario(directory: PathBuf, profile: Profile, has_thread_delays: bool) -> Result<()> {
     let cluster = Cluster::generate(directory, profile);
     for index in 0..choose(&[1, 1, 1, 1, 2]) {
         cluster
@@ -152,7 +152,9 @@ async fn run_scenario(directory: PathBuf, profile: Profile) -> Result<()> {
             .await;
     }
     match profile {
-        Profile::StoreCutoff => cluster.run_store_cutoff().await?,
+        Profile::StoreCutoff => cluster.run_store_cutoff(has_thread_delays).await?,
+        Profile::ServerLoss => cluster.run_server_loss().await?,
+        Profile::GroupRebuild => cluster.run_group_rebuild().await?,
         Profile::DiskOutage => cluster.run_disk_outage().await?,
         Profile::StoreOverload => cluster.run_store_overload().await?,
         Profile::OpenBurst => cluster.run_open_burst().await?,
@@ -177,9 +179,12 @@ pub fn run_schedule(seed: u64, profile: Option<Profile>, directory: PathBuf) -> 
         .num_threads(1)
         .use_current_thread()
         .build_global()?;
-    let delay_probability = choose(&[0.0, 0.02, 0.2]);
-    install_blocking_executor(Box::leak(Box::new(CoroutineExecutor { delay_probability })));
+    let mut delay_probability = choose(&[0.0, 0.02, 0.2]);
     let profile = profile.unwrap_or(Profile::draw());
-    run_processes(run_scenario(directory, profile))?;
+    if profile == Profile::ServerLoss {
+        delay_probability = 0.0;
+    }
+    install_blocking_executor(Box::leak(Box::new(CoroutineExecutor { delay_probability })));
+    run_processes(run_scenario(directory, profile, delay_probability > 0.0))?;
     Ok(take_summary())
 }

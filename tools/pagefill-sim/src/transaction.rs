@@ -14,7 +14,7 @@ use crate::{
 
 /// Its result takes two chunks of a cursor, which the front end fetches in separate requests.
 const LARGE_QUERY: &str = "SELECT zeroblob(400000) FROM (VALUES (1), (2), (3))";
-const MAX_THINK_TIME: Duration = Duration::from_millis(500);
+pub const MAX_THINK_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Style {

@@ -5,16 +5,18 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use pagefill_cluster::ErrorKind;
 use pagefill_storage::{RestoreTarget, TenantBucket};
 use pagefill_store::Priority;
 use tokio::time::sleep;
 
 use crate::{
+    attribution::{Cause, begin_fault, check_command_error},
     checker::{Contents, Observation, Operation, Outcome, Write, WriteId},
     cluster::Cluster,
     database::read_database,
+    process::get_time,
     random::draw_duration,
     trace::record_event,
     workload::{Tenant, advance_counter},
@@ -46,10 +48,15 @@ impl Cluster {
             "restore in place sent",
             format_args!("{name} #{id} to txid {txid}"),
         );
-        let target = RestoreTarget::Txid(txid);
+        let (target, started_at) = (RestoreTarget::Txid(txid), get_time());
+        let fault = begin_fault(Cause::Replacement);
         let result = server
             .run(|node| async move { node.restore_tenant(&name, target).await })
             .await;
+        drop(fault);
+        if let Some(Err(error)) = &result {
+            check_command_error(&"restore in place", started_at, error);
+        }
         let keys = UNUSED_KEY..=UNUSED_KEY;
         let (kind, outcome) = match &result {
             Some(Ok(_)) => {
@@ -60,13 +67,8 @@ impl Cluster {
                 };
                 ("succeeded", Outcome::Succeeded(observation))
             }
-            Some(Err(error))
-                if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Overloaded) =>
-            {
-                ("failed", Outcome::Failed)
-            }
             Some(Err(error)) if error.kind != ErrorKind::OutcomeUnknown => {
-                bail!("unexpected error of a restore in place: {error:?}")
+                ("failed", Outcome::Failed)
             }
             _ => ("unknown", Outcome::Unknown),
         };
@@ -99,15 +101,15 @@ impl Cluster {
             let Some(server) = self.find_server(self.draw_host_index()) else {
                 continue;
             };
-            let name = tenant.name.clone();
+            let (name, started_at) = (tenant.name.clone(), get_time());
             let result = server
                 .run(|node| async move { node.undelete_tenant(&name, None).await })
                 .await;
             record_event("undeletion", format_args!("{} {result:?}", tenant.name));
             match result.map(|result| result.map_err(|error| (error.kind, error))) {
                 Some(Ok(_) | Err((ErrorKind::TenantExists, _))) => return Ok(()),
-                Some(Err((ErrorKind::Unavailable | ErrorKind::OutcomeUnknown, _))) | None => {}
-                Some(Err((_, error))) => bail!("undeletion failed: {error:?}"),
+                Some(Err((_, error))) => check_command_error(&"undeletion", started_at, &error),
+                None => {}
             }
         }
     }

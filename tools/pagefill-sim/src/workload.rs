@@ -20,29 +20,19 @@ use tokio::{
 };
 
 use crate::{
+    attribution::check_error,
     checker::{Contents, Observation, Operation, Outcome, Write, WriteId},
     client::{Failure, Rows, Stream, collect_rows},
     cluster::Server,
     process::get_time,
     random::{choose, draw_chance},
-    trace::{has_recorded, record_event},
+    trace::record_event,
     transaction::{Style, Transaction},
 };
 
 /// Half of the transactions start in this many keys, so that they conflict.
 const HOT_KEY_COUNT: i64 = 4;
 const MAX_READ_ATTEMPT_COUNT: usize = 5;
-const TRANSIENT_ERROR_PREFIXES: [&str; 9] = [
-    "CONNECTION_LOST",
-    "OUTCOME_UNKNOWN",
-    "OVERLOADED",
-    "SQLITE_BUSY",
-    "SQLITE_INTERRUPT",
-    "SQLITE_IOERR",
-    "STREAM_EXPIRED",
-    "TRANSACTION_",
-    "UNAVAILABLE",
-];
 
 /// Returns the next value of the counter that orders events and names writes.
 pub fn advance_counter() -> u64 {
@@ -86,6 +76,10 @@ impl Tenant {
         self.deletion_start.get().is_some()
     }
 
+    pub fn is_possibly_absent(&self) -> bool {
+        self.is_deleted() || self.may_be_absent.load(Relaxed)
+    }
+
     /// Keeps the tenant from being deleted. Returns `None` if its deletion has begun.
     pub async fn lock_backup(&self) -> Option<RwLockReadGuard<'_, ()>> {
         Some(self.backup_lock.read().await).filter(|_| !self.is_deleted())
@@ -113,24 +107,25 @@ impl Tenant {
 
     /// Panics unless a fault explains `failure`. Only a request that `uses_temporary_file` may
     /// fail on a full disk. Others must go on from memory.
-    fn check_failure(&self, failure: &Failure, uses_temporary_file: bool) {
+    fn check_failure(&self, failure: &Failure, started_at: Duration, uses_temporary_file: bool) {
         tracing::info!(?failure, "request failed");
-        let code = failure.get_code();
-        let is_expected = (TRANSIENT_ERROR_PREFIXES.iter()).any(|prefix| code.starts_with(prefix))
-            || code == "TENANT_NOT_FOUND"
-                && (self.is_deleted() || self.may_be_absent.load(Relaxed))
-            || code == "SQLITE_FULL" && uses_temporary_file && has_recorded("disk write failed");
-        assert!(is_expected, "unexpected error: {failure:?}");
+        match failure.get_code() {
+            "TENANT_NOT_FOUND" if self.is_possibly_absent() => {}
+            "SQLITE_FULL" | "CURSOR_FAILED" if !uses_temporary_file => {
+                panic!("unexpected error of a request without a temporary file: {failure:?}")
+            }
+            code => check_error(code, started_at, failure),
+        }
     }
 
     async fn execute_statement(&self, server: &Server, sql: &str) -> Result<Rows, Failure> {
-        let stmt = Stmt::new(sql, vec![]);
+        let (stmt, started_at) = (Stmt::new(sql, vec![]), get_time());
         let mut stream = Stream::new(server, &self.name);
         let results = stream.send_pipeline(vec![StreamRequest::Execute { stmt }], true);
         let result = results.await.and_then(collect_rows);
         result
             .map(|rows| rows.concat())
-            .inspect_err(|failure| self.check_failure(failure, sql == "VACUUM"))
+            .inspect_err(|failure| self.check_failure(failure, started_at, sql == "VACUUM"))
     }
 
     /// A read of a deleted tenant must fail.
@@ -229,6 +224,7 @@ impl Tenant {
             write,
             outcome: Outcome::Unknown,
         });
+        let started_at = get_time();
         let result = transaction.execute(&mut Stream::new(server, name)).await;
         let kind = match &result {
             Ok(_) => format!("{role} succeeded"),
@@ -236,7 +232,7 @@ impl Tenant {
         };
         record_event(&kind, format_args!("{name} #{start} {result:?}"));
         if let Err(failure) = &result {
-            self.check_failure(failure, style == Style::LargeCursor);
+            self.check_failure(failure, started_at, style == Style::LargeCursor);
         }
         let is_successful = result.is_ok();
         let operation = &mut self.history.lock()[index];

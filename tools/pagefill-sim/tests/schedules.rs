@@ -42,6 +42,21 @@ fn server_without_the_store_keeps_no_tenant_down() {
 }
 
 #[test]
+fn lost_servers_are_replaced_in_the_documented_time() {
+    run_simulator(&["run", "--profile=server-loss", "--count=24"]);
+}
+
+#[test]
+fn disk_losses_during_and_after_a_rebuild_lose_no_commit() {
+    run_simulator(&["run", "--profile=group-rebuild", "--count=16"]);
+}
+
+#[test]
+fn burst_of_opens_causes_no_retry_storm() {
+    run_simulator(&["run", "--profile=open-burst", "--count=1"]);
+}
+
+#[test]
 fn seed_determines_the_trace() {
     let replay =
         |seed: u64, log| run_simulator(&["replay", &seed.to_string(), "--log", log]).stdout;
