@@ -14,7 +14,9 @@ pub const PAIR: Plan = create_plan(1, false);
 pub const BUCKET: Plan = create_plan(2, false);
 pub const REPLICATED: Plan = create_plan(2, true);
 /// Outlasts every read lease and the short timeouts, and no bucket lease.
-pub const SHORT_WAIT_MS: u64 = 110;
+const SHORT_WAIT_MS: u64 = 110;
+/// Outlasts a bucket lease, and the wait after a revocation.
+const LONG_WAIT_MS: u64 = 2100;
 
 const fn create_plan(peer_count: usize, is_replicated: bool) -> Plan {
     Plan::Group {
@@ -38,6 +40,8 @@ pub struct Bounds {
     pub(crate) seals: Vec<(SealMode, Plan)>,
     pub(crate) restarted_hosts: Vec<usize>,
     pub(crate) restarts: Vec<Restart>,
+    /// The duration of each of `limits.waits`.
+    pub(crate) wait_ms: u64,
     pub(crate) has_large_writes: bool,
 }
 
@@ -86,6 +90,7 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
             seals: vec![(WithCommit, ALONE)],
             restarted_hosts: vec![0, 1, 2],
             restarts: vec![Restart::PowerLoss, Restart::EmptyDisk, Restart::OldDisk],
+            wait_ms: SHORT_WAIT_MS,
             has_large_writes: false,
         };
         let mut add = |name: &str, readers: &[usize], change: &dyn Fn(&mut Bounds)| {
@@ -120,18 +125,20 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
             bounds.limits.restarts = 1
         });
         add("LEVEL-outsider", &[], &|bounds| bounds.sealers = vec![3]);
-        // At the replicated level these take too long, and are left to the random walks.
-        if plan == BUCKET {
-            add("LEVEL-outsider-owner-read", &[0], &|bounds| {
-                bounds.sealers = vec![3]
-            });
-            add("LEVEL-failover-read-lease", &[0], &|bounds| {
-                bounds.limits.reads = 2
-            });
-            add("LEVEL-two-candidates", &[], &|bounds| {
-                (bounds.sealers, bounds.limits.seals) = (vec![1, 2], 2);
-            });
-        }
+        add("LEVEL-outsider-owner-read", &[0], &|bounds| {
+            bounds.sealers = vec![3]
+        });
+        add("LEVEL-failover-read-lease", &[0], &|bounds| {
+            bounds.limits.reads = 2
+        });
+        add("LEVEL-two-candidates", &[], &|bounds| {
+            (bounds.sealers, bounds.limits.seals) = (vec![1, 2], 2);
+        });
+        add("LEVEL-revocation", &[0], &|bounds| {
+            (bounds.sealers, bounds.limits.writes) = (vec![3], 0);
+            (bounds.limits.waits, bounds.wait_ms) = (2, LONG_WAIT_MS);
+            bounds.seals = vec![(Final, Plan::Deletion)];
+        });
         add("LEVEL-deletion", &[1], &|bounds| {
             (bounds.sealers, bounds.seals) = (vec![0, 1], vec![(Final, Plan::Deletion)]);
         });

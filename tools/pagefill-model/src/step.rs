@@ -2,7 +2,7 @@
 
 use pagefill_protocol::{BUCKET_LEASE, SealMode};
 
-use crate::{Bounds, World, bounds::SHORT_WAIT_MS, server::Server, task::TaskKind};
+use crate::{Bounds, World, server::Server, task::TaskKind};
 
 /// The group that a seal names, with the sealing server as its owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -190,7 +190,7 @@ impl World {
             });
         }
         if self.counts.waits < bounds.limits.waits {
-            steps.push(Step::Wait(SHORT_WAIT_MS * 1000));
+            steps.push(Step::Wait(bounds.wait_ms * 1000));
         }
     }
 }

@@ -155,6 +155,7 @@ fn draw_bounds(rng: &mut Rng) -> Bounds {
         seals,
         restarted_hosts: hosts,
         restarts,
+        wait_ms: 0,
         has_large_writes: rng.u8(..4) == 0,
     }
 }
