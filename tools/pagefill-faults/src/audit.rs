@@ -15,6 +15,16 @@ use crate::deployment::Deployment;
 
 const FILL_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The context of an error in the comparison of the owner's file with a restore.
+#[derive(Debug)]
+pub struct FileMismatch;
+
+impl std::fmt::Display for FileMismatch {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("the owner's file does not equal the restore")
+    }
+}
+
 /// Opens `path` without locks, journals or any write.
 pub fn open_immutable(path: &Path) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
@@ -127,8 +137,8 @@ pub async fn audit_tenant(deployment: &Deployment, tenant: &str) -> Result<PathB
         .await?;
     deployment.location.verify_tenant(tenant).await?;
     tokio::task::spawn_blocking(move || {
-        compare_files(&local_path, &restored_path, |_, _| {})?;
         check_integrity(&restored_path)?;
+        compare_files(&local_path, &restored_path, |_, _| {}).context(FileMismatch)?;
         Ok(restored_path)
     })
     .await?

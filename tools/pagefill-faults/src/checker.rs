@@ -8,6 +8,7 @@
 use std::{collections::HashMap, ops::RangeInclusive, time::Duration};
 
 use crate::{
+    attribution::{Cause, classify_error},
     history::{History, Operation, Outcome, Read, Register},
     schema::{self, AccessPath},
 };
@@ -42,6 +43,8 @@ pub enum ViolationKind {
     /// An operation is ordered before one that completed before it was invoked.
     RealTimeOrder,
     CorruptionError,
+    /// Neither the workload nor a fault explains an error.
+    UnexplainedError,
     /// A write was acknowledged while its tenant was deleted, or outlived its tenant's deletion.
     DeletionIgnored,
     /// A tenant's creation or deletion took effect although its error said otherwise.
@@ -101,7 +104,7 @@ fn intersect_ranges(ranges: impl Iterator<Item = RangeInclusive<usize>>) -> Rang
     })
 }
 
-fn describe_operation(operation: &Operation) -> String {
+pub(crate) fn describe_operation(operation: &Operation) -> String {
     let Operation {
         description,
         invoked_at,
@@ -151,16 +154,17 @@ impl<'a> Checker<'a> {
     }
 
     fn check_operation(&mut self, operation: &'a Operation) {
-        if let Outcome::Refused { error } | Outcome::Unknown { error } = &operation.outcome
-            && CORRUPTION_MARKERS
+        if let Some(error) = operation.outcome.get_error() {
+            if CORRUPTION_MARKERS
                 .iter()
                 .any(|marker| error.contains(marker))
-        {
-            self.report_violation(
-                ViolationKind::CorruptionError,
-                operation,
-                "the error reports damage or absence".into(),
-            );
+            {
+                let detail = "the error reports damage or absence".into();
+                self.report_violation(ViolationKind::CorruptionError, operation, detail);
+            } else if classify_error(error) == Cause::Defect {
+                let detail = "no fault causes this error".into();
+                self.report_violation(ViolationKind::UnexplainedError, operation, detail);
+            }
         }
         let mut start_states: Vec<_> = (operation.reads.iter())
             .filter_map(|read| self.check_read(operation, read))

@@ -80,6 +80,14 @@ pub enum Fault {
     PartitionMembers,
     /// Kills all members at once, and restarts each with the same, an empty or an old disk.
     MixedRestartOfMembers,
+    /// Wipes a member, and then another one while the group is being rebuilt.
+    WipeMembersInTurn,
+    /// Kills the owner while the store delays its writes, which then take effect after its death.
+    KillOwnerWithLateWrites,
+    /// Holds everything that a server sends to its peers and the store.
+    OutboundPartition,
+    /// A 200 with an HTML page, as from a proxy in maintenance.
+    StoreProxyPages,
 }
 
 impl Fault {
@@ -108,6 +116,7 @@ impl Fault {
                     | WipeOwnerAndStandby
                     | Isolation
                     | InboundPartition
+                    | OutboundPartition
                     | HeldStoreRequests
                     | HeldStoreResponses
                     | ClockSkew

@@ -1,6 +1,9 @@
 //! One checked run: load, maintenance and faults at once, then every final check.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
@@ -45,6 +48,11 @@ pub struct RunOptions {
     pub durability: Durability,
     /// Whether to restore a tenant in place and undelete it, which needs a retention longer than the run.
     pub checks_undo: bool,
+    /// Whether recovery must take the manual's times, and requests may fail only under a fault. A
+    /// busy machine stalls servers, which is a fault that the harness has no record of.
+    pub checks_timing: bool,
+    /// Whether some commits change over 4 MiB.
+    pub has_large_batches: bool,
     /// How many servers get a request only every few seconds.
     pub idle_server_count: usize,
     /// How long one round in 25 lasts. It should exceed every lease and timeout of the servers.
@@ -61,6 +69,9 @@ pub async fn run_with_faults(options: RunOptions) -> Result<Report> {
     let result = load_and_check(&mut deployment, &options, &report).await;
     let mut report = std::mem::take(&mut *report.lock());
     report.record_result("run", result);
+    if options.checks_timing {
+        report.judge_failed_requests();
+    }
     report.record_result("panic", deployment.check_logs());
     for interposer in &deployment.interposers {
         report.add_count(
@@ -113,6 +124,7 @@ async fn load_and_check(
     let (mut tasks, endpoints) = (JoinSet::new(), deployment.list_endpoints());
     for recorder in &recorders {
         options.durability.set_initial_level(recorder).await?;
+        (recorder.has_large_batches).store(options.has_large_batches, Relaxed);
         recorder.spawn_clients(&mut tasks, &mut rng, options.idle_server_count, &stop);
         maintenance::spawn_maintenance(
             &mut tasks,
@@ -221,13 +233,19 @@ async fn check_final_state(
     report: &SharedReport,
 ) -> Result<()> {
     let tenant = &recorder.tenant;
-    // A write with an unknown outcome may still commit. The audit counts only if none did meanwhile.
+    // A write whose client timed out may still commit, between the checkpoint and the restore.
+    // That explains a difference between the two files, and no other error.
     let (history, restored_path) = loop {
         let history = recorder.collect_history(0).await?;
         let audit_result = audit::audit_tenant(deployment, tenant).await;
-        if recorder.collect_history(0).await?.final_events == history.final_events {
+        if audit_result
+            .as_ref()
+            .is_err_and(|error| !error.is::<audit::FileMismatch>())
+            || recorder.collect_history(0).await?.final_events == history.final_events
+        {
             let mut report = report.lock();
             report.count_operations(&history);
+            report.record_failed_operations(&history, recorder.started_at);
             report.judge_history(tenant, &history, deployment.directory.path())?;
             break (history, audit_result?);
         }

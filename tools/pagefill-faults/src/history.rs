@@ -47,6 +47,13 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    pub fn get_error(&self) -> Option<&str> {
+        match self {
+            Self::Acknowledged { .. } => None,
+            Self::Refused { error } | Self::Unknown { error } => Some(error),
+        }
+    }
+
     /// Classifies the error of a request. `may_commit` is whether its success would have been a commit.
     pub fn from_error(error: &HranaError, may_commit: bool) -> Self {
         match (may_commit && error.is_outcome_unknown(), error.to_string()) {

@@ -89,7 +89,12 @@ impl<'a> Injector<'a> {
             | StandbyWithoutStore => vec![owner, standby],
             KillStandbyThenFreezeOwner => vec![standby, owner],
             WitnessWithoutStore => vec![owner, witness],
-            OwnerWithoutStore => vec![owner],
+            OwnerWithoutStore | KillOwnerWithLateWrites => vec![owner],
+            WipeMembersInTurn => {
+                let mut indexes = members;
+                self.rng.shuffle(&mut indexes);
+                indexes[..2].into()
+            }
             KillFleet | WipeFleet | StoreOutage => all_indexes.clone(),
             KillMembers | FreezeMembers | WipeMembers | OldDiskMembers | PartitionMembers => {
                 some_members.collect()
@@ -104,6 +109,20 @@ impl<'a> Injector<'a> {
             Kill | KillFleet | KillMembers => self.kill_servers(&targets, &[Disk::Same]).await?,
             KillAndWipe | WipeOwnerAndStandby | WipeFleet | WipeMembers => {
                 self.kill_servers(&targets, &[Disk::Empty]).await?
+            }
+            WipeMembersInTurn => {
+                self.kill_servers(&targets[..1], &[Disk::Empty]).await?;
+                tokio::time::sleep(Duration::from_millis(self.rng.u64(..2000))).await;
+                self.kill_servers(&targets[1..], &[Disk::Empty]).await?
+            }
+            KillOwnerWithLateWrites => {
+                let delay_ms = self.rng.u32(200..3000);
+                let rule = pagefill_s3sim::Fault::new(FaultKind::ApplyLate { delay_ms });
+                self.store_rules
+                    .push(rule.with_client(&self.deployment.servers[owner].node_id));
+                self.apply_link_and_store_faults().await?;
+                tokio::time::sleep(Duration::from_millis(self.rng.u64(50..200))).await;
+                self.kill_servers(&targets, &[Disk::Same]).await?
             }
             OldDisk | OldDiskMembers => self.kill_servers(&targets, &[Disk::Old]).await?,
             TornDisk => self.kill_servers(&targets, &[Disk::Torn]).await?,
@@ -139,6 +158,9 @@ impl<'a> Injector<'a> {
             InboundPartition => self
                 .blocked_links
                 .extend(all_links.filter(|(_, receiver)| *receiver == server)),
+            OutboundPartition => self
+                .blocked_links
+                .extend(all_links.filter(|(sender, _)| *sender == server)),
             HeldStoreRequests | StoreOutage => self.blocked_links.extend(
                 targets
                     .iter()
@@ -162,7 +184,8 @@ impl<'a> Injector<'a> {
             StalledSyncs => self.set_disk_state(target, DiskState::StalledSyncs)?,
             StoreThrottling | StoreConflicts | StoreLostReplies | StoreLateWrites
             | StoreSlowness | StoreDown | StoreInternalErrors | StoreCorruptBodies
-            | StoreCutBodies | StoreShortBodies | StoreStrayNotFound | StorePageReadErrors => {
+            | StoreCutBodies | StoreShortBodies | StoreStrayNotFound | StorePageReadErrors
+            | StoreProxyPages => {
                 self.add_store_rule(fault);
                 self.apply_link_and_store_faults().await?;
                 return Ok(self.deployment.stand_in.is_some().then(Vec::new));
@@ -225,6 +248,7 @@ impl<'a> Injector<'a> {
             Fault::StoreCutBodies => FaultKind::CutBody,
             Fault::StoreShortBodies => FaultKind::ShortBody,
             Fault::StoreStrayNotFound => FaultKind::BareStatus { status: 404 },
+            Fault::StoreProxyPages => FaultKind::BareStatus { status: 200 },
             Fault::StorePageReadErrors => {
                 [FaultKind::InternalError, FaultKind::AccessDenied][self.rng.usize(..2)]
             }

@@ -3,6 +3,7 @@
 //! [`workload`] records a [`history`] while [`injector`] breaks a [`deployment`]; [`checker`] judges
 //! the history and [`audit`] the files. [`harness`] runs all of it.
 
+mod attribution;
 pub mod audit;
 pub mod checker;
 pub mod deployment;

@@ -81,6 +81,9 @@ struct RunArguments {
     /// Also restore tenants in place and undelete them; needs `-- --retention 1h` or longer
     #[arg(long)]
     undo: bool,
+    /// Allow 60 s for each recovery, and errors between faults, because the machine stalls servers
+    #[arg(long)]
+    busy_machine: bool,
     /// First-byte latency of the stand-in
     #[arg(long, default_value = "5-30")]
     first_byte_ms: String,
@@ -221,6 +224,8 @@ async fn run_clusters(arguments: RunArguments) -> Result<Report> {
         fault_count: arguments.fault_count,
         row_count: arguments.workload.row_count,
         durability: Durability::Bucket,
+        checks_timing: !arguments.busy_machine,
+        has_large_batches: true,
         checks_undo: arguments.undo,
         idle_server_count: arguments.idle_server_count,
         long_fault_duration: arguments.long_fault_duration,

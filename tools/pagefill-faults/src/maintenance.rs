@@ -1,6 +1,9 @@
 //! Admin actions that run beside the load: compaction, collection and changes of durability.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
@@ -9,6 +12,7 @@ use tokio::{task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    attribution::{Cause, classify_error},
     report::SharedReport,
     workload::{RECOVERY_TIMEOUT, Recorder, Traffic},
 };
@@ -84,7 +88,7 @@ async fn set_level(recorder: &Recorder, level: &str) -> Result<()> {
     .await
 }
 
-/// Runs actions through random servers until `stop`. Faults may make any action fail. An action can
+/// Runs actions through random servers until `stop`. Only a fault may make one fail. An action can
 /// cause a takeover, so none runs while the traffic is restricted to one kind.
 pub fn spawn_maintenance(
     tasks: &mut JoinSet<()>,
@@ -111,13 +115,20 @@ pub fn spawn_maintenance(
                     actions[rng.usize(..actions.len())],
                     &clients[rng.usize(..clients.len())],
                 );
+                let started_at = Instant::now();
                 let result = match is_switch {
                     _ if recorder.get_traffic() != Traffic::Mixed => continue,
                     true => admin.set_durability(&recorder.tenant, action).await,
                     false => admin.run_action(&recorder.tenant, action).await,
                 };
-                if result.is_ok() {
-                    report.lock().add_count(format!("action/{action}"), 1);
+                match result.map_err(|error| format!("{action}: {error:#}")) {
+                    Ok(()) => report.lock().add_count(format!("action/{action}"), 1),
+                    Err(error) if classify_error(&error) == Cause::Fault => {
+                        report.lock().record_failed_command(started_at, error)
+                    }
+                    Err(error) => report
+                        .lock()
+                        .record_unexplained_error(&recorder.tenant, error),
                 }
                 if let Ok(status) = admin.get_tenant(&recorder.tenant).await {
                     let level = status.durability.as_deref().unwrap_or("bucket");

@@ -1,13 +1,14 @@
 //! What a run did and which checks failed.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, ops::Range, path::Path, time::Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::{
-    checker::{Violation, check_history},
+    attribution::{Cause, FailedRequest, classify_error},
+    checker::{Violation, ViolationKind, check_history, describe_operation},
     history::{History, Outcome},
 };
 
@@ -23,6 +24,10 @@ pub struct Report {
     pub maxima: BTreeMap<String, u64>,
     #[serde(skip)]
     pub failures: Vec<String>,
+    #[serde(skip)]
+    fault_periods: Vec<Range<Instant>>,
+    #[serde(skip)]
+    failed_requests: Vec<FailedRequest>,
 }
 
 /// A report to which concurrent tasks add.
@@ -66,6 +71,46 @@ impl Report {
                     .push(format!("{kind:?} in {subject}: {evidence}"));
             }
             self.add_count(name, 1);
+        }
+    }
+
+    /// Records that faults were active from `started_at` until now.
+    pub(crate) fn record_fault_period(&mut self, started_at: Instant) {
+        self.fault_periods.push(started_at..Instant::now());
+    }
+
+    /// Records that a command, sent at `started_at`, has just failed.
+    pub(crate) fn record_failed_command(&mut self, started_at: Instant, description: String) {
+        let period = started_at..Instant::now();
+        self.failed_requests.push(FailedRequest {
+            period,
+            description,
+        });
+    }
+
+    /// Records the errors of `history` that need a fault. Its clock began at `origin`.
+    pub(crate) fn record_failed_operations(&mut self, history: &History, origin: Instant) {
+        for operation in &history.operations {
+            if operation.outcome.get_error().map(classify_error) == Some(Cause::Fault) {
+                self.failed_requests.push(FailedRequest {
+                    period: origin + operation.invoked_at..origin + operation.completed_at,
+                    description: describe_operation(operation),
+                });
+            }
+        }
+    }
+
+    pub(crate) fn record_unexplained_error(&mut self, subject: &str, evidence: String) {
+        let kind = ViolationKind::UnexplainedError;
+        self.record_violations(subject, vec![Violation { kind, evidence }]);
+    }
+
+    /// Records a violation for each request that failed while no fault was active.
+    pub(crate) fn judge_failed_requests(&mut self) {
+        for request in std::mem::take(&mut self.failed_requests) {
+            if !request.is_explained_by(&self.fault_periods) {
+                self.record_unexplained_error("a period without faults", request.description);
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::Result;
@@ -28,7 +28,7 @@ const TIMESTAMP_TOLERANCE: Duration = Duration::from_secs(2);
 const RESTORE_POINT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Restores the latest state, and the state at the current time, in turn and forever. A restore may
-/// fail, but one that succeeds must be as current and as right as any other read.
+/// fail under a fault, but one that succeeds must be as current and as right as any other read.
 pub async fn record_restores(
     recorder: Arc<Recorder>,
     durability: Durability,
@@ -56,7 +56,11 @@ pub async fn record_restores(
             arguments.extend(["--timestamp", &timestamp]);
             invoked_at = invoked_at.saturating_sub(timestamp_tolerance);
         }
+        let started_at = Instant::now();
         if let Err(error) = location.run_command("restore", &arguments).await {
+            report
+                .lock()
+                .record_failed_command(started_at, format!("{error:#}"));
             if format!("{error:#}").contains(&format!("tenant {} does not exist", recorder.tenant))
             {
                 report.lock().record_violations(

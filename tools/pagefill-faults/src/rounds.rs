@@ -7,13 +7,14 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use futures::future::try_join_all;
 use strum::VariantArray;
 use tokio::time::sleep;
 
 use crate::{
+    attribution::MAX_RECOVERY_TIME,
     deployment::Deployment,
     fault::Fault,
     harness::RunOptions,
@@ -22,6 +23,10 @@ use crate::{
     report::SharedReport,
     workload::{LEASE_EXPIRY_DELAY, Recorder, Traffic},
 };
+
+/// In `docs/operations.md`, 3 s until a server without the store passes its tenants on, and 2.7 s
+/// for a takeover.
+const MAX_FAILOVER_TIME: Duration = Duration::from_millis(5700);
 
 struct Rounds<'a> {
     injector: Injector<'a>,
@@ -33,6 +38,8 @@ struct Rounds<'a> {
     /// Faults are drawn without replacement, so that a short run covers many kinds.
     pending_faults: Vec<Fault>,
     fault_count: usize,
+    /// When the first fault of the current round began.
+    faults_started_at: Option<Instant>,
 }
 
 /// Runs rounds until `options.fault_count` faults have been injected. Fails if the cluster does not recover.
@@ -58,6 +65,7 @@ pub async fn run_fault_rounds(
         rng,
         pending_faults: Vec::new(),
         fault_count: 0,
+        faults_started_at: None,
     };
     rounds.wait_for_recovery().await?;
     while rounds.fault_count < options.fault_count {
@@ -67,6 +75,9 @@ pub async fn run_fault_rounds(
         rounds.write_log("ending faults")?;
         let result = rounds.injector.end_faults().await;
         report.lock().record_result("restart", result);
+        if let Some(started_at) = rounds.faults_started_at.take() {
+            report.lock().record_fault_period(started_at);
+        }
         // Every other round, the next faults hit a cluster that is still recovering.
         if rounds.rng.bool() {
             rounds.wait_for_recovery().await?;
@@ -117,7 +128,8 @@ impl Rounds<'_> {
         self.write_log(&format!("checking availability under {traffic} traffic"))?;
         let affected_indexes = self.inject_fault(fault).await?;
         sleep(LEASE_EXPIRY_DELAY).await;
-        let result = self.wait_until_available(&affected_indexes).await;
+        let max_wait = MAX_FAILOVER_TIME - LEASE_EXPIRY_DELAY;
+        let result = self.wait_until_available(&affected_indexes, max_wait).await;
         let mut report = self.report.lock();
         report.add_count(format!("availability-checked/{traffic}"), 1);
         let check = format!("availability/{fault}/{traffic}");
@@ -134,6 +146,7 @@ impl Rounds<'_> {
     async fn inject_fault(&mut self, fault: Fault) -> Result<Vec<usize>> {
         let tenant = &self.recorders[self.rng.usize(..self.recorders.len())].tenant;
         self.write_log(&format!("starting {fault} for {tenant}"))?;
+        self.faults_started_at.get_or_insert_with(Instant::now);
         let result = self.injector.inject_fault(fault, tenant).await;
         self.fault_count += usize::from(!matches!(result, Ok(None)));
         let Some(indexes) = result.with_context(|| format!("cannot inject {fault}"))? else {
@@ -145,12 +158,13 @@ impl Rounds<'_> {
     }
 
     async fn wait_for_recovery(&mut self) -> Result<()> {
-        let duration = self.wait_until_available(&[]).await?;
+        let duration = self.wait_until_available(&[], MAX_RECOVERY_TIME).await?;
         self.report
             .lock()
             .add_sample("recovery_ms", duration.as_millis() as u64);
         self.write_log("recovered")?;
-        // Otherwise most faults would hit groups that are still being rebuilt.
+        // A lost disk counts until its groups are replaced. Faults hit that rebuild in the rounds
+        // that follow no recovery, and in `WipeMembersInTurn`.
         let (started_at, deployment) = (Instant::now(), &*self.injector.deployment);
         try_join_all(
             self.recorders
@@ -165,11 +179,20 @@ impl Rounds<'_> {
         liveness::check_usage(self.injector.deployment, self.report).await
     }
 
-    async fn wait_until_available(&self, skipped_indexes: &[usize]) -> Result<Duration> {
+    async fn wait_until_available(
+        &self,
+        skipped_indexes: &[usize],
+        max_wait: Duration,
+    ) -> Result<Duration> {
         let (started_at, recorders) = (Instant::now(), self.recorders.iter());
         try_join_all(recorders.map(|recorder| recorder.wait_until_available(skipped_indexes)))
             .await?;
-        Ok(started_at.elapsed())
+        let duration = started_at.elapsed();
+        ensure!(
+            !self.options.checks_timing || duration <= max_wait,
+            "the servers answered after {duration:?}, and the manual allows {max_wait:?}"
+        );
+        Ok(duration)
     }
 
     fn set_traffic(&self, traffic: Traffic) {

@@ -99,6 +99,7 @@ pub fn build_setup_statements(row_count: i64) -> Vec<String> {
         "CREATE TABLE event(sequence INTEGER PRIMARY KEY, write_id INTEGER NOT NULL,
                             key INTEGER NOT NULL CHECK (key >= 0))"
             .into(),
+        "CREATE TABLE padding(key INTEGER PRIMARY KEY, body BLOB)".into(),
         "CREATE INDEX event_by_key ON event(key)".into(),
         format!(
             "CREATE TRIGGER apply_event AFTER INSERT ON event BEGIN

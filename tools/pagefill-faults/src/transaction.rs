@@ -2,11 +2,12 @@
 
 use std::{ops::Range, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use pagefill_testkit::{HranaClient, HranaError, HranaStream, Statement, StatementResult, Value};
 
 use crate::{
+    attribution::{CLOSED_STREAM_MESSAGE, ROLLBACK_MESSAGE},
     history::{Operation, Outcome, Read, Register, Write},
     schema::{self, AccessPath},
     workload::{MAX_THINK_TIME_MS, Recorder},
@@ -14,7 +15,10 @@ use crate::{
 
 const HOT_KEY_COUNT: i64 = 8;
 const WRITE_COUNT_DESPITE_ERRORS: usize = 3;
-const ROLLBACK_MESSAGE: &str = "rolled back by the client";
+/// Changes over 4 MiB, so that the commit is uploaded as a layer.
+const WRITE_PADDING: &str = "REPLACE INTO padding VALUES (1, randomblob(4500000))";
+/// Violates a constraint, which rolls back the whole transaction.
+const INSERT_OR_ROLLBACK: &str = "INSERT OR ROLLBACK INTO event(write_id, key) VALUES (0, -1)";
 /// Returns 2.5 MB, which a server transfers from the owner in several chunks.
 const SELECT_PADDING: &str =
     "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 25)
@@ -33,6 +37,12 @@ pub enum RequestKind {
     InteractiveDespiteErrors,
     PipelineDespiteErrors,
     CursorWrite,
+    /// A batch that also changes more pages than a log record holds.
+    LargeBatch,
+    /// Nested savepoints with no `BEGIN`, of which the inner one is rolled back.
+    Savepoints,
+    /// A transaction whose stream is closed with no `COMMIT`.
+    Abandoned,
 }
 
 /// The statements of one transaction and the answers received so far.
@@ -139,7 +149,7 @@ fn check_stream(stream: &HranaStream, last_error: Option<anyhow::Error>) -> Resu
             .is_some_and(HranaError::is_outcome_unknown)
     };
     last_error.filter(is_unknown).map_or(Ok(()), Err)?;
-    ensure!(stream.is_open(), "the server closed the stream");
+    ensure!(stream.is_open(), CLOSED_STREAM_MESSAGE);
     Ok(())
 }
 
@@ -163,27 +173,31 @@ impl Transaction<'_> {
                 let result = client.execute(tenant, self.build_write()).await?;
                 Ok(vec![decode_sequence(&result.rows)?])
             }
-            RequestKind::Batch | RequestKind::FailingBatch => {
+            RequestKind::Batch | RequestKind::FailingBatch | RequestKind::LargeBatch => {
                 let mut statements: Vec<_> = (0..self.rng.usize(2..12))
                     .map(|_| self.build_write())
                     .collect();
-                self.is_commit_sent = kind == RequestKind::Batch;
+                self.is_commit_sent = kind != RequestKind::FailingBatch;
+                statements.extend((kind == RequestKind::LargeBatch).then(|| WRITE_PADDING.into()));
                 statements.extend((!self.is_commit_sent).then(build_invalid_write));
                 let results = client.execute_transaction(tenant, &statements).await?;
                 results
                     .iter()
+                    .take(self.writes.len())
                     .map(|result| decode_sequence(&result.rows))
                     .collect()
             }
             RequestKind::InteractiveRead
             | RequestKind::InteractiveWrite
-            | RequestKind::InteractiveRollback => self.execute_interactive(&mut stream, kind).await,
+            | RequestKind::InteractiveRollback
+            | RequestKind::Abandoned => self.execute_interactive(&mut stream, kind).await,
             RequestKind::InteractiveDespiteErrors => {
                 self.execute_interactive_despite_errors(&mut stream).await
             }
             RequestKind::PipelineDespiteErrors => {
                 self.execute_pipeline_despite_errors(&mut stream).await
             }
+            RequestKind::Savepoints => self.execute_savepoints(&mut stream).await,
             RequestKind::CursorWrite => self.execute_cursor_write(&mut stream).await,
         };
         if stream.is_open() {
@@ -219,8 +233,29 @@ impl Transaction<'_> {
                 )?);
             }
         }
+        ensure!(kind != RequestKind::Abandoned, ROLLBACK_MESSAGE);
         self.end_transaction(stream, kind != RequestKind::InteractiveRollback)
             .await?;
+        Ok(sequences)
+    }
+
+    async fn execute_savepoints(&mut self, stream: &mut HranaStream) -> Result<Vec<usize>> {
+        stream.execute("SAVEPOINT outermost").await?;
+        let mut sequences = vec![decode_sequence(
+            &stream.execute(self.build_write()).await?.rows,
+        )?];
+        stream.execute("SAVEPOINT nested").await?;
+        let statement = self.build_write();
+        let write = self.writes.pop().context("the write was not recorded")?;
+        let error = ROLLBACK_MESSAGE.into();
+        self.separate_writes
+            .push((write, Outcome::Refused { error }));
+        stream.execute(statement).await?;
+        stream.execute("ROLLBACK TO nested").await?;
+        sequences.push(decode_sequence(
+            &stream.execute(self.build_write()).await?.rows,
+        )?);
+        self.commit_transaction(stream, "RELEASE outermost").await?;
         Ok(sequences)
     }
 
@@ -238,7 +273,11 @@ impl Transaction<'_> {
         for _ in 0..WRITE_COUNT_DESPITE_ERRORS {
             check_stream(stream, last_error.take())?;
             if self.rng.usize(..8) == 0 {
-                let error = stream.execute(build_invalid_write()).await.err();
+                let statement = match self.rng.bool() {
+                    true => build_invalid_write(),
+                    false => INSERT_OR_ROLLBACK.into(),
+                };
+                let error = stream.execute(statement).await.err();
                 check_stream(stream, error.map(Into::into))?;
             }
             match stream.execute(self.build_write()).await {
@@ -317,11 +356,28 @@ impl Transaction<'_> {
     }
 
     async fn end_transaction(&mut self, stream: &mut HranaStream, commits: bool) -> Result<()> {
-        self.is_commit_sent = commits;
-        stream
-            .execute(if commits { "COMMIT" } else { "ROLLBACK" })
-            .await?;
-        ensure!(commits, ROLLBACK_MESSAGE);
+        if commits {
+            return self.commit_transaction(stream, "COMMIT").await;
+        }
+        stream.execute("ROLLBACK").await?;
+        bail!(ROLLBACK_MESSAGE)
+    }
+
+    /// Executes `sql`, and repeats it after a definite error, as SQLite's users do after
+    /// `SQLITE_BUSY`. If the repetition succeeds, the whole transaction must be applied.
+    async fn commit_transaction(&mut self, stream: &mut HranaStream, sql: &str) -> Result<()> {
+        self.is_commit_sent = true;
+        match stream.execute(sql).await {
+            Err(error @ HranaError::Statement { .. })
+                if !error.is_outcome_unknown() && stream.is_open() =>
+            {
+                match stream.execute(sql).await {
+                    Err(later_error) if !later_error.is_outcome_unknown() => Err(error),
+                    result => result,
+                }
+            }
+            result => result,
+        }?;
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicI64, Ordering},
+        atomic::{AtomicBool, AtomicI64, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -64,7 +64,7 @@ impl Traffic {
         if self != Self::Mixed {
             return self.list_probes()[rng.usize(..self.list_probes().len())];
         }
-        match rng.usize(..if has_writes { 20 } else { 5 }) {
+        match rng.usize(..if has_writes { 22 } else { 5 }) {
             0..4 => RequestKind::AutocommitRead,
             4 => RequestKind::InteractiveRead,
             5..11 => RequestKind::AutocommitWrite,
@@ -74,6 +74,8 @@ impl Traffic {
             15 => RequestKind::InteractiveRollback,
             16 => RequestKind::InteractiveDespiteErrors,
             17..19 => RequestKind::PipelineDespiteErrors,
+            19 => RequestKind::Savepoints,
+            20 => RequestKind::Abandoned,
             _ => RequestKind::CursorWrite,
         }
     }
@@ -88,6 +90,8 @@ pub struct Recorder {
     long_timeout_clients: Vec<HranaClient>,
     /// The origin of the history's clock.
     pub started_at: Instant,
+    /// Whether one batch in 200 is a `RequestKind::LargeBatch`.
+    pub(crate) has_large_batches: AtomicBool,
     next_write_id: AtomicI64,
     traffic: Mutex<Traffic>,
     operations: Mutex<Vec<Operation>>,
@@ -102,6 +106,7 @@ impl Recorder {
             short_timeout_clients: endpoints.build_sql_clients(SHORT_REQUEST_TIMEOUT),
             long_timeout_clients: endpoints.build_sql_clients(LONG_REQUEST_TIMEOUT),
             started_at: Instant::now(),
+            has_large_batches: false.into(),
             next_write_id: AtomicI64::new(1),
             traffic: Mutex::new(Traffic::Mixed),
             operations: Mutex::default(),
@@ -233,6 +238,12 @@ impl Recorder {
     }
 
     async fn run_transaction(&self, server_index: usize, kind: RequestKind, rng: &mut Rng) {
+        let may_be_large =
+            kind == RequestKind::Batch && self.has_large_batches.load(Ordering::Relaxed);
+        let kind = match may_be_large && rng.usize(..200) == 0 {
+            true => RequestKind::LargeBatch,
+            false => kind,
+        };
         let clients = [&self.short_timeout_clients, &self.long_timeout_clients][rng.usize(..2)];
         let url = &self.endpoints.urls[server_index];
         run_transaction(self, &clients[server_index], url, kind, rng).await;

@@ -41,17 +41,17 @@ fn build_unknown(interval_ms: (u64, u64), write_ids: &[i64]) -> Operation {
         interval_ms,
         write_ids,
         Outcome::Unknown {
-            error: "timeout".into(),
+            error: "no response: timeout".into(),
         },
     )
 }
 
-fn build_refused(write_ids: &[i64], error: &str) -> Operation {
+fn build_refused(write_ids: &[i64], code: &str) -> Operation {
     build_operation(
         (0, 1),
         write_ids,
         Outcome::Refused {
-            error: error.into(),
+            error: format!("statement failed with code {code:?}"),
         },
     )
 }
@@ -252,6 +252,18 @@ fn corruption_error_is_rejected_and_io_error_is_not() {
 }
 
 #[test]
+fn error_that_no_fault_causes_is_a_violation() {
+    for (code, expected_kinds) in [
+        ("INTERNAL", &[UnexplainedError][..]),
+        ("SQLITE_ERROR", &[UnexplainedError]),
+        ("UNAVAILABLE", &[]),
+        ("SQLITE_CONSTRAINT", &[]),
+    ] {
+        assert_violations(&[build_refused(&[], code)], &[], expected_kinds);
+    }
+}
+
+#[test]
 fn read_without_the_newest_event_is_judged_by_its_values() {
     let cases = [
         (&[1][..], &[][..]),
@@ -311,7 +323,7 @@ fn recreation_violations_are_named() {
     assert_recreation_violations(build_write((70, 80)), [&[], &[]], &[DeletionIgnored]);
     assert_recreation_violations(build_write((52, 55)), [&[], &[1]], &[DeletionIgnored]);
     assert_recreation_violations(
-        build_refused(&[1], "busy"),
+        build_refused(&[1], "SQLITE_BUSY"),
         [&[1], &[]],
         &[RefusedWriteApplied],
     );

@@ -33,6 +33,8 @@ fn build_run_options(faults: &[Fault], durability: Durability) -> RunOptions {
         fault_count: faults.len(),
         row_count: 8000,
         durability,
+        checks_timing: false,
+        has_large_batches: false,
         checks_undo: false,
         idle_server_count: 0,
         long_fault_duration: Duration::from_secs(5),

@@ -26,7 +26,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(90);
 pub const WAIT_DURATION: Duration = Duration::from_secs(2);
 /// How often a test may set up a state that a busy machine can prevent, such as an unchanged owner.
 pub const MAX_ATTEMPT_COUNT: usize = 5;
-const UNAVAILABILITY_CODES: [&str; 3] = ["SQLITE_IOERR", "UNAVAILABLE", "INTERNAL"];
+const UNAVAILABILITY_CODES: [&str; 2] = ["SQLITE_IOERR", "UNAVAILABLE"];
 /// Reads every page of the table that [`build_item_table`] creates.
 pub const SCAN_ITEMS: &str =
     "SELECT count(*), sum(tag), sum(unicode(hex(substr(body, -1)))), max(hex(body)) FROM item";
