@@ -74,12 +74,11 @@ class Cluster:
             self.start_server(node_id, serve_flags)
 
     def start_server(self, node_id: str, flags: str = "") -> None:
-        """A killed owner is replaced at once, and one that a busy machine stalls is not."""
         self.start_process(
             node_id,
             f"serve {self.store_flags} --key-file key --node-id {node_id} --rack {node_id}"
             f" --listen {self.addresses[node_id]} --peer-listen {self.peer_addresses[node_id]}"
-            f" --data-dir {self.directory / node_id} --takeover-timeout 3s {flags}",
+            f" --data-dir {self.directory / node_id} {flags}",
         )
         wait_until_ready(f"http://{self.addresses[node_id]}/health")
 
