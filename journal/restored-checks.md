@@ -1,0 +1,29 @@
+# Checks that had been weakened
+
+Times are checked in simulated time, or outside `cargo test`, so that a busy machine fails no test.
+A change of the product can change what a seed does.
+
+| Check | Now | Result |
+|---|---|---|
+| Disk losses during a rebuild | The simulation's `group-rebuild` loses one or two members' disks under writes, and two more 7 s after their return. The fault harness has `wipe-members-in-turn` | 299 of 300 seeds pass. In seed 116 the tenant did not answer; not diagnosed. With the last losses 0 to 10 s after the return, 32 of 150 left a tenant unavailable, so the promise keeps "before the group is replaced" |
+| Default `--takeover-timeout` | Every test in `tests/clients` has it | No failure from a takeover was seen, at load averages up to 38. The tests of usage, the status page and paused fills keep 3 s |
+| Retry storms | At most 150 store requests for each open, and one burst in `cargo test` | 14 seeds of `open-burst` pass with up to 143. Seed 795 without `--profile` fails with 159; not diagnosed. The real-process burst in `cargo test` still skips its restarts |
+| Recovery times | 11 s after any faults, 2.7 s after lost servers, and 5.7, 10.7 or 11 s with one server cut off from the store. Cutoffs with descheduled threads keep 30 s. `pagefill-faults run` allows 11 s and 5.7 s | Found [bug 143](bug-143-successor-names-two-lost-peers.md). 300 seeds of `store-cutoff` pass. Real processes recovered in at most 4.2 s |
+| Unexplained errors | The simulation fails on an error of a request or command unless a fault that can cause it was active within 11 s. The fault harness always fails on `INTERNAL` and unlisted errors, and in its long form on errors between faults | None in 1,200 seeds. One of three real clusters had five, on a busy machine; the three that were printed were `STREAM_EXPIRED` |
+| Model-check scenarios | All are back in `search` | At `replicated` no violation in `failover-read-lease` (6,144,583 states), `outsider-owner-read` (8,932,471) and `two-candidates` (11,964,305). Neither `revocation` finished in 30 minutes on one thread |
+| Repetition until a pass | `accept-data-loss` has one attempt. A late commit excuses only a difference between the audited files | Passes. The repeated setups in `fencing.rs`, `lost_replies.rs` and `replica_groups.rs` remain. With one attempt, `hot_read_after_a_failure_needs_no_store_request` failed 1 run of 12 at a load average of about 50; not diagnosed |
+| Two accepted errors | `SQLITE_FULL` needs an active disk fault, and an import is not repeated after `Superseded` | Passes in 1,200 seeds |
+
+Seed 563 failed on `CURSOR_FAILED` under a disk fault. The checker was wrong: a large cursor waits in a
+temporary file, and the manual lists that error. It now passes only for a large cursor under a disk fault.
+
+## New requests and faults
+
+The fault harness also sends savepoints, `INSERT OR ROLLBACK`, a second `COMMIT` after a failed one and
+abandoned transactions. Its long form sends commits of over 4 MiB; no run with that size is recorded. New faults
+are `kill-owner-with-late-writes`, `outbound-partition` and `store-proxy-pages`. On `2c31e40` it finds bug 106
+within 3 s. It still has no WebSockets, tokens, `copy` or cutover, and does not check that a read settles an
+unknown outcome.
+
+With one batch in 40 at 1.5 MB, a server of three `replicated` tenants kept 677 MB for 60 s after the
+faults, against a bound of 512 MiB. That was not diagnosed.
