@@ -102,7 +102,8 @@ impl Node {
             }
         }
         let log =
-            Log::open_current(TenantBucket::new(&self.store, tenant), Priority::Commit).await?;
+            Log::open_settled(TenantBucket::new(&self.store, tenant), Priority::Commit).await?;
+        log.read_to_end(Priority::Commit).await?;
         let (route, status) = match &*log.lock_head() {
             head if head.state.is_deleted => {
                 return Err(StorageError::TenantNotFound(tenant.clone()).into());

@@ -54,7 +54,7 @@ impl Envelope for ImportCheckpoint {
 }
 
 /// Returns whether `manifest` is that of an import with a checkpoint from which it can resume.
-fn has_checkpoint(manifest: &Manifest) -> bool {
+pub(crate) fn has_checkpoint(manifest: &Manifest) -> bool {
     manifest.lifecycle == TenantLifecycle::Pending && !manifest.layers.is_empty()
 }
 

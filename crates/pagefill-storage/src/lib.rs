@@ -1,6 +1,7 @@
 //! A tenant's backup in the bucket: its commit log, layers and manifest, and everything that
 //! reads or rewrites them without running SQL.
 
+mod activation_fence;
 mod bucket;
 mod collection;
 mod compaction;

@@ -66,13 +66,29 @@ pub struct Log {
 impl Log {
     /// Reads the manifest and boot pack in one round trip. The head is at the manifest's floor.
     pub async fn open(bucket: TenantBucket, priority: Priority) -> Result<Self, StorageError> {
+        Self::open_with(&bucket, bucket.read_active_manifest(priority), priority).await
+    }
+
+    /// Like `open`, but `TenantNotFound` also settles a creation whose outcome is unknown.
+    pub async fn open_settled(
+        bucket: TenantBucket,
+        priority: Priority,
+    ) -> Result<Self, StorageError> {
+        Self::open_with(&bucket, bucket.read_settled_manifest(priority), priority).await
+    }
+
+    async fn open_with(
+        bucket: &TenantBucket,
+        read_manifest: impl Future<Output = Result<(Manifest, Version), StorageError>>,
+        priority: Priority,
+    ) -> Result<Self, StorageError> {
         if priority == Priority::Urgent {
             bucket.store.reserve_link();
         }
         let (manifest_read_at, boot_key) = (LeaseStart::now(), bucket.format_key("boot"));
         let (manifest, boot_pack) = tokio::join!(
             biased;
-            bucket.read_active_manifest(priority),
+            read_manifest,
             bucket.read_object::<BootPack>(&boot_key, priority),
         );
         let (mut manifest, manifest_version) = manifest?;
@@ -85,7 +101,7 @@ impl Log {
                 .flat_map(|(boot_pack, _)| boot_pack.trailers),
         );
         let stack = LayerStack::load(
-            &bucket,
+            bucket,
             manifest.page_size,
             &manifest.layers,
             &[],
@@ -96,7 +112,7 @@ impl Log {
         let position = watch::Sender::new(manifest.state.position);
         let head = LogHead::new(manifest, manifest_read_at, stack);
         Ok(Self {
-            bucket,
+            bucket: bucket.clone(),
             head: head.into(),
             manifest_version: manifest_version.into(),
             position,
@@ -114,7 +130,7 @@ impl Log {
         Ok(log)
     }
 
-    pub(crate) async fn read_to_end(&self, priority: Priority) -> Result<(), StorageError> {
+    pub async fn read_to_end(&self, priority: Priority) -> Result<(), StorageError> {
         let window = u64::from(self.lock_head().manifest.tail_length_hint);
         self.catch_up(window.max(MIN_AUDIT_WINDOW), priority).await
     }

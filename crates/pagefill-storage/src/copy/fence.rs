@@ -26,12 +26,12 @@ impl BucketCopy {
 }
 
 impl Log {
-    /// Like `open`, for a server that may append. If `copy` wrote the manifest, this writes it again.
+    /// Like `open_settled`, for a server that may append. If `copy` wrote the manifest, this writes it again.
     pub async fn open_for_serving(
         bucket: TenantBucket,
         priority: Priority,
     ) -> Result<Self, StorageError> {
-        let log = Self::open(bucket, priority).await?;
+        let log = Self::open_settled(bucket, priority).await?;
         if is_copied_floor(&log.lock_head().manifest.state) {
             let sent_at = LeaseStart::now();
             let manifest = log.bucket.update_manifest(|_| Ok(())).await?;

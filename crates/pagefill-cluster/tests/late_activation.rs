@@ -1,0 +1,75 @@
+//! A read that finds no tenant settles a creation whose activation is in flight. Time is virtual.
+
+#[path = "support/crashes.rs"]
+#[allow(dead_code, reason = "no server restarts here")]
+mod crashes;
+#[allow(dead_code, reason = "`crashes` starts the servers")]
+mod support;
+
+use std::time::Duration;
+
+use crashes::Cluster;
+use pagefill_cluster::{ErrorKind, RequestError};
+use pagefill_format::{Durability, TenantName};
+use pagefill_storage::list_registered_tenants;
+use pagefill_store::Store;
+use support::execute_sql;
+use tokio::{task::JoinHandle, time::sleep};
+
+const PUT_DELAY: Duration = Duration::from_secs(8);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Starts to create `tenant` on server 0, and returns once the activation's PUT is in flight.
+async fn start_activation(
+    cluster: &Cluster,
+    tenant: &TenantName,
+) -> JoinHandle<Result<(), RequestError>> {
+    cluster.network.stores.lock()[&cluster.processes[0].address]
+        .config_mut(|config| config.wait_put_per_call = PUT_DELAY);
+    let (node, name) = (cluster.get_node(0).clone(), tenant.clone());
+    let creation = tokio::spawn(async move { node.create_tenant(&name).await });
+    let store = Store::from_object_store(cluster.network.bucket.clone(), Default::default());
+    // The registry entry is the last write before the activation.
+    while !(list_registered_tenants(&store).await.unwrap()).contains(tenant) {
+        sleep(POLL_INTERVAL).await;
+    }
+    sleep(POLL_INTERVAL).await;
+    creation
+}
+
+#[tokio::test(start_paused = true)]
+async fn activation_is_not_applied_after_a_read_has_found_no_tenant() {
+    for is_status_request in [false, true] {
+        let cluster = Cluster::start(3, Durability::Bucket).await;
+        let (reader, tenant) = (cluster.get_node(1), "shop".parse().unwrap());
+        let read_tenant = async || match is_status_request {
+            true => reader.get_tenant_status(&tenant).await.map(drop),
+            false => execute_sql(reader, &tenant, "SELECT 1").await.map(drop),
+        };
+        let _creation = start_activation(&cluster, &tenant).await;
+        cluster.crash_servers(&[0]);
+        for _ in 0..2 {
+            let result = read_tenant().await.map_err(|error| error.kind);
+            assert_eq!(result, Err(ErrorKind::TenantNotFound));
+            sleep(PUT_DELAY).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_creation_succeeds_after_a_read_has_fenced_its_activation() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let (reader, tenant) = (cluster.get_node(1), "shop".parse().unwrap());
+    let creation = start_activation(&cluster, &tenant).await;
+    let mut not_found_count = 0;
+    while let Err(error) = execute_sql(reader, &tenant, "SELECT 1").await {
+        assert_eq!(error.kind, ErrorKind::TenantNotFound);
+        // Only now, or a hedge of the first PUT would precede the fence.
+        cluster.set_store_delay(0, Duration::from_secs(1));
+        not_found_count += 1;
+        assert!(not_found_count < 10_000, "reads starve the creation");
+        sleep(POLL_INTERVAL).await;
+    }
+    assert!(not_found_count > 0);
+    creation.await.unwrap().unwrap();
+}
