@@ -10,7 +10,7 @@ use pagefill_hrana::Access;
 use pagefill_storage::TenantBucket;
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorKind, Node, RequestError, replica::Replica};
+use crate::{ErrorKind, KeyId, Node, RequestError, replica::Replica};
 
 /// A token from further in the future is refused, since a revocation would not cover it.
 const MAX_ISSUER_CLOCK_SKEW: Duration = Duration::from_secs(2);
@@ -22,6 +22,9 @@ pub struct Grant {
     pub access: Access,
     /// The token's Unix issue time, or 0 if it states none. `None` if no token is required.
     pub issued_at_ms: Option<u64>,
+    /// The key that signed the token. Protocol version 2 lacks it, so it is sent after the message.
+    #[serde(skip)]
+    pub key_id: Option<KeyId>,
 }
 
 impl From<Access> for Grant {
@@ -29,6 +32,7 @@ impl From<Access> for Grant {
         Self {
             access,
             issued_at_ms: None,
+            key_id: None,
         }
     }
 }
@@ -39,6 +43,13 @@ impl Grant {
         let (Some(issued_at_ms), tenant) = (self.issued_at_ms, &replica.tenant) else {
             return Ok(());
         };
+        if let (Some(key_id), Some(key_ring)) = (self.key_id, &replica.key_ring)
+            && key_ring.is_retired(key_id)
+        {
+            return Err(ErrorKind::TokenRejected.with_message(format!(
+                "the token for tenant {tenant} was signed with key {key_id}, which is retired"
+            )));
+        }
         let valid_from_ms = replica.log.lock_head().manifest.tokens_valid_from_ms;
         if issued_at_ms < valid_from_ms {
             let time = UNIX_EPOCH + Duration::from_millis(valid_from_ms.min(MAX_FORMATTED_MS));

@@ -137,6 +137,8 @@ pub(crate) struct KeyRing {
     cluster_keys: Mutex<Vec<ClusterKey>>,
     /// The ids of the keys that the bucket is known to record as retired.
     retired_ids: Mutex<BTreeSet<String>>,
+    /// The keys that this process had loaded, and has since removed.
+    removed_ids: Mutex<Vec<KeyId>>,
     /// The order of the keys that were loaded together, until the bucket records it.
     unrecorded_successions: Mutex<Successions>,
     reload_lock: tokio::sync::Mutex<()>,
@@ -149,6 +151,7 @@ impl KeyRing {
             keys: Mutex::default(),
             cluster_keys: Mutex::default(),
             retired_ids: Mutex::default(),
+            removed_ids: Mutex::default(),
             unrecorded_successions: Mutex::default(),
             reload_lock: Default::default(),
         };
@@ -165,6 +168,15 @@ impl KeyRing {
         self.keys.lock().iter().map(|key| key.id).collect()
     }
 
+    /// A key that this server has yet to load is not retired: a peer may have loaded it first.
+    pub fn is_retired(&self, id: KeyId) -> bool {
+        if self.keys.lock().iter().any(|key| key.id == id) {
+            return false;
+        }
+        let is_removed = self.removed_ids.lock().contains(&id);
+        is_removed || self.retired_ids.lock().contains(&id.to_string())
+    }
+
     fn replace_keys(&self, cluster_keys: &[ClusterKey]) -> Result<(), String> {
         let mut keys = self.keys.lock();
         let reuse_or_derive = |cluster_key: &ClusterKey| {
@@ -179,6 +191,7 @@ impl KeyRing {
         for previous in std::mem::replace(&mut *keys, replacements) {
             if keys.iter().all(|key| key.id != previous.id) {
                 previous.retired.cancel();
+                self.removed_ids.lock().push(previous.id);
             }
         }
         let mut successions = self.unrecorded_successions.lock();

@@ -149,7 +149,7 @@ impl Peers {
         };
         loop {
             let bytes = match header.version >= LEASE_VERSION {
-                true => encode_message(&(header, message, term)),
+                true => encode_message(&(header, message, term, message.get_token_key_id())),
                 false => encode_message(&(header, message)),
             };
             let bytes = self.transport.call(&peer.address, lane, bytes).await?;

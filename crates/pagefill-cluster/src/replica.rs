@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     ErrorKind, Node, RequestError, admission::RequestLimits, follower::FollowerState,
-    group::GroupDriver, message::Route, owner::Owner,
+    group::GroupDriver, keys::KeyRing, message::Route, owner::Owner,
 };
 
 /// The least time between the starts of two probes.
@@ -67,6 +67,7 @@ pub(crate) struct Replica {
     pub log: Arc<Log>,
     pub volume: Arc<Volume>,
     pub database: Arc<Database>,
+    pub key_ring: Option<Arc<KeyRing>>,
     pub driver: Arc<GroupDriver>,
     /// Changed only by the driver.
     owner: Mutex<Option<Arc<Owner>>>,
@@ -290,6 +291,7 @@ impl Node {
             log,
             database: Database::new(volume.clone(), self.options.get_database_options()),
             volume,
+            key_ring: self.key_ring.get().cloned(),
             driver: self.get_driver(tenant),
             owner: Mutex::default(),
             follower: FollowerState::new().into(),

@@ -1,7 +1,8 @@
 //! The envelope of every peer message, and the receiver's checks of it.
 //!
 //! `Header` and `Rejection` are encoded alike in all protocol versions. From `LEASE_VERSION` on, a
-//! message is followed by an `Option<LeaseTerm>`, and a response by a reading of the lease clock.
+//! message is followed by an `Option<LeaseTerm>` and its `Grant::key_id`, and a response by a reading
+//! of the lease clock.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +15,7 @@ use tokio::time::timeout_at;
 use crate::{
     CallError, ErrorKind, KeyId, Node, RequestError, VersionRange,
     membership::Standing,
-    message::{Reply, Request},
+    message::{Reply, Request, TenantRequest},
     placement::Load,
     request_lease::LeaseTerm,
 };
@@ -90,6 +91,30 @@ pub(crate) enum Response {
     TenantSizes(Vec<(TenantName, TenantSize)>),
 }
 
+impl Message {
+    pub fn get_token_key_id(&self) -> Option<KeyId> {
+        let Self::Request(Request::Tenant(_, request) | Request::Relay(_, _, request)) = self
+        else {
+            return None;
+        };
+        match &**request {
+            TenantRequest::Read { pipeline, .. } | TenantRequest::Execute { pipeline, .. } => {
+                pipeline.grant.key_id
+            }
+            _ => None,
+        }
+    }
+
+    fn set_token_key_id(&mut self, key_id: Option<KeyId>) {
+        if let Self::Request(Request::Tenant(_, request) | Request::Relay(_, _, request)) = self
+            && let TenantRequest::Read { pipeline, .. } | TenantRequest::Execute { pipeline, .. } =
+                &mut **request
+        {
+            pipeline.grant.key_id = key_id;
+        }
+    }
+}
+
 impl Response {
     fn from_error(error: RequestError) -> Self {
         Self::Reply(Reply::Failed(error))
@@ -145,12 +170,13 @@ impl Node {
         }
         let parts = match header.version >= LEASE_VERSION {
             true => postcard::from_bytes(body),
-            false => postcard::from_bytes(body).map(|message| (message, None)),
+            false => postcard::from_bytes::<Message>(body).map(|message| (message, None, None)),
         };
-        let (message, term) = match parts {
+        let (mut message, term, key_id) = match parts {
             Ok(parts) => parts,
             Err(error) => return Ok(report_malformed_message(error)),
         };
+        message.set_token_key_id(key_id);
         let sender = header.sender_incarnation;
         self.verify_sender(sender, &message).await?;
         // A server that turns out to be a duplicate must not have taken any tenant.

@@ -13,6 +13,7 @@ use tempfile::TempDir;
 const TOKEN_GRANT: Grant = Grant {
     access: Access::ReadWrite,
     issued_at_ms: Some(1),
+    key_id: None,
 };
 
 /// Returns the JSON response to `sql`.

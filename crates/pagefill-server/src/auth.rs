@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::http::{HeaderMap, StatusCode, header};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
-use pagefill_cluster::{ClusterKey, Grant};
+use pagefill_cluster::{ClusterKey, Grant, KeyId};
 use pagefill_format::TenantName;
 use pagefill_hrana::Access;
 use parking_lot::RwLock;
@@ -84,7 +84,7 @@ impl Authenticator {
         let Some(verifier) = self.get_verifier() else {
             return Ok(Access::ReadWrite.into());
         };
-        let claims = verifier.verify_token(token)?;
+        let (key_id, claims) = verifier.verify_token(token)?;
         if claims.tenant.as_deref() != Some(tenant.as_str()) {
             return Err(create_forbidden_error(format!(
                 "the token is not valid for tenant {tenant}; create one with `pagefill token {tenant}`"
@@ -98,6 +98,7 @@ impl Authenticator {
         Ok(Grant {
             access,
             issued_at_ms: Some(issued_at_ms),
+            key_id: Some(key_id),
         })
     }
 
@@ -110,7 +111,8 @@ impl Authenticator {
         let Some(verifier) = self.get_verifier() else {
             return Ok(());
         };
-        match verifier.verify_token(token)?.admin_permission {
+        let (_, claims) = verifier.verify_token(token)?;
+        match claims.admin_permission {
             Some(granted) if granted >= required => Ok(()),
             Some(_) => Err(create_forbidden_error("the admin token is read-only")),
             None => Err(create_forbidden_error(
@@ -132,10 +134,13 @@ pub fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
         .then_some(token.trim())
 }
 
+/// The key that signed a token, and the token's claims.
+type VerifiedToken = (KeyId, Arc<Claims>);
+
 struct Verifier {
-    keys: Vec<DecodingKey>,
+    keys: Vec<(KeyId, DecodingKey)>,
     validation: Validation,
-    cache: RwLock<HashMap<String, Arc<Claims>>>,
+    cache: RwLock<HashMap<String, VerifiedToken>>,
 }
 
 impl Verifier {
@@ -144,7 +149,7 @@ impl Verifier {
         validation.required_spec_claims.clear();
         // `verify_token` checks the expiry on every use, cached tokens included.
         validation.validate_exp = false;
-        let convert = |key: &ClusterKey| DecodingKey::from_ed_der(&key.token_public_key);
+        let convert = |key: &ClusterKey| (key.id, DecodingKey::from_ed_der(&key.token_public_key));
         Self {
             keys: keys.iter().map(convert).collect(),
             validation,
@@ -152,7 +157,7 @@ impl Verifier {
         }
     }
 
-    fn verify_token(&self, token: Option<&str>) -> Result<Arc<Claims>, ApiError> {
+    fn verify_token(&self, token: Option<&str>) -> Result<VerifiedToken, ApiError> {
         let create_error = |code, message| ApiError::new(StatusCode::UNAUTHORIZED, code, message);
         let token = token.ok_or_else(|| {
             create_error(
@@ -160,7 +165,7 @@ impl Verifier {
                 "a bearer token is required; see `pagefill token`",
             )
         })?;
-        let claims = self.decode_claims(token.trim()).ok_or_else(|| {
+        let (key_id, claims) = self.decode_claims(token.trim()).ok_or_else(|| {
             let message = "the token is malformed or was not signed with this cluster's key";
             create_error("AUTH_JWT_INVALID", message)
         })?;
@@ -168,23 +173,23 @@ impl Verifier {
             Some(expiry) if expiry <= jsonwebtoken::get_current_timestamp() => {
                 Err(create_error("AUTH_JWT_EXPIRED", "the token has expired"))
             }
-            _ => Ok(claims),
+            _ => Ok((key_id, claims)),
         }
     }
 
-    fn decode_claims(&self, token: &str) -> Option<Arc<Claims>> {
-        if let Some(claims) = self.cache.read().get(token) {
-            return Some(claims.clone());
+    fn decode_claims(&self, token: &str) -> Option<VerifiedToken> {
+        if let Some(verified) = self.cache.read().get(token) {
+            return Some(verified.clone());
         }
         let decode = |key| jsonwebtoken::decode::<Claims>(token, key, &self.validation).ok();
-        let decoded = self.keys.iter().find_map(decode)?;
-        let claims = Arc::new(decoded.claims);
+        let verified = (self.keys.iter())
+            .find_map(|(key_id, key)| Some((*key_id, Arc::new(decode(key)?.claims))))?;
         let mut cache = self.cache.write();
         if cache.len() >= MAX_CACHED_TOKEN_COUNT {
             cache.clear();
         }
-        cache.insert(token.to_owned(), claims.clone());
-        Some(claims)
+        cache.insert(token.to_owned(), verified.clone());
+        Some(verified)
     }
 }
 

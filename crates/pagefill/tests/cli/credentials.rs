@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::fixture::{
     Fixture, TIMEOUT, build_command, expect_failure, expect_json, expect_success,
 };
-use crate::writers::{Writer, build_client};
+use crate::writers::{Writer, build_client, count_rows};
 
 /// Server N reads `N.key`, and commands read `cluster.key`.
 struct SecuredCluster {
@@ -44,7 +44,7 @@ impl SecuredCluster {
     fn spawn_server(&self, index: usize) -> (Process, String) {
         let address = allocate_address();
         let arguments = format!(
-            "--listen {address} --peer-listen {} --data-dir data-{index} --node-id {index} --rack {index} --key-file {index}.key",
+            "--listen {address} --peer-listen {} --data-dir data-{index} --node-id {index} --rack {index} --key-file {index}.key --transaction-idle-timeout 60s",
             allocate_address()
         );
         let arguments: Vec<_> = arguments.split(' ').collect();
@@ -216,6 +216,9 @@ async fn key_is_rotated_without_failing_a_request() {
     expect_success(cluster.build_command("key add cluster.key")).await;
     cluster.add_server().await;
     cluster.check_token("app", &old_token, None).await;
+    // The owner has not loaded the new key, and executes what server 3 has verified with it.
+    let client = build_client(&cluster.urls[3], "app", &cluster.create_token("app").await);
+    (client.execute("app", "PRAGMA user_version = 2").await).unwrap();
     (0..3).for_each(|index| cluster.copy_key_file(index));
     expect_success(cluster.build_admin_command("key reload")).await;
     let new_token = cluster.create_token("app").await;
@@ -241,6 +244,41 @@ async fn key_is_rotated_without_failing_a_request() {
     cluster.add_server().await;
     cluster.check_token("app", &new_token, None).await;
     join_all(new_writers.into_iter().map(Writer::stop)).await;
+}
+
+#[tokio::test]
+async fn running_pipeline_commits_nothing_after_its_key_is_retired() {
+    let cluster = SecuredCluster::start().await;
+    let old_token = cluster.create_token("app").await;
+    cluster.copy_key_file(3);
+    expect_success(cluster.build_command("key add cluster.key")).await;
+    (0..3).for_each(|index| cluster.copy_key_file(index));
+    expect_success(cluster.build_admin_command("key reload --key-file 3.key")).await;
+    expect_success(cluster.build_command("key retire cluster.key")).await;
+    (0..3).for_each(|index| cluster.copy_key_file(index));
+    let client = build_client(&cluster.urls[0], "app", &cluster.create_token("app").await);
+    client.execute("app", "CREATE TABLE t (a)").await.unwrap();
+    let mut lock_holder = client.open_stream("app");
+    lock_holder.execute("BEGIN IMMEDIATE").await.unwrap();
+
+    // One server is the owner, and the other two forward their requests.
+    let insert_row = async |url: &String| {
+        let client = build_client(url, "app", &old_token);
+        client.execute("app", "INSERT INTO t VALUES (1)").await
+    };
+    let retire_key = async {
+        // These round trips give the servers time to accept the writes.
+        for url in &cluster.urls {
+            count_rows(&build_client(url, "app", &old_token), "app", "t").await;
+        }
+        expect_success(cluster.build_admin_command("key reload")).await;
+        lock_holder.close().await.unwrap();
+    };
+    let (results, ()) = tokio::join!(join_all(cluster.urls.iter().map(insert_row)), retire_key);
+    assert_eq!(count_rows(&client, "app", "t").await, 0);
+    for result in results {
+        assert_eq!(result.unwrap_err().get_code().unwrap(), "AUTH_JWT_INVALID");
+    }
 }
 
 #[tokio::test]
