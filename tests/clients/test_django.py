@@ -243,6 +243,23 @@ class BackendTest(DjangoTestCase):
         cursor.execute("SELECT :value % 4", {"value": 7, "val": 0})
         self.assertEqual(cursor.fetchall(), [(3,)])
 
+    def test_integer_overflow_keeps_the_outer_transaction(self) -> None:
+        with transaction.atomic():
+            self.add_amount("a", 1)
+            with self.assertRaises(OverflowError), transaction.atomic():
+                Account.objects.create(name="c", balance=2**63)
+            Account.objects.create(name="d", balance=-(2**63))
+        self.assert_balances(101, 100, -(2**63))
+
+    def test_cursor_applies_the_converters_of_declared_types(self) -> None:
+        cursor = connections["default"].cursor()
+        cursor.execute("CREATE TABLE event (day DATE, is_done bool, ended_at datetime(6), name)")
+        cursor.execute("INSERT INTO event VALUES ('2026-01-02', 1, NULL, '03:04')")
+        row = cursor.execute('SELECT *, name AS "start [time]" FROM event').fetchone()
+        expected = (datetime.date(2026, 1, 2), True, None, "03:04", datetime.time(3, 4))
+        self.assertEqual(repr(row), repr(expected))
+        self.assertEqual(cursor.description[-1][0], "start")
+
     def test_lost_transaction_commits_no_part(self) -> None:
         with self.assertRaisesRegex(OperationalError, "ABORTED"), transaction.atomic():
             self.add_amount("a", -50)

@@ -8,11 +8,12 @@ import re
 import sqlite3
 import urllib.error
 import urllib.request
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import islice
 from typing import Any
 
+Converter = Callable[[bytes], object]
 Json = dict[str, Any]
 Parameters = Sequence[object] | Mapping[str, object] | None
 Row = tuple[object, ...]
@@ -46,6 +47,9 @@ def encode_value(value: object) -> Json:
         case None:
             return {"type": "null"}
         case int(number):
+            # The server would refuse the whole request, which loses the transaction.
+            if not -(2**63) <= number < 2**63:
+                raise OverflowError(f"the parameter {number} exceeds SQLite's 64-bit INTEGER")
             return {"type": "integer", "value": str(int(number))}
         case float(number) if math.isfinite(number):
             return {"type": "float", "value": number}
@@ -65,6 +69,20 @@ def decode_value(value: Json) -> object:
         case "blob":
             return base64.b64decode(value["base64"] + "==")
     return value.get("value")
+
+
+def get_converter(column: Json) -> Converter | None:
+    """Follows `sqlite3` with PARSE_COLNAMES and PARSE_DECLTYPES, which Django sets."""
+    type_names = re.findall(r"\[([^][]*)]", column["name"])[:1]
+    type_names.append(re.split(r"[ (]", column.get("decltype") or "")[0])
+    return next(filter(None, (sqlite3.converters.get(name.upper()) for name in type_names)), None)
+
+
+def convert_value(value: object, converter: Converter | None) -> object:
+    if converter is None or value is None:
+        return value
+    data = value if isinstance(value, bytes) else str(value).encode()
+    return converter(data) if data else None
 
 
 def describe_http_error(status: int, body: bytes) -> str:
@@ -230,8 +248,12 @@ class Cursor:
         if connection.isolation_level is not None and not connection.in_transaction:
             connection.run_statement({"sql": "BEGIN"})
         result = connection.run_statement(statement)
-        self.rows = (tuple(map(decode_value, row)) for row in result["rows"])
-        self.description = [(column["name"], *[None] * 6) for column in result["cols"]] or None
+        converters = [get_converter(column) for column in result["cols"]]
+        self.rows = (
+            tuple(map(convert_value, map(decode_value, row), converters)) for row in result["rows"]
+        )
+        names = [re.split(r" ?\[", column["name"])[0] for column in result["cols"]]
+        self.description = [(name, *[None] * 6) for name in names] or None
         self.rowcount = result["affected_row_count"]
         self.lastrowid = int(result.get("last_insert_rowid") or 0)
         return self
