@@ -19,7 +19,7 @@ use crate::{
     replica::Replica,
     request_lease::RequestLease,
     request_log::log_slow_request,
-    streams::{Baton, report_expired_stream},
+    streams::{Baton, TransactionStart, report_expired_stream},
     workload::{may_read_after_commit, parse_workload},
 };
 
@@ -81,18 +81,24 @@ async fn create_owner_job(
     pipeline: &Pipeline,
     request_id: RequestId,
     lease: Option<&Arc<RequestLease>>,
-) -> Result<Job, RequestError> {
+) -> Result<(Job, Option<Arc<TransactionStart>>), RequestError> {
+    let mut transaction_start = owner.streams.get_transaction_start(&pipeline.baton);
     let connection = owner.streams.resume(&pipeline.baton)?;
     let stored_sql = (connection.as_ref()).map(|connection| connection.session.get_stored_sql());
     let workload = parse_workload(&pipeline.requests, stored_sql.unwrap_or_default()).await?;
-    if connection.is_none()
+    if !connection
+        .as_ref()
+        .is_some_and(|connection| connection.session.is_in_transaction())
         && workload.intent != Intent::ReadOnly
         && !matches!(workload.requests.last(), Some(StreamRequest::Close))
     {
         drop(owner.stream_gate.read().await);
-        owner.streams.check_capacity()?;
+        transaction_start = Some(owner.streams.create_transaction_start());
+        if connection.is_none() {
+            owner.streams.check_capacity()?;
+        }
     }
-    Ok(Job {
+    let job = Job {
         replica: replica.clone(),
         owner: Some((owner.clone(), request_id)),
         lease: lease.cloned(),
@@ -101,7 +107,8 @@ async fn create_owner_job(
         grant: pipeline.grant,
         connection,
         may_abort: false,
-    })
+    };
+    Ok((job, transaction_start))
 }
 
 /// Fails if a request that did not commit may have read discarded commits. Stepping down discards
@@ -242,7 +249,8 @@ impl Node {
     ) -> Result<Option<Reply>, RunError> {
         self.check_grant(replica, pipeline.grant)?;
         owner.wait_for_abandoned_writer().await?;
-        let job = create_owner_job(replica, owner, pipeline, request_id, lease).await?;
+        let (job, transaction_start) =
+            create_owner_job(replica, owner, pipeline, request_id, lease).await?;
         let _transaction =
             (job.is_interactive()).then(|| owner.streams.track_running_transaction());
         let (generation, may_write) = (replica.volume.get_generation(), job.may_write());
@@ -316,9 +324,13 @@ impl Node {
                 owner.streams.check_capacity()?;
             }
             let timeout = self.options.transaction_idle_timeout;
-            owner
-                .streams
-                .suspend(stream_id, connection, &outcome.body, timeout);
+            owner.streams.suspend(
+                stream_id,
+                connection,
+                &outcome.body,
+                timeout,
+                transaction_start,
+            );
             owner.stream_opened.notify_one();
         }
         let times = [arrived_at, started_at, executed_at];

@@ -24,6 +24,8 @@ pub(crate) const DURABILITY_TIMEOUT: Duration = Duration::from_secs(15);
 /// this long while none may.
 const TRANSACTION_TIMEOUTS: [Duration; 2] =
     [Duration::from_millis(4500), Duration::from_millis(500)];
+/// Bounds the further wait for recent transactions: 8 s for the write lock, and 5 s after that.
+const RECENT_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(13);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The owner has stepped down, so what was waited for may or may not happen.
@@ -247,20 +249,24 @@ impl Owner {
         self.wait_until_stored(replica, txid).await
     }
 
-    async fn wait_for_transactions(&self, limit: Duration) {
+    async fn wait_for_transactions(&self, limit: Duration, is_pending: fn(&Streams) -> bool) {
         let deadline = Instant::now() + limit;
-        while self.streams.has_open_transaction() && Instant::now() < deadline {
+        while is_pending(&self.streams) && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
         }
     }
 
     /// Stops writes until the result is dropped, and returns once every commit is in the bucket.
-    /// A write transaction that outlasts `TRANSACTION_TIMEOUTS` expires.
+    /// A write transaction that outlasts `TRANSACTION_TIMEOUTS` expires once it is 5 s old.
     pub async fn quiesce(&self, replica: &Replica) -> Result<Quiescence<'_>, RequestError> {
-        self.wait_for_transactions(TRANSACTION_TIMEOUTS[0]).await;
+        self.wait_for_transactions(TRANSACTION_TIMEOUTS[0], Streams::has_open_transaction)
+            .await;
         let stream_guard = self.stream_gate.write().await;
-        self.wait_for_transactions(TRANSACTION_TIMEOUTS[1]).await;
+        self.wait_for_transactions(TRANSACTION_TIMEOUTS[1], Streams::has_open_transaction)
+            .await;
         let _expiry = self.streams.expire_writers();
+        self.wait_for_transactions(RECENT_TRANSACTION_TIMEOUT, Streams::has_recent_transaction)
+            .await;
         let write_guard = self.write_access.lock().await?;
         let txid = self.commits.lock().last_txid;
         match timeout(DURABILITY_TIMEOUT, self.wait_until_stored(replica, txid)).await {

@@ -1,6 +1,10 @@
 //! Hrana streams that stay open between requests, and the batons that name them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
@@ -15,6 +19,8 @@ use crate::{ErrorKind, RequestError, job::MAX_RECEIPT_RESPONSE_BYTES, wire::enco
 
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_STREAM_COUNT: usize = 256;
+/// A handover expires no transaction that is younger than this.
+const TRANSACTION_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 /// The default is a new stream.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -60,8 +66,19 @@ pub(crate) fn report_expired_stream() -> RequestError {
     )
 }
 
+/// When a transaction's first request was answered. It is unset while that request runs.
+#[derive(Default)]
+pub(crate) struct TransactionStart(OnceLock<Instant>);
+
+impl TransactionStart {
+    fn is_recent(&self) -> bool {
+        (self.0.get()).is_none_or(|start| start.elapsed() < TRANSACTION_GRACE_PERIOD)
+    }
+}
+
 struct Stream {
     connection: Connection,
+    transaction_start: Option<Arc<TransactionStart>>,
     /// The response that holds its baton, for a retry of that request.
     response: Option<Bytes>,
     expires_at: Instant,
@@ -72,6 +89,8 @@ pub(crate) struct Streams {
     suspended: Mutex<BTreeMap<RequestId, Stream>>,
     /// Each request that is running in an interactive transaction holds a clone.
     running_transactions: Arc<()>,
+    /// Of each open transaction, and of each running request that may open one.
+    transaction_starts: Mutex<Vec<Weak<TransactionStart>>>,
     /// Each caller of `expire_writers` holds a clone.
     writer_expiries: Arc<()>,
 }
@@ -92,13 +111,44 @@ impl Streams {
         self.running_transactions.clone()
     }
 
-    /// Until the result is dropped, a stream that holds the write lock expires between its requests.
+    pub fn get_transaction_start(&self, baton: &Baton) -> Option<Arc<TransactionStart>> {
+        let stream_id = baton.get_stream_id()?;
+        self.suspended
+            .lock()
+            .get(&stream_id)?
+            .transaction_start
+            .clone()
+    }
+
+    pub fn create_transaction_start(&self) -> Arc<TransactionStart> {
+        let (start, mut starts) = (Arc::default(), self.transaction_starts.lock());
+        starts.retain(|start| start.strong_count() > 0);
+        starts.push(Arc::downgrade(&start));
+        start
+    }
+
+    /// Returns whether a transaction is about to begin, or is within `TRANSACTION_GRACE_PERIOD`.
+    pub fn has_recent_transaction(&self) -> bool {
+        let starts = self.transaction_starts.lock();
+        starts
+            .iter()
+            .filter_map(Weak::upgrade)
+            .any(|start| start.is_recent())
+    }
+
+    /// Until the result is dropped, a stream that holds the write lock after
+    /// `TRANSACTION_GRACE_PERIOD` expires between its requests.
     pub fn expire_writers(&self) -> Arc<()> {
         self.writer_expiries.clone()
     }
 
     fn is_expired_writer(&self, stream: &Stream) -> bool {
-        Arc::strong_count(&self.writer_expiries) > 1 && stream.connection.holds_write_lock()
+        Arc::strong_count(&self.writer_expiries) > 1
+            && stream.connection.holds_write_lock()
+            && !stream
+                .transaction_start
+                .as_ref()
+                .is_some_and(|start| start.is_recent())
     }
 
     /// Returns the response of the request that left a stream open. If it was too large to keep,
@@ -126,7 +176,13 @@ impl Streams {
         connection: Connection,
         response: &Bytes,
         transaction_timeout: Duration,
+        transaction_start: Option<Arc<TransactionStart>>,
     ) {
+        let transaction_start =
+            transaction_start.filter(|_| connection.session.is_in_transaction());
+        if let Some(start) = &transaction_start {
+            start.0.get_or_init(Instant::now);
+        }
         let timeout = if connection.session.is_in_transaction() {
             transaction_timeout
         } else {
@@ -134,6 +190,7 @@ impl Streams {
         };
         let stream = Stream {
             connection,
+            transaction_start,
             response: (response.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| response.clone()),
             expires_at: Instant::now() + timeout,
         };

@@ -69,3 +69,36 @@ async fn transaction_whose_statement_is_running_may_commit_before_the_handover()
         .unwrap();
     assert_eq!(cluster.count_rows(owner).await.unwrap(), 2);
 }
+
+/// Some transaction is always open, and another one always waits for the write lock.
+#[tokio::test(start_paused = true)]
+async fn overlapping_transactions_each_get_five_seconds() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let [owner, _, witness] = cluster.get_group(0).await;
+    let (node, owner_id) = (cluster.get_node(witness), owner.to_string());
+    let run_transactions = async || {
+        for _ in 0..3 {
+            let mut stream = Stream::new(node, &cluster.tenant);
+            stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+            sleep(20 * INTERVAL).await;
+            stream.execute(&[INSERT, "COMMIT"]).await.unwrap();
+        }
+    };
+    let drain = async {
+        sleep(INTERVAL).await;
+        node.drain_node(&owner_id).await.unwrap();
+    };
+    // This one covers the instants between the others, and must not prevent the handover.
+    let run_long_read = async {
+        let mut stream = Stream::new(node, &cluster.tenant);
+        stream.execute(&["BEGIN"]).await?;
+        for _ in 0..100 {
+            stream.execute(&["SELECT 1"]).await?;
+            sleep(INTERVAL).await;
+        }
+        stream.execute(&["COMMIT"]).await
+    };
+    let (result, ..) = tokio::join!(run_long_read, run_transactions(), run_transactions(), drain);
+    assert_eq!(result.unwrap_err().kind, ErrorKind::StreamExpired);
+    assert_eq!(cluster.count_rows(witness).await.unwrap(), 6);
+}
