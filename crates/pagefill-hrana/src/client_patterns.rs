@@ -5,6 +5,7 @@ use crate::lexer::{
     split_tokens, starts_with_keywords,
 };
 use crate::pragma::PragmaKind;
+use crate::stream_effects::creates_temporary_object;
 use crate::{
     Batch, BatchCond, BatchResult, DescribeResult, Error, PipelineRequest, PipelineResponse,
     StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult,
@@ -94,6 +95,11 @@ pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState
                 {
                     if discarded.iter().all(|(name, ..)| !name.is_empty()) {
                         discarded.push(("", index, statement));
+                    }
+                }
+                StatementKind::SchemaWrite if creates_temporary_object(statement) => {
+                    if discarded.iter().all(|(name, ..)| *name != "temp") {
+                        discarded.push(("temp", index, statement));
                     }
                 }
                 _ => return None,

@@ -65,8 +65,18 @@ pub(crate) fn list_boundaries(request: &StreamRequest, stored_sql: &StoredSql) -
         StreamRequest::Batch { batch } | StreamRequest::SpoolBatch { batch } => {
             let mut outcomes = Vec::with_capacity(batch.steps.len());
             for step in &batch.steps {
-                let is_expected = (step.condition.as_ref())
-                    .is_none_or(|condition| evaluate_condition(condition, &outcomes, false));
+                let may_open_transaction = || {
+                    let sql = stored_sql.resolve(&step.stmt.source).unwrap_or_default();
+                    split_statements(sql)
+                        .filter_map(Boundary::parse)
+                        .any(Boundary::may_open_transaction)
+                };
+                // Only a step that opens a transaction is expected to run in autocommit mode.
+                let is_expected = step.condition.as_ref().is_none_or(|condition| {
+                    evaluate_condition(condition, &outcomes, false)
+                        || (evaluate_condition(condition, &outcomes, true)
+                            && may_open_transaction())
+                });
                 outcomes.push(is_expected.then_some(true));
                 add_source(&step.stmt.source, is_expected);
             }

@@ -55,8 +55,10 @@ impl StreamEffects {
 }
 
 /// Matches `CREATE TEMP ...`, and `CREATE ... temp.name`.
-fn creates_temporary_object(statement: &str) -> bool {
-    let tokens = split_tokens(statement).take(MAX_PREFIX_TOKEN_COUNT);
+pub(crate) fn creates_temporary_object(statement: &str) -> bool {
+    let tokens = split_tokens(statement)
+        .take(MAX_PREFIX_TOKEN_COUNT)
+        .take_while(|token| !is_any_keyword(token, &["AS"]));
     (tokens.clone().zip(tokens.skip(1))).any(|(first, second)| {
         let schema = first.trim_matches(['"', '\'', '`', '[', ']']);
         (is_any_keyword(first, &["CREATE"]) && is_any_keyword(second, &["TEMP", "TEMPORARY"]))

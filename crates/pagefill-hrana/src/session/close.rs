@@ -22,7 +22,7 @@ fn report_discarded_transaction() -> Error {
     Error::new(
         "TRANSACTION_ABORTED",
         "the transaction was rolled back, because the client closes its stream after a SAVEPOINT \
-         outside BEGIN; execute ROLLBACK or BEGIN before the next write",
+         outside BEGIN; execute ROLLBACK before the next write",
     )
 }
 
@@ -107,7 +107,10 @@ impl Session {
         results
     }
 
-    /// After a discarded transaction, refuses `sql` unless it reads, or ends that state.
+    /// After a discarded transaction, refuses `sql` unless it reads or is a ROLLBACK.
+    ///
+    /// A BEGIN also ends that state, but fails: Python's `libsql` ignores the error of a script, and
+    /// sends BEGIN by itself before the next write.
     pub(super) fn check_discarded_transaction(&mut self, sql: &str) -> Result<(), Error> {
         if !self.has_discarded_transaction {
             return Ok(());
@@ -116,7 +119,12 @@ impl Session {
         if is_full_rollback(sql) {
             // SQLite fails a ROLLBACK outside a transaction.
             self.executor.run_internal_sql("BEGIN")?;
-        } else if !kind.is_begin() {
+        } else if kind.is_begin() {
+            let error = report_discarded_transaction();
+            self.has_discarded_transaction = false;
+            self.executor.record_failure(Some(kind), &error);
+            return Err(error);
+        } else {
             return match kind.is_write() || kind.is_transaction_control() {
                 true => Err(report_discarded_transaction()),
                 false => Ok(()),

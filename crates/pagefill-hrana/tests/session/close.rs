@@ -198,11 +198,33 @@ fn writes_after_a_script_that_leaves_a_savepoint_open_fail_until_rollback_or_beg
             }
             assert_eq!(query_text(&mut session, "SELECT count(*) FROM t"), "2");
             assert!(!session.has_stream_state());
+            if recovery[0] == "BEGIN" {
+                // Python's `libsql` ignores the script's error, and sends BEGIN by itself.
+                let requests = [create_script(&["BEGIN"]), create_script(&[INSERT])];
+                assert_eq!(list_request_codes(&mut session, &requests), [ABORTED; 2]);
+            }
             let codes = run_closing_script(&mut session, &[recovery, &[INSERT]].concat());
             assert!(codes.iter().all(|code| code == "OK"), "{codes:?}");
             assert_eq!(database.count_rows(), 3);
         }
     }
+}
+
+#[test]
+fn write_runs_after_a_batch_whose_begin_depends_on_autocommit() {
+    let database = Database::new();
+    let mut batch = create_batch(&["BEGIN", INSERT, "COMMIT"]);
+    batch.steps[0].condition = Some(BatchCond::IsAutocommit);
+    batch.steps[2].condition = Some(BatchCond::Ok { step: 0 });
+    let requests = [
+        StreamRequest::Batch { batch },
+        create_request("DELETE FROM t"),
+    ];
+    assert_eq!(
+        list_request_codes(&mut database.open_session(), &requests),
+        ["OK"; 4]
+    );
+    assert_eq!(database.count_rows(), 0);
 }
 
 #[test]

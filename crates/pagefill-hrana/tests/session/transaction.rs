@@ -119,6 +119,16 @@ fn only_state_that_no_statement_uses_counts_as_discarded() {
         ("DELETE FROM t; PRAGMA foreign_keys = OFF", false),
         ("PRAGMA foreign_keys", false),
         ("BEGIN; COMMIT", false),
+        ("CREATE TEMP TABLE t AS SELECT * FROM main.t", true),
+        (
+            "CREATE TRIGGER temp.a AFTER DELETE ON t BEGIN SELECT 1; END",
+            true,
+        ),
+        (
+            "CREATE TEMP TABLE u (a); INSERT INTO t SELECT * FROM u",
+            false,
+        ),
+        ("CREATE TABLE u AS SELECT temp.a FROM t AS temp", false),
     ] {
         let state = find_discarded_state(&[StreamRequest::Sequence(script.into())]);
         assert_eq!(state.is_some(), is_discarded, "{script}");

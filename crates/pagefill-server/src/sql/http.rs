@@ -10,7 +10,7 @@ use bytes::Bytes;
 use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
 use pagefill_hrana::{
-    Batch, PipelineRequest, PipelineResponse, StreamRequest, answer_expired_stream,
+    Batch, PipelineRequest, PipelineResponse, StreamRequest, StreamResult, answer_expired_stream,
     find_discarded_state,
 };
 use serde::Deserialize;
@@ -92,7 +92,9 @@ pub(super) async fn serve_pipeline(
         (Ok((json, reservation)), Some(state)) => {
             let mut response: PipelineResponse =
                 serde_json::from_slice(&json).map_err(report_invalid_response)?;
-            response.results[state.request_index] = Err(state.error).into();
+            if let result @ StreamResult::Ok { .. } = &mut response.results[state.request_index] {
+                *result = Err(state.error).into();
+            }
             attach_reservation(encode_response(&response), reservation)
         }
         (Err(error), _) => {

@@ -314,7 +314,9 @@ impl StreamTask {
                     let is_autocommit = close_responder.is_some() || is_autocommit(results.pop());
                     let error = results.iter().find_map(RawResult::get_error);
                     self.record_results(&effects, is_autocommit, error);
-                    if let Some(state) = discarded_state {
+                    if let Some(state) = discarded_state
+                        && results[state.request_index].get_error().is_none()
+                    {
                         results[state.request_index] = state.error.into();
                     }
                     for (mut responder, mut result) in zip(responders, results) {
