@@ -12,5 +12,6 @@
 - **Not fixed:** held responses that exceed one read of the client's socket reach it in parts. A task that
   sends again between two parts fails with the same error, unrun. Hrana has no message that stops a
   client without failing its pending requests, and WebSocket messages cannot be interleaved.
+  The case shows this with `--large`, as an expected failure.
 - **Tests:** `sql::tests::websocket_shutdown`.
 - **Cost:** up to 32 MiB of held responses for each WebSocket during a shutdown.

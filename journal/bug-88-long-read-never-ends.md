@@ -15,3 +15,5 @@ The case said that an error which names the cause is right, and accepted only a 
 **Tests:** `read_whose_snapshot_has_expired_names_the_page_memory` in `crates/pagefill-cluster/tests/backpressure.rs`.
 
 **Cost.** None.
+
+**Still open.** With `--complete`, the case requires the dump, and is an expected failure.

@@ -2,7 +2,7 @@
 
 Ten workers read 20 kB rows through nginx while one server after another gets SIGTERM and starts again. The server
 must hold its responses until it closes the socket, but its write buffer releases them. `--control` reads 20 bytes.
-`--transactions` runs short write transactions in place of the reads.
+`--transactions` runs short write transactions in place of the reads, and `--large` reads 1 MB.
 """
 
 import json
@@ -49,7 +49,8 @@ client.close();
 def check_rolling_restart(cluster: Cluster, is_control: bool) -> str:
     servers = start_cluster(cluster)
     token = create_tenant(cluster, "acme")
-    insert = f"INSERT INTO documents VALUES (1, printf('%.*c', {20 if is_control else 20_000}, 'x'))"
+    row_size = 20 if is_control else 1_000_000 if "--large" in sys.argv else 20_000
+    insert = f"INSERT INTO documents VALUES (1, printf('%.*c', {row_size}, 'x'))"
     cluster.execute_sql("acme", "CREATE TABLE documents (id INTEGER PRIMARY KEY, body TEXT)", insert, token=token)
     variables = {
         "URL": f"ws://{start_nginx(cluster)}/t/acme/",
