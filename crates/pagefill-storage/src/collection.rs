@@ -15,8 +15,8 @@ use pagefill_store::Priority;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    COLLECTION_GRACE, Compactor, Log, StorageError, TenantBucket, deletion::needs_later_sweep,
-    reachability::Reachability, retention::Expiry,
+    COLLECTION_GRACE, Compactor, Log, StorageError, TenantBucket, copy::may_be_copied_tombstone,
+    deletion::needs_later_sweep, reachability::Reachability, retention::Expiry,
 };
 
 /// A larger seal may hold commits. One that holds only its nonce is smaller.
@@ -42,8 +42,12 @@ pub(crate) struct Inventory {
 
 /// Returns whether the fork's manifest proves that the fork will never use the pinned layers again.
 async fn is_pin_released(origin: &TenantBucket, pin: &ForkPin) -> Result<bool, StorageError> {
-    let fork = TenantBucket::new(&origin.store, &pin.fork);
-    let fork = fork.read_existing_manifest(Priority::Maintenance).await?;
+    let bucket = TenantBucket::new(&origin.store, &pin.fork);
+    let mut fork = bucket.read_existing_manifest(Priority::Maintenance).await?;
+    if may_be_copied_tombstone(&fork) {
+        // This fences a PUT by which a failed round of `copy` would still activate the fork.
+        fork = bucket.update_manifest(|_| Ok(())).await?;
+    }
     let is_created = fork.state.first_epoch > pin.fork_epoch
         || (fork.state.first_epoch == pin.fork_epoch && fork.lifecycle != TenantLifecycle::Pending);
     let has_reference = fork.iter_retained_layers().any(|layer| {

@@ -22,6 +22,12 @@ pub(super) fn is_copied_floor(state: &LogState) -> bool {
         .is_some_and(|end| end.seal_position.epoch + EPOCH_OFFSET == state.position.epoch)
 }
 
+/// Returns whether `manifest` may be a tombstone that `copy` wrote, and is about to replace.
+pub(crate) fn may_be_copied_tombstone(manifest: &Manifest) -> bool {
+    manifest.lifecycle == TenantLifecycle::Deleted
+        && manifest.state.position.epoch >= manifest.state.first_epoch + EPOCH_OFFSET
+}
+
 /// Returns where the original's log ended when `copied` was taken. The epochs of the floors of
 /// intermediate copies hold no commit, and are replaced in every round.
 fn find_original_end(copied: &LogState) -> Option<&EpochEnd> {

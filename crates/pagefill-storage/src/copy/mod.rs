@@ -27,6 +27,8 @@ use crate::{
     update_cluster_settings,
 };
 
+pub(crate) use lineage::may_be_copied_tombstone;
+
 const TENANT_CONCURRENCY: usize = 256;
 /// The write version and the retired keys, which `pagefill-cluster` defines.
 const CLUSTER_RECORD_KEYS: [&str; 2] = ["cluster/version", "cluster/keys"];

@@ -3,7 +3,9 @@
 use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
-use pagefill_format::{Commit, LogRecord, Position, Receipt, RequestId, Txid};
+use pagefill_format::{
+    Commit, LogRecord, Manifest, Position, Receipt, RequestId, Txid, envelope::Envelope,
+};
 use pagefill_storage::{
     BucketCopy, CompactionGoal, Log, RestoreTarget::Latest, StorageError, TenantBucket, end_copy,
     purge_deleted_tenants, raise_retention, read_cluster_settings, set_retention,
@@ -380,4 +382,31 @@ async fn failing_tenant_leaves_no_layer_in_each_round() {
     let expected = list_keys(&destination, "/layers/").await;
     expect_failure(&copy, "does not exist").await;
     assert_eq!(list_keys(&destination, "/layers/").await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_manifest_of_a_fork_is_refused_once_its_pin_is_released() {
+    let (app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    app.fork("fork", Latest).await.unwrap();
+    run_round(&claim_copy(&app.store, &destination).await.unwrap()).await;
+    // The round has reserved the fork's name, and the PUT of its manifest is still in flight.
+    let key = TenantBucket::new(&destination, &parse_name("fork")).format_key("manifest");
+    let late_bytes = read_bytes(&destination, &key).await;
+    let mut reserved = Manifest::new_tombstone();
+    reserved.state.position.epoch = Manifest::decode(&late_bytes).unwrap().state.position.epoch;
+    (destination.put(&key, reserved.encode(), PRIORITY).await).unwrap();
+    let object = destination.get(&key, PRIORITY).await.unwrap().unwrap();
+
+    end_copy(&destination).await.unwrap();
+    let origin = app.read_from(&destination).start_successor().await;
+    origin.delete().await;
+    let origin_bucket = TenantBucket::new(&destination, &parse_name("app"));
+    purge_deleted_tenants(&origin_bucket).await.unwrap();
+    assert_eq!(list_keys(&destination, "/app/layers/").await, [""; 0]);
+
+    let late_put = destination.replace(&key, late_bytes, Some(&object.version), PRIORITY);
+    assert!(
+        late_put.await.unwrap().is_none(),
+        "the fork exists without its layers"
+    );
 }
