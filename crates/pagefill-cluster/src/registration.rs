@@ -171,8 +171,12 @@ impl Node {
         let key = self.format_record_key();
         (self.store.put(&key, Default::default(), Priority::Commit)).await?;
         // The record precedes these reads, so of two conflicting servers at least one sees the other.
-        let listing = self.peers.registry.read_records().await?;
-        self.check_version_1_servers(&listing).await?;
+        let mut listing = self.peers.registry.read_records().await?;
+        while (listing.iter()).any(|(_, record)| record.versions == VersionRange::UNNEGOTIATED) {
+            self.check_version_1_servers(&listing).await?;
+            // One may have restarted during the probe, with another record and address.
+            listing = self.peers.registry.read_records().await?;
+        }
         self.check_peer_keys(&listing).await?;
         tokio::try_join!(biased; self.join_write_version(), self.check_node_id(&listing))?;
         Ok(())
@@ -187,10 +191,23 @@ impl Node {
         }
     }
 
+    /// Deletes the record at `key`, unless `member` still uses the bucket. It can then answer reads,
+    /// so a revocation must find its record.
+    async fn expire_silent_member(
+        &self,
+        key: String,
+        member: &NodeIdentity,
+    ) -> Result<(), StoreError> {
+        if self.find_running_servers(&[member]).await?.is_empty() {
+            self.store.delete(&[key], Priority::Commit).await?;
+        }
+        Ok(())
+    }
+
     /// Deletes the records of servers of other buckets, and that of one dead server.
-    async fn expire_records(&self, mut listing: Listing) -> Result<(), StoreError> {
+    async fn expire_records(self: &Arc<Self>, mut listing: Listing) -> Result<(), StoreError> {
         fastrand::shuffle(&mut listing);
-        let (mut keys, mut dead_key) = (Vec::new(), None);
+        let (mut keys, mut silent_member) = (Vec::new(), None);
         for (key, MemberRecord { identity, versions }) in listing {
             let failure_duration = self.peers.get_failure_duration(&identity);
             if versions == VersionRange::UNNEGOTIATED {
@@ -206,10 +223,14 @@ impl Node {
             } else if failure_duration > MEMBER_EXPIRY_TIMEOUT {
                 // One a round, since to a server that is cut off from its peers all of them seem
                 // down. One that is alive after all registers again.
-                dead_key = Some(key);
+                silent_member = Some((key, identity));
             }
         }
-        keys.extend(dead_key);
+        if let Some((key, identity)) = silent_member {
+            let node = self.clone();
+            // After an error, the next round tries again.
+            self.spawn(async move { node.expire_silent_member(key, &identity).await });
+        }
         self.store.delete(&keys, Priority::Commit).await
     }
 
@@ -223,7 +244,7 @@ impl Node {
         self.peers.forget_idle_peers(4 * MEMBER_EXPIRY_TIMEOUT);
     }
 
-    async fn refresh_membership(&self) -> Result<(), StartError> {
+    async fn refresh_membership(self: &Arc<Self>) -> Result<(), StartError> {
         let listing = self.peers.registry.read_records().await?;
         if (listing.iter()).any(|(_, record)| record.identity == self.identity) {
             self.raise_write_version(&listing).await?;

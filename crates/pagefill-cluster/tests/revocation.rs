@@ -7,6 +7,8 @@ use std::{sync::Arc, time::Duration};
 use pagefill_cluster::{ErrorKind, Grant, Node};
 use pagefill_format::TenantName;
 use pagefill_hrana::{Access, PipelineRequest, StreamRequest};
+use pagefill_storage::MEMBER_RECORD_PREFIX;
+use pagefill_store::{Priority, Store};
 use support::{Network, execute_sql, start_cluster};
 use tempfile::TempDir;
 
@@ -116,4 +118,29 @@ async fn write_that_waits_for_the_lock_does_not_outlive_its_token() {
     assert_eq!(result, Err(ErrorKind::TokenRejected));
     let response = execute_sql(node, &tenant, "SELECT * FROM t").await.unwrap();
     assert!(response.contains("no such table"), "{response}");
+}
+
+/// `revoke` waits for a server that it cannot call only if that server has a record.
+#[tokio::test(start_paused = true)]
+async fn server_that_is_cut_off_from_its_peers_keeps_its_record() {
+    let directory = TempDir::new().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 2).await;
+    let store = Store::from_object_store(network.bucket.clone(), Default::default());
+    let count_records = async || {
+        (store.list(MEMBER_RECORD_PREFIX, Priority::Commit).await)
+            .unwrap()
+            .len()
+    };
+    network.silent_ids.lock().insert("1".to_owned());
+    for second in 0..17 * 60 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(count_records().await, nodes.len(), "after {second} s");
+    }
+    // Without the store too, it is taken for dead.
+    network.stores.lock()["1"].config_mut(|config| {
+        let delay = Duration::from_secs(86_400);
+        (config.wait_list_per_call, config.wait_delete_per_call) = (delay, delay);
+    });
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    assert_eq!(count_records().await, 1);
 }

@@ -137,23 +137,51 @@ async fn server_of_version_1_is_refused_while_it_is_frozen() {
     check_refusal_of_version_1(Duration::MAX, r#"delete the objects ["nodes/a,1,"#).await;
 }
 
+#[tokio::test]
+async fn server_of_version_1_is_refused_if_it_restarts_during_the_probe() {
+    let fixture = Fixture::new().await;
+    let store = connect_store(&fixture.location);
+    let bind = async || tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = bind().await;
+    register_version_1(&store, 1, &bind().await).await;
+    let restart = async {
+        while (list_keys(&store, "revocations/0000000000000001/").await).is_empty() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        register_version_1(&store, 2, &listener).await;
+        std::future::pending().await
+    };
+    let mut server = Server::new(&fixture.location, fixture.directory.path(), "new", "rack");
+    let error = tokio::select! {
+        result = server.start() => result.unwrap_err().to_string(),
+        never = restart => never,
+    };
+    assert!(error.contains("an earlier release"), "{error}");
+}
+
+/// Writes the record of a server of version 1 with node id "a", and returns its key.
+async fn register_version_1(
+    store: &pagefill_store::Store,
+    incarnation: u8,
+    listener: &tokio::net::TcpListener,
+) -> String {
+    let address = listener.local_addr().unwrap().to_string();
+    let record = [
+        &[1, b'a', incarnation, 1, b'r', address.len() as u8],
+        address.as_bytes(),
+    ]
+    .concat();
+    let key = format!("nodes/a,1,{}", BASE64_URL_SAFE_NO_PAD.encode(record));
+    (store.put(&key, Default::default(), Priority::Commit).await).unwrap();
+    key
+}
+
 async fn check_refusal_of_version_1(store_delay: Duration, expected_error: &str) {
     let fixture = Fixture::new().await;
     let store = connect_store(&fixture.location);
     // All that a server of version 1, with node id "a" and incarnation 1, does while it is idle.
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let record = [
-        b"\x01a\x01\x01r",
-        &[address.len() as u8][..],
-        address.as_bytes(),
-    ]
-    .concat();
-    let record_key = &format!("nodes/a,1,{}", BASE64_URL_SAFE_NO_PAD.encode(record))[..];
-    (store
-        .put(record_key, Default::default(), Priority::Commit)
-        .await)
-        .unwrap();
+    let record_key = &register_version_1(&store, 1, &listener).await[..];
     let poll_revocations = async {
         loop {
             let keys = list_keys(&store, "revocations/0000000000000001/").await;
