@@ -16,6 +16,8 @@ use super::live_database::{begin_read_transaction, read_wal_position};
 use super::replica::Replica;
 use super::write_version::is_write_locked;
 
+/// The limit of Linux.
+const MAX_SYMLINK_DEPTH: usize = 40;
 const DEFAULT_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const SYNC_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -26,10 +28,17 @@ const PREPARATION_SYNC_COUNT: usize = 3;
 const CHECKPOINT_START_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_BLOCKING_CHECKPOINT_DURATION: Duration = Duration::from_millis(200);
 
+/// Litestream's files are beside the path in its configuration: `path`, or a target of that symlink.
 fn find_local_directory(path: &Path) -> Option<PathBuf> {
-    let name = path.file_name().unwrap_or_default().display();
-    Some(path.with_file_name(format!(".{name}-litestream")))
-        .filter(|directory| Replica::is_replica_directory(directory))
+    let follow_link = |path: &PathBuf| Some(path.parent()?.join(path.read_link().ok()?));
+    let format_directory = |path: PathBuf| {
+        let name = path.file_name().unwrap_or_default().display();
+        path.with_file_name(format!(".{name}-litestream"))
+    };
+    std::iter::successors(Some(path.to_owned()), follow_link)
+        .take(MAX_SYMLINK_DEPTH + 1)
+        .map(format_directory)
+        .find(|directory| Replica::is_replica_directory(directory))
 }
 
 /// Returns whether Litestream's files in `directory` reach the current end of the WAL of `path`

@@ -589,10 +589,20 @@ async fn tenant_is_not_reported_absent_while_a_killed_follower_may_activate_it()
 
 #[tokio::test]
 async fn cutover_keeps_the_wal_until_litestream_has_read_it() {
+    check_wait_for_litestream("source.db").await;
+}
+
+#[tokio::test]
+async fn cutover_through_a_symlink_waits_for_litestream() {
+    check_wait_for_litestream("link.db").await;
+}
+
+async fn check_wait_for_litestream(file_name: &str) {
     let fixture = Fixture::new().await;
     let mut writer = ReplicaWriter::new(&fixture, "source.db", ".source.db-litestream");
-    let path = fixture.get_path("source.db");
-    let mut command = Command::from(build_command(&["cutover", path.to_str().unwrap()]));
+    let (path, argument) = (fixture.get_path("source.db"), fixture.get_path(file_name));
+    std::os::unix::fs::symlink("source.db", fixture.get_path("link.db")).unwrap();
+    let mut command = Command::from(build_command(&["cutover", argument.to_str().unwrap()]));
     let mut cutover = (command.stdout(Stdio::piped()).kill_on_drop(true).spawn()).unwrap();
     let mut output = BufReader::new(cutover.stdout.take().unwrap()).lines();
     // Litestream reads the WAL until the fence's transaction is in it.

@@ -1,0 +1,10 @@
+# Bug 153: a cutover through a symlink did not wait for Litestream
+
+- **Found by:** a model-run reading of `cutover`.
+- **Symptom:** the command warned and exited before Litestream had read the cutover, so a checkpoint could reset
+  the WAL first.
+- **Cause:** it looked for Litestream's files only beside the symlink.
+- **Fix:** it also looks beside each target. If Litestream is configured with a symlink and `cutover` is given the
+  target, the files cannot be found, and the warning remains.
+- **Tests:** `migration::cutover_through_a_symlink_waits_for_litestream`.
+- **Cost:** none.

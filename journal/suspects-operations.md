@@ -1,0 +1,40 @@
+# Suspected bugs in pages, operations, peers and the store
+
+A model-run check of suspicions that earlier checks had left. "By reading" means that nothing was run.
+
+## Reproduced and fixed
+
+| Suspicion | Result |
+|---|---|
+| A copy's reserved tombstone lets an origin release a fork's pin | Bug 151. Without a late PUT it is harmless: the copy keeps what the source keeps, and the next round pins again |
+| `revoke` misses a server that is cut off for over 15 minutes | Bug 152, which names the case that remains |
+| A cutover through a symlink skips the wait for Litestream | Bug 153 |
+| A 0.1.0 server restarts during a new server's probe | Another path to bug 77. The new server now lists the records again after each probe: `membership::server_of_version_1_is_refused_if_it_restarts_during_the_probe` |
+
+## Settled by earlier fixes
+
+| Suspicion | Result |
+|---|---|
+| A statement journal is read back unchecked | Bug 2: it is in memory, or in a verified file |
+| `sync` skips `fdatasync` when `rename` or `set_len` fails | Bug 3: it does, and no read depends on it |
+| `stage_page_batch` races a restore in place | Fixed with bug 3 |
+| Write errors with over 1,024 open tenants | Fixed with bug 3 |
+| Late `Drain` and `fill/pause` messages | Both need a lease, and `late_requests.rs` tests both |
+| `usage` and `drain` use the cached members | Both list the bucket. `drain` uses the cache if that fails, and to find another running server; a stale cache there refuses the drain |
+| One `Date` in the future locks out new tokens or deletes lease revocations | Bug 30: the clock steps only after 8 replies in a row agree. Eight wrong ones are believed, and by reading have both effects |
+| Busy writers starve a cutover's lock | Bug 112 |
+| A `VACUUM` after a cutover is reported as lost commits | Bug 24: it is refused |
+| A server that is cut off from owner and standby fails writes | Bug 96 |
+
+## Not settled
+
+By reading, none loses data or gives a wrong answer. There was no time to reproduce them.
+
+| Suspicion | What is known |
+|---|---|
+| Large responses delay other tenants' commits | True by reading: `exchange_frames` writes whole frames in order, and all requests between two servers share the data lane |
+| The demo's NEW OWNER column is mostly blank | It reads the status once, right after a read that needs no owner |
+| Some shutdowns take 30 to 50 s | Bug 69 fixed one cause. Others were not looked for |
+| A 307 on PUT fails | Not tried |
+| Delete markers time listings out | Not tried. docs/bucket.md gives a lifecycle rule for versioned buckets |
+| `serve` blames a concurrent write on a store that needs `If-Match` without quotes | Not tried |
