@@ -33,7 +33,11 @@ class StatementTest(TenantTestCase):
         for sql in ["PRAGMA foreign_keys=OFF", "SAVEPOINT s"]:
             with self.assertRaisesRegex(ValueError, "closes its stream right after it"):
                 connection.execute(sql)
+        with self.assertRaisesRegex(ValueError, "after a SAVEPOINT outside BEGIN"):
+            connection.cursor().executescript("DELETE FROM parent")
+        connection.execute("ROLLBACK")
         connection.cursor().executescript("PRAGMA foreign_keys = OFF; DELETE FROM parent")
+        self.assertEqual(self.query_rows("SELECT count(*) FROM parent"), [(0,)])
         self.assertEqual(self.query_rows("SELECT count(*) FROM child"), [(2,)])
         for scheme in ["http", "ws"]:
             self.run_javascript(["semantics.ts", "discardSetting"], scheme)
