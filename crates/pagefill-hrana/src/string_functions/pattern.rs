@@ -199,8 +199,20 @@ impl Matcher<'_> {
             let is_match = match self.take_token(&mut pattern) {
                 None if text.is_empty() => return Ok(true),
                 None => false,
-                Some(Token::AnyText) if pattern.is_empty() => return Ok(true),
                 Some(Token::AnyText) => {
+                    // `%_` equals `_%`, so a restart need not repeat the wildcards that follow.
+                    let mut rest = pattern;
+                    while let Some(token @ (Token::AnyText | Token::AnyCharacter)) =
+                        self.take_token(&mut rest)
+                    {
+                        if matches!(token, Token::AnyCharacter) && take_code(&mut text).is_none() {
+                            return Ok(false);
+                        }
+                        pattern = rest;
+                    }
+                    if pattern.is_empty() {
+                        return Ok(true);
+                    }
                     text = &text[self.count_skipped_bytes(pattern, text)..];
                     restart = Some((pattern, text));
                     true

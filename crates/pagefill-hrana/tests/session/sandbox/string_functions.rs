@@ -310,3 +310,35 @@ fn patches_have_the_results_of_sqlite() {
         compare(&format!("(SELECT {call} FROM documents)"));
     }
 }
+
+fn open_session_with_short_timeout(database: &Database) -> Session {
+    database.open_limited_session(Limits {
+        statement_timeout: Duration::from_secs(10),
+        ..Limits::default()
+    })
+}
+
+#[test]
+fn consecutive_wildcards_do_not_reach_the_timeout() {
+    let database = Database::new();
+    let mut session = open_session_with_short_timeout(&database);
+    let sql = "SELECT hex(zeroblob(2000000)) LIKE '%' || printf('%.*c', 40000, '_') || 'x'";
+    assert_eq!(query_text(&mut session, sql), "0");
+}
+
+#[test]
+fn patch_of_narrow_objects_does_not_reach_the_timeout() {
+    let document =
+        [100, 100, 30]
+            .iter()
+            .fold(format!("\"{}\"", "v".repeat(40)), |value, &member_count| {
+                let members = (0..member_count).map(|index| format!("\"k{index}\":{value}"));
+                format!("{{{}}}", members.collect::<Vec<_>>().join(","))
+            });
+    let database = Database::new();
+    let sql = "CREATE TABLE documents AS SELECT ?1 AS target, replace(?1, 'v', 'w') AS patch";
+    database.connect().execute(sql, [document]).unwrap();
+    let mut session = open_session_with_short_timeout(&database);
+    let sql = "SELECT json_patch(target, patch) = patch FROM documents";
+    assert_eq!(query_text(&mut session, sql), "1");
+}
