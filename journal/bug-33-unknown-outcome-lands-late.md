@@ -25,3 +25,5 @@ The first case stalled the successor's seal until a read had returned, which now
 **Tests:** `standby_does_not_show_a_commit_absent_that_its_owner_is_still_uploading`, `deposed_owner_does_not_show_a_write_absent_that_is_in_its_successors_seal`, `late_write_is_not_applied`, `queued_write_commits_only_while_its_router_waits` and `read_settles_the_write_of_a_lost_owner_whose_record_is_on_its_way` in `crates/pagefill-cluster/tests/late_requests.rs`.
 
 **Cost.** In a group of fewer than three, or after the loss of two members, the first read waits for the takeover: its timeout and one PUT. It fails while the store takes no writes. An owner that has lost both peers answers reads only after its new group's seal, in 1 to 2 s. A router that stalls for 2 s expires the transaction of a statement that it has in flight. An abandoned pipeline of several transactions holds back the tenant's reads until it ends.
+
+**Still open: a partitioned owner.** The notice of a commit cannot cross a partition, so the peers go on confirming reads while the write lands. `tests/cases/history/partitioned_owner_write_lands_after_read.py` is the expected failure. One attempt made a peer acknowledge that it stops confirming reads before the owner runs a write. That case then passed at both levels, but seed 3 of the simulation's `server-loss` profile exceeded its 2.7 s. That was not diagnosed, and the change is not merged.
