@@ -1,0 +1,30 @@
+# Suspected bugs from earlier journal entries
+
+A model-run check on `e451a5a`. Runs used real processes on one busy machine, once each. None showed a bug.
+
+| Suspicion | Method | Result |
+|---|---|---|
+| The start-up test accepts a store whose conditional writes race | 20 starts each under `check_then_write`, at latencies of 0, 1 to 2 and 30 to 80 ms | All 60 were refused. No finite test excludes a narrower race, so atomicity stays an assumption |
+| Two servers with one id that cannot reach each other | 40 s of writes and reads at both levels through three other servers | Both kept running. No error or stale read, and all 6,539 acknowledged rows were present |
+| One slow prefix ends every lease | `revocations/` 4 s slower for 25 s, under the same load | No error or stale read, and all 4,530 acknowledged rows were present. The slowest write and read took 0.4 s together |
+| `compact` fails on a new owner after its predecessor's snapshot | 25 rounds of snapshot, SIGKILL and `compact` | All succeeded; `Owner::compact` rereads the manifest |
+| `VACUUM` of a tenant above `--max-transaction-size` | 10 MB against 4 MiB | `SQLITE_FULL` names the limit, and the tenant is intact |
+| Usage counts a request twice, or loses a minute | Reading | Both are as docs/operations.md states |
+| Seals are never deleted | Reading | An epoch's first seal fences a frozen owner, so it must stay; docs/format.md states that |
+| Slow recovery from asymmetric faults, and stalls that depose owners | The [restored checks](restored-checks.md) of recovery times and of the default takeover timeout | See there |
+
+Not tried: a restore in place across 100,000 records, and two live clusters that copy `nodes/` to each other, which the
+manual excludes.
+
+## Second reading of fixes that had none
+
+The code of each fix was read as it is at `e451a5a`. No defect was found.
+
+| Fix | What was checked |
+|---|---|
+| `ec07de4`, the mark keeps missing logs | A log donates only for processes whose marked position it has reached, also after it returns beside a newer log. The sequence never falls below the mark's. A process serves only after its mark is written, unless its log cannot be written |
+| `68fa614`, takeover through the bucket | `request_shipping` succeeds only on the owner's deletion of the notice before the deadline, or on a later epoch. `announce_manifest` rereads the voters in every round |
+| `7270ed0`, the key check at start | It still passes when no peer answers. The bucket's record of retired keys covers that start |
+| `a391bcf`, a successor that cannot write | A tenant is passed on only after three failed probes of its own and three that succeed on the successor, or once the server is cut off. The server never chooses itself |
+
+`d7b64c0` changes only a message. `4151d08` was not read.
