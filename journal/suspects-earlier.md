@@ -27,4 +27,4 @@ The code of each fix was read as it is at `e451a5a`. No defect was found.
 | `7270ed0`, the key check at start | It still passes when no peer answers. The bucket's record of retired keys covers that start |
 | `a391bcf`, a successor that cannot write | A tenant is passed on only after three failed probes of its own and three that succeed on the successor, or once the server is cut off. The server never chooses itself |
 
-`d7b64c0` changes only a message. `4151d08` was not read.
+`d7b64c0` changes only a message. The count of requests in flight from `4151d08` is released when the permit is dropped, so also on cancellation.
