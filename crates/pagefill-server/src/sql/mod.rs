@@ -11,6 +11,7 @@ mod tenant;
 mod tests;
 mod websocket;
 mod websocket_barrier;
+mod websocket_disconnect;
 mod websocket_drain;
 mod websocket_flow;
 mod websocket_output;

@@ -1,12 +1,13 @@
 //! Tests of the endpoints on a backend over plain SQLite.
 
 mod slow_clients;
+mod websocket_disconnect;
 mod websocket_failures;
 mod websocket_shutdown;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -43,6 +44,7 @@ struct SqliteBackend {
     next_error: Mutex<Option<ErrorKind>>,
     /// Requests without a baton wait while a test holds this exclusively.
     new_stream_gate: tokio::sync::RwLock<()>,
+    running_call_count: AtomicUsize,
 }
 
 #[async_trait]
@@ -53,6 +55,7 @@ impl Backend for SqliteBackend {
         request: PipelineRequest,
         grant: Grant,
     ) -> Result<Bytes, RequestError> {
+        let _call = websocket_disconnect::RunningCall::start(&self.running_call_count);
         if request.baton.is_none() {
             drop(self.new_stream_gate.read().await);
         }
@@ -110,6 +113,7 @@ impl Server {
             loses_next_stream: AtomicBool::new(false),
             next_error: Mutex::default(),
             new_stream_gate: Default::default(),
+            running_call_count: AtomicUsize::new(0),
         });
         let mut state = AppState::new(backend.clone(), authenticator);
         state.backend.buffers = buffers;

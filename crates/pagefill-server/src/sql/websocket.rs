@@ -18,11 +18,13 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::mpsc::{self, error::SendError};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::MAX_REQUEST_BYTES;
 use super::json::parse_json;
 use super::tenant::Tenant;
 use super::websocket_barrier::Barrier;
+use super::websocket_disconnect::{probe_client, read_message};
 use super::websocket_drain::{Drain, QUIET_INTERVAL};
 use super::websocket_flow::FlowControl;
 use super::websocket_output::{Outgoing, Responder, SEND_TIMEOUT, write_message, write_messages};
@@ -51,6 +53,9 @@ pub(super) struct SocketState {
     pub state: AppState,
     pub tenant: TenantName,
     pub barrier: Barrier,
+    /// Cancelled once no response can reach the client, which withdraws its requests. A closure
+    /// by the server does not cancel it before the accepted requests are answered.
+    pub disconnect: CancellationToken,
     pub drain: Drain,
     pub flow: FlowControl,
     /// The token of the last `hello` that succeeded.
@@ -129,6 +134,7 @@ async fn serve_socket(
     let (mut sink, mut source) = socket.split();
     let socket = Arc::new(SocketState {
         barrier: Barrier::default(),
+        disconnect: CancellationToken::new(),
         drain: Drain::default(),
         flow: FlowControl::new(state.backend.buffers.clone(), tenant.clone()),
         token: Mutex::default(),
@@ -136,7 +142,9 @@ async fn serve_socket(
         tenant,
     });
     let drain = &socket.drain;
+    let _disconnect_guard = socket.disconnect.drop_guard_ref();
     let (outgoing, outgoing_receiver) = mpsc::channel(16);
+    let weak_outgoing = outgoing.downgrade();
     let connection = Connection {
         router: Router::new(socket.clone()),
         socket: socket.clone(),
@@ -146,8 +154,19 @@ async fn serve_socket(
     };
     // The channel closes once reading has stopped and every accepted request has been answered.
     let write_messages = write_messages(&mut sink, outgoing_receiver, drain);
-    let read_messages = async { Ok::<_, ()>(connection.read_messages(&mut source, drain).await) };
-    let Ok((closure, ())) = tokio::try_join!(read_messages, write_messages) else {
+    let mut closure = None;
+    let read_messages = async {
+        closure = Some(connection.read_messages(&mut source, drain).await);
+        // Later requests are not accepted, but a disconnect still withdraws the earlier ones.
+        while (read_message(&mut source, &socket.disconnect).await).is_some() {}
+        probe_client(&weak_outgoing).await
+    };
+    let write_result = tokio::select! {
+        biased;
+        result = write_messages => result,
+        never = read_messages => never,
+    };
+    let (Ok(()), Some(closure)) = (write_result, closure) else {
         return;
     };
     let (code, reason) = (closure.code, closure.reason);
@@ -190,7 +209,7 @@ impl Connection {
                     _ = self.outgoing.send(Outgoing::Control(Message::Ping(DRAIN_PING.into()))).await;
                     continue;
                 }
-                message = source.next() => message,
+                message = read_message(source, &self.socket.disconnect) => message,
                 () = async { sleep(QUIET_INTERVAL).await }, if has_seen_drain => {
                     if !drain.waits_for_transactions() && !self.socket.flow.has_unanswered_request() {
                         break;
@@ -276,7 +295,12 @@ impl Connection {
             Err(error) => return responder.send_result(Err(&error)).await,
         };
         let (arrived_at, token_error) = (Instant::now(), self.socket.check_token().err());
-        let (admission, refusal) = self.socket.flow.admit_request(request_bytes).await;
+        let (admission, refusal) = tokio::select! {
+            biased;
+            admission = self.socket.flow.admit_request(request_bytes) => admission,
+            // The end of the client's input may be behind requests that are not being read.
+            never = async { probe_client(&self.outgoing.downgrade()).await } => never,
+        };
         responder.admission = Some(admission);
         if let Some(error) = refusal.filter(|_| !operation.is_close()) {
             operation = Operation::Refuse(error.into());

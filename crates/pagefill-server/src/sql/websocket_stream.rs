@@ -67,10 +67,10 @@ pub(super) struct Job {
     pub responder: Responder,
 }
 
-/// Runs `jobs` until their sender is dropped, and then closes the stream.
+/// Runs `jobs` until their sender is dropped or the client disconnects, and then closes the stream.
 pub(super) async fn serve_stream(
     stream: BackendStream,
-    mut jobs: mpsc::UnboundedReceiver<Job>,
+    jobs: mpsc::UnboundedReceiver<Job>,
     socket: Arc<SocketState>,
 ) {
     let mut task = StreamTask {
@@ -85,26 +85,12 @@ pub(super) async fn serve_stream(
         is_connection_modified: false,
         failure: None,
     };
-    loop {
-        let mut queued_jobs = Vec::new();
-        let idle_transaction =
-            (task.may_be_in_transaction).then(|| task.socket.flow.track_idle_transaction());
-        let receive = jobs.recv_many(&mut queued_jobs, MAX_PIPELINE_LENGTH);
-        match timeout(KEEPALIVE_INTERVAL, receive).await {
-            Ok(0) => break,
-            Ok(_) => {}
-            Err(_) => task.send_keepalive().await,
-        }
-        drop(idle_transaction);
-        if let [job] = &queued_jobs[..] {
-            let next_job = tokio::select! {
-                biased;
-                next_job = jobs.recv() => next_job,
-                () = task.wait_for_close(job) => jobs.try_recv().ok(),
-            };
-            queued_jobs.extend(next_job);
-        }
-        task.run_jobs(queued_jobs.into()).await;
+    let disconnect = task.socket.disconnect.clone();
+    tokio::select! {
+        biased;
+        // Dropping a backend call withdraws its request, unless that has begun to commit.
+        () = disconnect.cancelled() => {}
+        () = task.serve_jobs(jobs) => {}
     }
     task.stream.close(task.grant).await;
 }
@@ -145,6 +131,30 @@ struct StreamTask {
 }
 
 impl StreamTask {
+    async fn serve_jobs(&mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
+        loop {
+            let mut queued_jobs = Vec::new();
+            let idle_transaction =
+                (self.may_be_in_transaction).then(|| self.socket.flow.track_idle_transaction());
+            let receive = jobs.recv_many(&mut queued_jobs, MAX_PIPELINE_LENGTH);
+            match timeout(KEEPALIVE_INTERVAL, receive).await {
+                Ok(0) => break,
+                Ok(_) => {}
+                Err(_) => self.send_keepalive().await,
+            }
+            drop(idle_transaction);
+            if let [job] = &queued_jobs[..] {
+                let next_job = tokio::select! {
+                    biased;
+                    next_job = jobs.recv() => next_job,
+                    () = self.wait_for_close(job) => jobs.try_recv().ok(),
+                };
+                queued_jobs.extend(next_job);
+            }
+            self.run_jobs(queued_jobs.into()).await;
+        }
+    }
+
     /// If `job` only prepares its stream for later statements, gives a `close_stream` that was sent
     /// with it the time to arrive. Clients that close after each statement use a new stream for each.
     async fn wait_for_close(&mut self, job: &Job) {

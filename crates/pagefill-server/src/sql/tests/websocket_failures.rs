@@ -11,7 +11,7 @@ fn create_request(request_id: i32, request: Value) -> Value {
     json!({"type": "request", "request_id": request_id, "request": request})
 }
 
-fn create_execute(stream_id: i32, sql: &str) -> Value {
+pub(super) fn create_execute(stream_id: i32, sql: &str) -> Value {
     let request = json!({"type": "execute", "stream_id": stream_id, "stmt": {"sql": sql}});
     create_request(stream_id, request)
 }
@@ -33,13 +33,13 @@ impl Client {
         }
     }
 
-    async fn query_integer(&mut self, sql: &str) -> Value {
+    pub(super) async fn query_integer(&mut self, sql: &str) -> Value {
         self.run_sql(1, sql).await["response"]["result"]["rows"][0][0]["value"].take()
     }
 }
 
 /// Returns a client with stream 1 open, on a tenant with an empty table `t`.
-async fn open_client(server: &Server, token: Option<&str>) -> Client {
+pub(super) async fn open_client(server: &Server, token: Option<&str>) -> Client {
     let (mut client, _) = server.connect(token).await;
     client.open_stream(1).await;
     (client.assert_outcomes(&[("CREATE TABLE IF NOT EXISTS t (a)", "ok")])).await;
