@@ -14,12 +14,13 @@
 
 ## A source whose clock is ahead
 
-- **Case:** `tests/cases/migrate/source_clock_ahead_revives_undone_cutover.py`; with `--step` an expected failure.
-- **Fix:** an LTX header has the source's time, and the replica records when it stored the file. From up to 32
-  files the follower computes a lower bound of the source's time at its own start (`source_clock.rs`).
-- **Tests:** the third round of `migration::follower_ignores_a_cutover_that_precedes_it`.
-- **Cost:** one listing, 32 small reads and up to 2 s before `Following`. After the source's clock is set back,
-  its older files can make a follower ignore valid cutovers for the length of that step.
-- **Open:** the bound is too low by the shortest upload delay, and by any step of the clock after the last file.
-  The follower then receives the same bytes at the same times as from a valid cutover, so only a token from the
-  follower to `cutover` could tell them apart.
+- **Case:** `tests/cases/migrate/source_clock_ahead_revives_undone_cutover.py`, also with `--step`. It now starts and
+  kills a follower first, since an undo refuses a store that nothing has used.
+- **Tried:** a lower bound of the source's time, from the headers and upload times of up to 32 files (`4f15659`). It
+  is too low by any step of the clock after the last file. The follower then receives the same bytes at the same
+  times as from a valid cutover. That code is removed.
+- **Fix:** each `cutover` has a random id, and the undo records it in the store; see bug 23. The two comparisons
+  above remain, for an undo with `--force` and for a later import into another store, which find no record.
+- **Tests:** `migration::imports_reject_each_undone_cutover_whatever_the_clocks_say`. The round of
+  `follower_ignores_a_cutover_that_precedes_it` with a late replica and a clock that is ahead moved there.
+- **Limit:** without a record, a late replica and a clock that is ahead still revive the cutover.

@@ -8,8 +8,7 @@
 - **Fix:** an import that ends with an unknown outcome replaces its nonce in the manifest, which fails the
   stalled compare-and-swap and keeps the checkpoint. That alone covers neither SIGKILL nor a store that still
   stalls, so `import --cutover` first records the activation in the source, and `cutover --undo` cancels what
-  is recorded or refuses. A follower cannot reach the source: it prints the unknown outcome, and running it
-  again replaces the nonce. `--all --cutover` fails for an existing tenant with an unfenced source.
+  is recorded or refuses. `--all --cutover` fails for an existing tenant with an unfenced source.
 - **Tests:** `migration::undo_cancels_the_activation_of_a_killed_import`,
   `migration::follower_settles_or_reports_an_activation_with_an_unknown_outcome`. The case now waits for the
   marker table, and reconnects after the undo.
@@ -18,12 +17,15 @@
 
 ## A follower that is killed
 
-- **Case:** `tests/cases/migrate/killed_follower_activates_after_undo.py`; with `--unchecked` an expected failure.
-- **Fix:** the follower first announces the activation in the pending manifest, during its last upload. Readers
-  then fail with the cause and the remedy. So a tenant that is reported absent after the follower has ended
-  never appears. Servers of 2c31e40 ignore the announcement.
-- **Tests:** `migration::tenant_is_not_reported_absent_while_a_killed_follower_may_activate_it`.
-- **Cost:** one more read and write of the manifest.
-- **Open:** `cutover --undo FILE` knows neither the store nor the tenant, and nothing flows from the follower to
-  the source. It cannot refuse an operator who skips the check. Requiring the store's options would close this
-  and the rest of bug 22, but would fail the released command in every use.
+- **Case:** `tests/cases/migrate/killed_follower_activates_after_undo.py`, also with `--unchecked`.
+- **Tried:** an announcement in the manifest that made readers fail. It did not stop an operator who skipped the
+  check, and caused bug 159.
+- **Fix:** nothing flows from a follower to the source, so the two need a place that both can write. A follower claims
+  the cutover's id in `cutovers/ID` before it activates. The undo marks that record as undone, which refuses later
+  claims, then cancels each claim's activation, and refuses if a claim's tenant exists. The claims name the tenants,
+  so the undo needs only `--store`, also for many files. The source lists the id of each repeated cutover.
+- **Tests:** `migration::undo_cancels_the_activation_of_a_follower`, `cutover_refuses_writes_until_it_is_undone`.
+  The earlier program rejects their `--store`; the case with `--unchecked` showed its loss.
+- **Cost:** the released `cutover --undo FILE` fails without a store, and the tenant must be deleted first. One more
+  PUT in the pause, and one small object for each cutover, which stays.
+- **Limit:** an undo that is given another cluster's store cancels nothing.

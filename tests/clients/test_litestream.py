@@ -285,7 +285,7 @@ class LitestreamTest(TenantTestCase):
         with closing(self.begin_long_read(path)):
             subprocess.check_output([self.cluster.binary, "cutover", path])
         wait_until(lambda: is_checkpointed(path), "Litestream checkpoints behind the fence")
-        subprocess.check_output([self.cluster.binary, "cutover", "--undo", path])
+        subprocess.check_output([self.cluster.binary, "cutover", "--undo", "--force", path])
         for _ in range(3):
             commit_and_wait_for_upload()
         # Without Litestream's read lock, the third commit resets the WAL over the first two.

@@ -12,7 +12,7 @@ use pagefill_format::{
 };
 use pagefill_store::{ListEntry, Priority, Store, Version};
 
-use crate::{Layer, StorageError, incremental_import::is_activation_announced};
+use crate::{Layer, StorageError};
 
 const REGISTRY_PREFIX: &str = "tenants/";
 const DELETED_PREFIX: &str = "deleted/";
@@ -272,9 +272,6 @@ impl TenantBucket {
             .await?;
         match manifest {
             Some(object) if object.0.lifecycle == TenantLifecycle::Active => Ok(object),
-            Some((manifest, _)) if is_activation_announced(&manifest) => {
-                Err(StorageError::ActivationPending(self.tenant.clone()))
-            }
             _ => Err(StorageError::TenantNotFound(self.tenant.clone())),
         }
     }

@@ -21,6 +21,7 @@ use crate::{
     finish_deletion,
     image::{Image, create_unlinked_file},
     incremental_import::is_reserved_by_import,
+    list_deleted_tenants, list_registered_tenants,
 };
 
 /// A superseded creation waits this long for the other to finish.
@@ -40,6 +41,15 @@ async fn check_server_release(store: &Store) -> Result<(), StorageError> {
         true => Err(StorageError::Version1Cluster),
         false => Ok(()),
     }
+}
+
+/// Returns whether a server has run on `store`, or a creation has begun in it.
+pub async fn is_store_in_use(store: &Store) -> Result<bool, StorageError> {
+    Ok(
+        (store.get(CLUSTER_VERSION_KEY, Priority::Commit).await?).is_some()
+            || !list_deleted_tenants(store).await?.is_empty()
+            || !list_registered_tenants(store).await?.is_empty(),
+    )
 }
 
 /// Returns the error of a creation whose reservation another has taken. That one may yet fail, so

@@ -124,7 +124,7 @@ pub(crate) async fn write_tombstone(
 pub async fn finish_deletion(bucket: &TenantBucket) -> Result<bool, StorageError> {
     let state = match Log::open_current(bucket.clone(), Priority::Commit).await {
         Ok(log) => log.lock_head().state.clone(),
-        Err(error) if error.is_tenant_inactive() => return Ok(true),
+        Err(StorageError::TenantNotFound(_)) => return Ok(true),
         Err(error) => return Err(error),
     };
     if state.is_deleted {

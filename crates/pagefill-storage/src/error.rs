@@ -24,10 +24,6 @@ pub enum StorageError {
         timeout = humantime::format_duration(crate::IMPORT_RESERVATION_TIMEOUT)
     )]
     ImportInProgress(TenantName),
-    #[error(
-        "an import is activating tenant {0}; if it has stopped, the tenant may yet appear until `import --follow` runs again"
-    )]
-    ActivationPending(TenantName),
     #[error("tenant {tenant} may or may not have been created: {cause}")]
     CreationUnknown {
         tenant: TenantName,
@@ -67,11 +63,6 @@ impl StorageError {
             path: path.display().to_string(),
             cause: error.to_string(),
         }
-    }
-
-    /// Returns whether the name had no active tenant when its manifest was read.
-    pub fn is_tenant_inactive(&self) -> bool {
-        matches!(self, Self::TenantNotFound(_) | Self::ActivationPending(_))
     }
 
     /// Returns whether an object was absent, as a layer is once it has been compacted and collected.

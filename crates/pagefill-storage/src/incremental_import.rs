@@ -13,7 +13,7 @@ use std::{
 };
 
 use pagefill_format::{
-    Epoch, LayerId, LayerKind, LogState, Manifest, PageSize, TenantLifecycle, TenantName, Txid,
+    Epoch, LayerId, LayerKind, LogState, Manifest, PageSize, TenantLifecycle, TenantName,
     envelope::Envelope,
 };
 use pagefill_scratch::VerifiedFile;
@@ -58,11 +58,6 @@ pub(crate) fn has_checkpoint(manifest: &Manifest) -> bool {
     manifest.lifecycle == TenantLifecycle::Pending && !manifest.layers.is_empty()
 }
 
-/// Only `announce_activation` gives a pending manifest a txid. A new nonce resets it.
-pub(crate) fn is_activation_announced(manifest: &Manifest) -> bool {
-    has_checkpoint(manifest) && manifest.state.txid != Txid::ZERO
-}
-
 pub(crate) fn is_reserved_by_import(manifest: &Manifest, now_ms: u64) -> bool {
     let age = Duration::from_millis(now_ms.saturating_sub(manifest.state.timestamp_ms));
     has_checkpoint(manifest) && age < IMPORT_RESERVATION_TIMEOUT
@@ -86,7 +81,7 @@ impl ChangedFile<'_> {
 }
 
 pub struct IncrementalImport {
-    bucket: TenantBucket,
+    pub(crate) bucket: TenantBucket,
     reservation: LogState,
     stack: LayerStack,
 }
@@ -106,7 +101,7 @@ impl IncrementalImport {
                     {
                         return Err(bucket.report_superseded());
                     }
-                    (manifest.state.epoch_nonce, manifest.state.txid) = (nonce, Txid::ZERO);
+                    manifest.state.epoch_nonce = nonce;
                     manifest.state.timestamp_ms = store.get_unix_time_ms();
                     Ok(())
                 };
@@ -281,17 +276,6 @@ impl IncrementalImport {
         Ok(stack)
     }
 
-    /// Makes readers fail with `ActivationPending` in place of `TenantNotFound`, since the store can
-    /// apply `activate` after this process has died. It needs an earlier `write_checkpoint`.
-    pub async fn announce_activation(&self) -> Result<(), StorageError> {
-        let set_txid = |manifest: &mut Manifest| {
-            self.check_reservation(manifest)?;
-            manifest.state.txid = self.stack.get_txid();
-            Ok(())
-        };
-        self.bucket.update_manifest(set_txid).await.map(drop)
-    }
-
     pub fn get_tenant(&self) -> &TenantName {
         &self.bucket.tenant
     }
@@ -316,7 +300,7 @@ impl IncrementalImport {
                 TenantLifecycle::Pending
                     if (state.first_epoch, state.epoch_nonce) == reservation =>
                 {
-                    (state.epoch_nonce, state.txid) = (fastrand::u64(..), Txid::ZERO);
+                    state.epoch_nonce = fastrand::u64(..);
                     Ok(())
                 }
                 _ => Err(bucket.report_superseded()),

@@ -7,6 +7,7 @@ mod collection;
 mod compaction;
 mod copy;
 mod creation;
+mod cutover_record;
 mod deletion;
 mod error;
 mod fork;
@@ -41,7 +42,10 @@ pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants, re
 pub use collection::{Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use copy::{BucketCopy, CopyError, CopyReport, end_copy};
-pub use creation::{create_empty_tenant, import_database, import_temporary_database};
+pub use creation::{
+    create_empty_tenant, import_database, import_temporary_database, is_store_in_use,
+};
+pub use cutover_record::undo_cutover;
 pub use deletion::{Purge, finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;
 pub use fork::fork_tenant;

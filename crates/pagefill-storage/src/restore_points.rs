@@ -121,9 +121,7 @@ pub async fn list_restore_points(
     );
     let deleted_tenants = manifest?.map_or_else(Vec::new, |manifest| manifest.deleted_tenants);
     let listing = match listing {
-        Err(error) if error.is_tenant_inactive() && !deleted_tenants.is_empty() => {
-            Default::default()
-        }
+        Err(StorageError::TenantNotFound(_)) if !deleted_tenants.is_empty() => Default::default(),
         result => result?,
     };
     Ok(RestorePointListing {

@@ -191,7 +191,7 @@ impl VerifyArgs {
         let verify = async |tenant| {
             match self.verify(store, tenant, &|_, _| {}).await {
                 // It was deleted, or its creation has not finished.
-                Err(error) if error.is_tenant_inactive() => {
+                Err(StorageError::TenantNotFound(_)) => {
                     let bucket = TenantBucket::new(store, tenant);
                     bucket
                         .read_existing_manifest(Priority::Bulk)

@@ -14,7 +14,7 @@ use pagefill_storage::{BackupReport, IncrementalImport, LayerStack, StorageError
 use pagefill_store::{Store, StoreOptions, Tuning, remove_userinfo};
 use serde::{Deserialize, Serialize};
 
-const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(10);
+pub const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What another process needs to cancel an activation. It has no credentials.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,31 +64,13 @@ impl<'a> Activator<'a> {
         }
     }
 
-    fn add_unsettled_activation(&self, import: &IncrementalImport) -> Activation {
-        let activation = self.describe_activation(import);
-        self.unsettled.lock().unwrap().insert(activation.clone());
-        activation
-    }
-
-    /// Unless `activate_tenant` follows, `settle_activations` withdraws the announcement.
-    pub async fn announce_activation(
-        &self,
-        import: &IncrementalImport,
-    ) -> Result<(), StorageError> {
-        let activation = self.add_unsettled_activation(import);
-        let result = import.announce_activation().await;
-        if matches!(result, Err(StorageError::Superseded(_))) {
-            self.unsettled.lock().unwrap().remove(&activation);
-        }
-        result
-    }
-
     pub async fn activate_tenant(
         &self,
         import: &IncrementalImport,
         stack: &LayerStack,
     ) -> Result<BackupReport, StorageError> {
-        let activation = self.add_unsettled_activation(import);
+        let activation = self.describe_activation(import);
+        self.unsettled.lock().unwrap().insert(activation.clone());
         let result = import.activate(stack).await;
         if !matches!(result, Err(StorageError::CreationUnknown { .. })) {
             self.unsettled.lock().unwrap().remove(&activation);
@@ -106,8 +88,8 @@ impl<'a> Activator<'a> {
                     eprintln!("Tenant {tenant} has not been created, and will not appear.")
                 }
                 Err(error) => eprintln!(
-                    "error: tenant {tenant} may yet appear ({error:#}); before `pagefill cutover --undo`, \
-                     run this import again until it reports the tenant or follows its replica"
+                    "error: tenant {tenant} may yet appear ({error:#}); run this import again, \
+                     or `pagefill cutover --undo`, which cancels it"
                 ),
             }
         };

@@ -47,7 +47,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     cluster.set_store_faults(import_fault, import_fault | {"client": "litestream"})
     first_import.send_signal(signal.SIGINT)
     assert first_import.wait(30) != 0
-    cluster.run_cli("cutover", "--undo", path)
+    cluster.run_cli("cutover", "--undo", *cluster.store_flags, path)
     deadline = time.monotonic() + OUTAGE_SECONDS
     while time.monotonic() < deadline:
         source.execute("INSERT INTO orders DEFAULT VALUES")

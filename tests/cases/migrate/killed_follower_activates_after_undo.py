@@ -1,8 +1,7 @@
 """The tenant of a killed `import --follow` is reported absent, and appears after `cutover --undo`.
 
 Trigger: the store stalls the follower's activation, and the follower gets SIGKILL. The operator asks whether the
-tenant exists, applies the remedy of any error but `TENANT_NOT_FOUND`, and undoes the cutover. The store recovers.
-With `--unchecked`, the operator does not ask.
+tenant exists, and undoes the cutover. The store recovers. With `--unchecked`, the operator does not ask.
 
 Expected (M10, M11): source and tenant never both accept writes. `--control` kills it one request earlier.
 """
@@ -39,12 +38,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     follower.wait()
 
     code = None if "--unchecked" in sys.argv else try_sql(cluster, "acme", "SELECT 1").code
-    if code == "UNAVAILABLE":
-        follower = start_import(cluster, "import2", "acme", replica, "--follow")
-        wait_until(lambda: "Following acme" in read_log(cluster, "import2"), "the second import")
-        follower.kill()
-        assert try_sql(cluster, "acme", "SELECT 1").code == "TENANT_NOT_FOUND"
-    cluster.run_cli("cutover", "--undo", path)
+    cluster.run_cli("cutover", "--undo", *cluster.store_flags, path)
     open_database(path).execute("INSERT INTO orders VALUES (2)")
     cluster.set_store_faults()
     time.sleep(3)

@@ -1,7 +1,7 @@
 """After a rehearsal that follows docs/migration.md to the letter, the next `import --follow` succeeds with stale data.
 
-Trigger, with no fault: steps 1 to 4 (the last stops Litestream), then the way back (`cutover --undo`, delete the
-tenant). The application commits again. The operator begins the real migration with step 1, before restarting
+Trigger, with no fault: steps 1 to 4 (the last stops Litestream), then the way back (delete the tenant,
+`cutover --undo`). The application commits again. The operator begins the real migration with step 1, before restarting
 Litestream. The replica still ends in the first cutover.
 
 Expected (M10, M14): the import waits for a new `pagefill cutover`. `--control` restarts Litestream first.
@@ -46,8 +46,8 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     assert rehearsal.wait(30) == 0
     litestream.send_signal(signal.SIGTERM)
     litestream.wait(30)
-    cluster.run_cli("cutover", "--undo", path)
     cluster.call_admin("DELETE", "tenants/acme")
+    cluster.run_cli("cutover", "--undo", *cluster.store_flags, path)
     source.executemany("INSERT INTO orders VALUES (?)", [(row_id,) for row_id in range(2, 101)])
     if is_control:
         replicate_source()

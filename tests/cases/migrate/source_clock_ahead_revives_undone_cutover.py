@@ -1,7 +1,7 @@
 """`import --follow` accepts an undone cutover, if the source's clock is ahead and its replica is late.
 
 Trigger: `cutover` and Litestream run 10 minutes ahead. The replica stops receiving files before a cutover, which is
-undone. A follower starts, and then receives the cutover ahead of the undo. With `--step`, the clock is right until
+undone. A second follower starts, and then receives the cutover ahead of the undo. With `--step`, the clock is right until
 the replica's last file, so that no file shows the offset.
 
 libfaketime does not reach Litestream, a Go program. So it sets back the replica's store and the follower instead,
@@ -51,13 +51,16 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     wait_until(lambda: any(cluster.directory.glob("replica/ltx/0/*.ltx")), "the first file")
     early_files = set(cluster.directory.glob("replica/ltx/0/*.ltx"))
     upload_files(early_files)
+    command = [BINARY, "import", *cluster.store_flags, "acme", "s3://replicas/acme", "--follow"]
+    first_follower = cluster.start_process("first_follower", command, target_clock)
+    wait_until(lambda: "Following acme" in read_log(cluster, "first_follower"), "the first follower")
+    first_follower.kill()
 
     assert cluster.start_process("cutover", [BINARY, "cutover", path], source_clock).wait(60) == 0
     late_files = list_synced_files() - early_files
-    cluster.run_cli("cutover", "--undo", path)
+    cluster.run_cli("cutover", "--undo", *cluster.store_flags, path)
     open_database(path).execute("INSERT INTO orders VALUES (2)")
 
-    command = [BINARY, "import", *cluster.store_flags, "acme", "s3://replicas/acme", "--follow"]
     follower = cluster.start_process("follower", command, target_clock)
     wait_until(lambda: "Following acme" in read_log(cluster, "follower"), "the follower")
     upload_files(late_files)

@@ -46,7 +46,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
         cluster.run_cli("cutover", path)
     time.sleep(3)
     if not is_control:
-        cluster.run_cli("cutover", "--undo", path)
+        cluster.run_cli("cutover", "--undo", *cluster.store_flags, path)
     source.close()
     source = open_database(path)
     wait_for_next_sync()

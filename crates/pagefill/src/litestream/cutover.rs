@@ -5,27 +5,36 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::future::try_join_all;
+use pagefill_store::StoreOptions;
 
 use super::checksums::PageChecksums;
 use super::fence;
 use super::live_database::{LiveDatabase, open_database};
 use super::source_process::{cancel_preparation, prepare_litestream, wait_for_litestream};
-use crate::import_activation::Activation;
+use super::undo::undo_all;
 use crate::output::print_line;
 
 #[derive(Args)]
+#[command(mut_arg("store", |argument| argument
+    .required(false)
+    .default_value("")
+    .hide_default_value(true)
+    .help("The import's bucket and optional key prefix, which only --undo needs")))]
 pub struct CutoverArgs {
     /// The application's SQLite databases, which Litestream replicates
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 
-    /// Accept writes again, on new connections. They do not reach a tenant whose import has finished
+    /// Accept writes again, on new connections. It cancels the import, and fails if its tenant exists
     #[arg(long)]
     undo: bool,
 
-    /// Undo although the tenant of an interrupted `import --cutover` exists or may yet appear
+    /// Undo although the tenant exists or may yet appear, as when the store is down
     #[arg(long, requires = "undo")]
     force: bool,
+
+    #[command(flatten)]
+    store: StoreOptions,
 }
 
 fn cut_over(path: &Path) -> Result<LiveDatabase> {
@@ -61,53 +70,26 @@ async fn cut_over_all(paths: &[PathBuf]) -> Result<()> {
     Ok(())
 }
 
-fn describe_failure(path: &Path) -> String {
+pub fn describe_failure(path: &Path) -> String {
     format!("cannot change {}", path.display())
 }
 
 impl CutoverArgs {
-    async fn check_source(&self, path: &Path) -> Result<()> {
-        let connection = open_database(path)?;
+    fn check_source(&self, path: &Path) -> Result<()> {
         ensure!(
-            fence::is_replicated(&connection)? || self.undo,
+            fence::is_replicated(&open_database(path)?)? || self.undo,
             "Litestream has never replicated it; `pagefill import --cutover` needs no replica"
         );
-        if self.undo && !self.force {
-            for text in fence::list_activations(&connection)? {
-                let activation: Activation = serde_json::from_str(&text)?;
-                let tenant = &activation.tenant;
-                let is_active = activation.cancel().await.with_context(|| {
-                    format!(
-                        "an interrupted import may yet create tenant {tenant}; repeat this with the \
-                         store's credentials once it answers, or pass --force and delete the tenant if it appears"
-                    )
-                })?;
-                ensure!(
-                    !is_active,
-                    "an interrupted import has created tenant {tenant}; point the application at it, or delete it and repeat this"
-                );
-            }
-        }
         Ok(())
     }
 
     pub async fn run(self) -> Result<()> {
         // A wrong argument changes no database.
         for path in &self.files {
-            (self.check_source(path).await)
-                .with_context(|| format!("cannot use {}", path.display()))?;
+            (self.check_source(path)).with_context(|| format!("cannot use {}", path.display()))?;
         }
         if self.undo {
-            for path in &self.files {
-                // The last connection to close checkpoints the WAL.
-                let _connection = open_database(path)?;
-                fence::remove_fence(path).with_context(|| describe_failure(path))?;
-                print_line(format_args!(
-                    "{} accepts writes now, on new connections; restart Litestream, and then the application.",
-                    path.display()
-                ))?;
-            }
-            return Ok(());
+            return undo_all(&self.files, &self.store, self.force).await;
         }
         cut_over_all(&self.files).await.inspect_err(|_| {
             for path in &self.files {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension, types::FromSql};
 
 use super::checksums::PageChecksums;
 use super::live_database::open_database;
@@ -19,6 +19,8 @@ use crate::import_check::{query_texts, quote_identifier};
 const MARKER_NAME: &str = "_pagefill_cutover";
 /// It lists the activations that a store may still apply, and outlives a repeated cutover.
 const ACTIVATIONS_NAME: &str = "_pagefill_cutover_activations";
+/// It lists the ids of the cutovers that a follower may act on, and outlives a repeated cutover.
+const CUTOVER_IDS_NAME: &str = "_pagefill_cutover_ids";
 /// It has a checksum's length, so that replacing it changes one page.
 const NO_CHECKSUM: &str = "----------------";
 const LITESTREAM_TABLE_NAME: &str = "_litestream_seq";
@@ -27,6 +29,15 @@ pub struct Marker {
     /// By the clock of the source's machine. It is 0 for an earlier release's triggers, which stop only some writes.
     pub timestamp_ms: u64,
     pub checksum: Option<String>,
+    /// `None` in the fence of an earlier release, or of `import --cutover`.
+    pub cutover_id: Option<u64>,
+}
+
+/// What can still create a tenant from a fenced database.
+#[derive(PartialEq)]
+pub struct PendingImports {
+    pub cutover_ids: Vec<u64>,
+    pub activations: Vec<String>,
 }
 
 pub fn get_unix_time_ms() -> u64 {
@@ -57,6 +68,7 @@ pub fn read_marker(connection: &Connection) -> Result<Option<Marker>> {
         Ok(Marker {
             timestamp_ms: row.get::<_, i64>("timestamp_ms").unwrap_or(0) as u64,
             checksum: Some(row.get("checksum")?).filter(|checksum| checksum != NO_CHECKSUM),
+            cutover_id: (row.get::<_, i64>("cutover_id").ok()).map(i64::cast_unsigned),
         })
     })?;
     Ok(Some(marker))
@@ -113,24 +125,30 @@ pub fn remove_trigger(path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Drops all of the fence's objects but the list of activations.
+/// Drops all of the fence's objects but the lists of `PendingImports`.
 fn drop_marker(connection: &Connection) -> Result<()> {
     drop_triggers(connection)?;
     Ok(connection.execute_batch(&format!("DROP TABLE IF EXISTS {MARKER_NAME}"))?)
 }
 
 /// Makes the database at `path` refuse writes. It replaces an earlier fence, with no write between.
-/// If `is_awaited_by_replica`, the fence has the trigger that keeps Litestream uploading.
+/// If `is_awaited_by_replica`, the fence has a new id, and the trigger that keeps Litestream uploading.
 pub fn install_fence(path: &Path, is_awaited_by_replica: bool) -> Result<()> {
     commit_transaction(path, READ_ONLY_WRITE_VERSION, |connection| {
         drop_marker(connection)?;
-        if is_awaited_by_replica {
+        let cutover_id = is_awaited_by_replica.then(|| fastrand::i64(..));
+        if let Some(cutover_id) = cutover_id {
             create_trigger(connection)?;
+            connection.execute_batch(&format!(
+                "CREATE TABLE IF NOT EXISTS {CUTOVER_IDS_NAME} (cutover_id INTEGER);
+                 INSERT INTO {CUTOVER_IDS_NAME} VALUES ({cutover_id})"
+            ))?;
         }
-        Ok(connection.execute_batch(&format!(
-            "CREATE TABLE {MARKER_NAME} AS SELECT '{NO_CHECKSUM}' AS checksum, {} AS timestamp_ms",
-            get_unix_time_ms()
-        ))?)
+        let sql = format!(
+            "CREATE TABLE {MARKER_NAME} AS SELECT ? AS checksum, ? AS timestamp_ms, ? AS cutover_id"
+        );
+        let values = (NO_CHECKSUM, get_unix_time_ms().cast_signed(), cutover_id);
+        Ok(connection.execute(&sql, values).map(drop)?)
     })?;
     ensure!(
         open_database(path)?.is_readonly(rusqlite::MAIN_DB)?,
@@ -142,11 +160,20 @@ pub fn install_fence(path: &Path, is_awaited_by_replica: bool) -> Result<()> {
 /// `connection` must be able to write, and be in a transaction.
 pub fn drop_fence_objects(connection: &Connection) -> Result<()> {
     drop_marker(connection)?;
-    Ok(connection.execute_batch(&format!("DROP TABLE IF EXISTS {ACTIVATIONS_NAME}"))?)
+    Ok(connection.execute_batch(&format!(
+        "DROP TABLE IF EXISTS {ACTIVATIONS_NAME}; DROP TABLE IF EXISTS {CUTOVER_IDS_NAME}"
+    ))?)
 }
 
-pub fn remove_fence(path: &Path) -> Result<()> {
-    commit_transaction(path, WAL_WRITE_VERSION, drop_fence_objects)
+/// Fails if the database lists other imports than `cancelled`.
+pub fn remove_fence(path: &Path, cancelled: &PendingImports) -> Result<()> {
+    commit_transaction(path, WAL_WRITE_VERSION, |connection| {
+        ensure!(
+            read_pending_imports(connection)? == *cancelled,
+            "another cutover or import has changed it; stop that, and repeat this"
+        );
+        drop_fence_objects(connection)
+    })
 }
 
 /// Records in the fenced database that a store may apply `activation`.
@@ -167,10 +194,20 @@ pub fn remove_activation(path: &Path, activation: &str) -> Result<()> {
     })
 }
 
-pub fn list_activations(connection: &Connection) -> Result<Vec<String>> {
-    let sql = format!("SELECT activation FROM {ACTIVATIONS_NAME}");
-    Ok(match find_object_type(connection, ACTIVATIONS_NAME)? {
-        Some(_) => query_texts(connection, &sql, [])?,
-        None => Vec::new(),
+/// Returns the first column of `table`, or nothing if that does not exist.
+fn list_values<T: FromSql>(connection: &Connection, table: &str) -> Result<Vec<T>> {
+    if find_object_type(connection, table)?.is_none() {
+        return Ok(Vec::new());
+    }
+    let mut statement = connection.prepare(&format!("SELECT * FROM {table}"))?;
+    let values = statement.query_map([], |row| row.get(0))?;
+    Ok(values.collect::<Result<_, _>>()?)
+}
+
+pub fn read_pending_imports(connection: &Connection) -> Result<PendingImports> {
+    let cutover_ids = list_values(connection, CUTOVER_IDS_NAME)?;
+    Ok(PendingImports {
+        cutover_ids: cutover_ids.into_iter().map(i64::cast_unsigned).collect(),
+        activations: list_values(connection, ACTIVATIONS_NAME)?,
     })
 }

@@ -19,7 +19,6 @@ use super::chain::{ChainError, Cursor, plan_chain};
 use super::fence::{Marker, compute_checksum, get_unix_time_ms, is_fenced, read_marker};
 use super::mirror::Mirror;
 use super::replica::{FileDeleted, FileEntry, Replica};
-use super::source_clock::estimate_source_time_ms;
 use crate::import_activation::Activator;
 use crate::import_check::{check_pages, check_schema};
 
@@ -34,8 +33,6 @@ const IDLE_CHECKPOINT_INTERVAL: Duration =
     Duration::from_secs(IMPORT_RESERVATION_TIMEOUT.as_secs() / 2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_INITIAL_ATTEMPT_COUNT: u32 = 4;
-/// How far the rounding of a bucket's times can raise `estimate_source_time_ms`.
-const MAX_SOURCE_TIME_ERROR: Duration = Duration::from_secs(2);
 const STALE_FENCE_MESSAGE: &str = "ignoring a cutover that precedes this import or is of an earlier \
     release, since it may have been undone; run `pagefill cutover` again";
 
@@ -57,10 +54,10 @@ pub struct Follower {
     cursor: Option<Cursor>,
     /// The cursor at which `is_fenced` was determined.
     checked_cursor: Option<Cursor>,
-    /// Whether the mirror has the source's final checksum, and matches it.
+    /// Whether the mirror matches the source's final checksum, and this import has claimed that cutover.
     is_fenced: bool,
-    /// A fence up to this time is ignored. It precedes this process, and may have been undone since
-    /// without the replica showing it. `None` if the import takes the replica's state as it is.
+    /// A fence up to this time is ignored. It precedes this process, and an undo with `--force` or for
+    /// another store leaves no record in this one. `None` if the import takes the replica's state as it is.
     stale_fence_timestamp_ms: Option<u64>,
     /// `None` until a full listing has been applied and checked.
     last_full_listing: Option<Instant>,
@@ -88,7 +85,6 @@ impl Follower {
         progress: Progress<'_>,
     ) -> Result<Self> {
         let (location, start_timestamp_ms) = (replica.format_location()?, get_unix_time_ms());
-        let started_at = Instant::now();
         let import = IncrementalImport::start(store, tenant).await?;
         let (mirror, position) = Mirror::download(&import, progress).await?;
         let cursor = position
@@ -123,18 +119,9 @@ impl Follower {
             // The source's clock may be ahead of this one.
             let marker = follower.use_mirror(|mirror| mirror.query_database(read_marker));
             let timestamp_ms = marker.await?.map_or(0, |marker| marker.timestamp_ms);
-            let source_time_ms = estimate_source_time_ms(&follower.replica, started_at).await?;
-            follower.stale_fence_timestamp_ms =
-                Some(timestamp_ms.max(start_timestamp_ms).max(source_time_ms));
+            follower.stale_fence_timestamp_ms = Some(timestamp_ms.max(start_timestamp_ms));
         }
         Ok(follower)
-    }
-
-    /// Waits until the source's clock has passed `stale_fence_timestamp_ms`, so that a new cutover counts.
-    pub async fn wait_for_source_clock(&self) {
-        let lead_ms =
-            (self.stale_fence_timestamp_ms.unwrap_or(0)).saturating_sub(get_unix_time_ms());
-        tokio::time::sleep(Duration::from_millis(lead_ms).min(MAX_SOURCE_TIME_ERROR)).await;
     }
 
     /// Returns the last TXID of the replica that has been applied.
@@ -267,13 +254,16 @@ impl Follower {
                 let Some(Marker {
                     timestamp_ms,
                     checksum: Some(expected),
+                    cutover_id,
                 }) = read_marker(connection)?
                 else {
-                    return Ok(false);
+                    return Ok(None);
                 };
-                if Some(timestamp_ms) <= stale_fence_timestamp_ms {
+                if stale_fence_timestamp_ms
+                    .is_some_and(|stale_ms| timestamp_ms <= stale_ms || cutover_id.is_none())
+                {
                     tracing::warn!(%tenant, timestamp_ms, "{STALE_FENCE_MESSAGE}");
-                    return Ok(false);
+                    return Ok(None);
                 }
                 let actual = compute_checksum(connection, &mirror.checksums)?;
                 ensure!(
@@ -282,14 +272,34 @@ impl Follower {
                      so Litestream has lost commits; finish on the database's machine with \
                      `pagefill import TENANT FILE --cutover`, which uploads only the differences"
                 );
-                Ok(true)
+                Ok(Some(cutover_id))
             };
             let check = move |mirror: &mut Mirror| {
                 mirror.query_database(|connection| check_mirror(mirror, connection))
             };
-            (self.is_fenced, self.checked_cursor) = (self.use_mirror(check).await?, self.cursor);
+            self.is_fenced = match self.use_mirror(check).await? {
+                Some(Some(cutover_id)) => self.claim_cutover(cutover_id).await?,
+                // The cutover of an earlier release has no id.
+                Some(None) => true,
+                None => false,
+            };
+            self.checked_cursor = self.cursor;
         }
         Ok(())
+    }
+
+    /// Returns false if the cutover has been undone, or fails then if this import awaits no other.
+    async fn claim_cutover(&self, cutover_id: u64) -> Result<bool> {
+        if self.import.claim_cutover(cutover_id).await? {
+            return Ok(true);
+        }
+        ensure!(
+            self.stale_fence_timestamp_ms.is_some(),
+            "the replica ends in a cutover that has been undone, and lacks the source's later \
+             commits; restart Litestream, or import the database file"
+        );
+        tracing::warn!(tenant = %self.tenant, "ignoring a cutover that has been undone");
+        Ok(false)
     }
 
     /// Uploads the mirror's changes, so that a later process resumes from here.
@@ -362,16 +372,10 @@ impl Follower {
         };
         self.use_mirror(prepare).await?;
         let mirror = self.mirror.lock().await;
-        let changes = mirror.get_changes();
-        // `cutover --undo` cannot cancel this activation, so the bucket must show that it is in flight.
-        let announce = async {
-            match self.stale_fence_timestamp_ms {
-                Some(_) => activator.announce_activation(&self.import).await,
-                None => Ok(()),
-            }
-        };
-        let (stack, ()) =
-            tokio::try_join!(self.import.prepare_activation(&changes, progress), announce)?;
+        let stack = (self
+            .import
+            .prepare_activation(&mirror.get_changes(), progress))
+        .await?;
         Ok(activator.activate_tenant(&self.import, &stack).await?)
     }
 }

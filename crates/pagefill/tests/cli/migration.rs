@@ -74,6 +74,13 @@ async fn run_cutover(fixture: &Fixture, source_name: &str, writer: &mut ReplicaW
     writer.commit("");
 }
 
+/// Its access key differs from that of the imports, so their faults do not apply.
+fn build_undo(fixture: &Fixture, arguments: &[&str]) -> std::process::Command {
+    let mut command = fixture.build_store_command("cutover", &["--undo", "source.db"]);
+    command.args(arguments).env("AWS_ACCESS_KEY_ID", "undo");
+    command
+}
+
 fn replace_replica(fixture: &Fixture, directory_name: &str) {
     let replica_path = fixture.get_path("replica");
     fs::rename(&replica_path, fixture.get_path("previous")).unwrap();
@@ -373,7 +380,18 @@ async fn cutover_refuses_writes_until_it_is_undone() {
         "--undo",
     )
     .await;
-    expect_success(build_command(&["cutover", "--undo", &path])).await;
+    let undo_without_store = build_command(&["cutover", "--undo", &path]);
+    expect_failure(undo_without_store, "pass the import's --store").await;
+    expect_failure(build_undo(&fixture, &[]), "no server or import has used").await;
+    (fixture.store).set_faults(vec![Fault::new(FaultKind::AccessDenied)]);
+    expect_failure(build_undo(&fixture, &[]), "may yet create a tenant").await;
+    assert!(
+        Connection::open(&path)
+            .unwrap()
+            .execute_batch(INCREMENT)
+            .is_err()
+    );
+    expect_success(build_undo(&fixture, &["--force"])).await;
     let source = Connection::open(&path).unwrap();
     for sql in writes
         .into_iter()
@@ -420,23 +438,19 @@ async fn cutover_gets_the_lock_from_a_writer_that_never_pauses() {
 
 #[tokio::test]
 async fn follower_ignores_a_cutover_that_precedes_it() {
-    for (is_replica_late, clock_offset_ms) in [(false, 0), (true, 0), (true, 3_600_000)] {
+    for (is_replica_late, clock_offset_ms) in [(false, 0), (false, 3_600_000), (true, 0)] {
         let fixture = Fixture::new().await;
         let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
         writer.clock_offset_ms = clock_offset_ms;
-        let upload_start = std::time::Instant::now();
-        writer.commit("");
-        let upload_delay = upload_start.elapsed();
         let path = fixture.get_path("source.db").display().to_string();
         expect_success(build_command(&["cutover", &path])).await;
         let fence_txid = writer.record_state("");
-        expect_success(build_command(&["cutover", "--undo", &path])).await;
+        // This leaves no record in the store.
+        expect_success(build_command(&["cutover", "--undo", "--force", &path])).await;
         let undo_txid = writer.record_state(INCREMENT);
         if !is_replica_late {
             writer.write_file(0, fence_txid, fence_txid);
         }
-        // The follower knows the source's clock only to within this delay.
-        tokio::time::sleep(upload_delay).await;
         let (mut follower, output) = FollowProcess::start(&fixture).await;
         if is_replica_late {
             writer.write_file(0, fence_txid, fence_txid);
@@ -450,6 +464,44 @@ async fn follower_ignores_a_cutover_that_precedes_it() {
         let restored_path = restore_tenant(&fixture, "acme").await;
         assert_eq!(summarize_items(&restored_path), (300, 1, 1));
     }
+}
+
+#[tokio::test]
+async fn imports_reject_each_undone_cutover_whatever_the_clocks_say() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    follower.child.kill().await.unwrap();
+    // No file that a follower finds at its start shows this step.
+    writer.clock_offset_ms = 3_600_000;
+    let path = fixture.get_path("source.db").display().to_string();
+    let mut fence_txids = Vec::new();
+    for _ in 0..2 {
+        expect_success(build_command(&["cutover", &path])).await;
+        fence_txids.push(writer.record_state(""));
+    }
+    expect_success(build_undo(&fixture, &[])).await;
+    let undo_txid = writer.record_state(INCREMENT);
+
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    for txid in fence_txids {
+        writer.write_file(0, txid, txid);
+        (follower.wait_for_output("ignoring a cutover that has been undone")).await;
+    }
+    let import_as_other = fixture.build_store_command("import", &["other", "replica"]);
+    expect_failure(import_as_other, "ends in a cutover that has been undone").await;
+    writer.write_file(0, undo_txid, undo_txid);
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    assert!(follower.wait_for_exit().await);
+    let restored_path = restore_tenant(&fixture, "acme").await;
+    assert_eq!(summarize_items(&restored_path), (300, 1, 1));
+    expect_failure(build_undo(&fixture, &[]), "has created tenant acme").await;
+    assert!(
+        Connection::open(&path)
+            .unwrap()
+            .execute_batch(INCREMENT)
+            .is_err()
+    );
 }
 
 #[tokio::test]
@@ -556,35 +608,47 @@ async fn follower_settles_or_reports_an_activation_with_an_unknown_outcome() {
     expect_no_tenant(&fixture).await;
 }
 
+/// Runs a follower and a cutover, and returns once the activation of the tenant stalls.
+async fn stall_activation(fixture: &Fixture) -> FollowProcess {
+    let mut writer = ReplicaWriter::new(fixture, "source.db", "replica");
+    let (follower, _) = FollowProcess::start(fixture).await;
+    let stall = stall_puts(fixture, "/boot");
+    run_cutover(fixture, "source.db", &mut writer).await;
+    stall.await;
+    // The writes that the follower sends beside that of the boot pack end meanwhile.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    stall_puts(fixture, "/manifest").await;
+    follower
+}
+
 #[tokio::test]
-async fn tenant_is_not_reported_absent_while_a_killed_follower_may_activate_it() {
+async fn undo_cancels_the_activation_of_a_follower() {
+    let fixture = Fixture::new().await;
+    // It stays alive, so that its exit shows that the store has answered the activation.
+    let follower = stall_activation(&fixture).await;
+    expect_success(build_undo(&fixture, &[])).await;
+    fixture.store.set_faults(Vec::new());
+    assert!(!follower.wait_for_exit().await);
+    expect_no_tenant(&fixture).await;
+}
+
+#[tokio::test]
+async fn follower_that_is_killed_in_its_last_upload_does_not_fail_a_copy() {
     let fixture = Fixture::new().await;
     let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    expect_success(fixture.build_store_command("import", &["other", "replica"])).await;
     let (mut follower, _) = FollowProcess::start(&fixture).await;
     let stall = stall_puts(&fixture, "/boot");
     run_cutover(&fixture, "source.db", &mut writer).await;
     stall.await;
-    let build_verify = || fixture.build_store_command("verify", &["acme"]);
-    let check_announcement = || async {
-        let stderr = Command::from(build_verify()).output().await?.stderr;
-        Ok(String::from_utf8_lossy(&stderr)
-            .contains("may yet appear")
-            .then_some(()))
-    };
-    (wait_until("the activation is announced", TIMEOUT, check_announcement).await).unwrap();
-    stall_puts(&fixture, "/manifest").await;
+    // The writes that the follower sends beside that of the boot pack end meanwhile.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     follower.child.kill().await.unwrap();
-    expect_failure(build_verify(), "may yet appear").await;
-
-    // Another access key avoids the stall, so this import precedes the activation.
-    let mut command = fixture.build_store_command("import", &["acme", "replica", "--follow"]);
-    command.env("AWS_ACCESS_KEY_ID", "second");
-    let mut second = FollowProcess::spawn_command(&fixture, command.into());
-    second.wait_for_output("Following acme").await;
     fixture.store.set_faults(Vec::new());
+    expect_success(fixture.build_store_command("copy", &["--to", "s3://copy"])).await;
+    let verify = fixture.build_store_command("verify", &["--all", "--json"]);
+    assert_eq!(expect_json(verify).await["verified_count"], 1);
     expect_no_tenant(&fixture).await;
-    run_cutover(&fixture, "source.db", &mut writer).await;
-    assert!(second.wait_for_exit().await);
 }
 
 #[tokio::test]

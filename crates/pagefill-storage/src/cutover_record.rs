@@ -1,0 +1,75 @@
+//! Decides between the imports of a cutover and its undo.
+//!
+//! An import learns of a cutover through a replica, which can lag behind an undo by any time. So an
+//! import claims the cutover here before it activates its tenant. An undo refuses later claims, and
+//! then cancels the activations of the earlier ones.
+
+use pagefill_format::{Epoch, TenantName, envelope::Envelope};
+use pagefill_store::{Priority, Store};
+use serde::{Deserialize, Serialize};
+
+use crate::{IncrementalImport, StorageError, TenantBucket, finish_deletion, read_object};
+
+#[derive(Default, Serialize, Deserialize)]
+struct CutoverRecord {
+    is_undone: bool,
+    /// The tenant and the reservation of each import that may activate.
+    claims: Vec<(TenantName, (Epoch, u64))>,
+}
+
+impl Envelope for CutoverRecord {
+    const NAME: &'static str = "cutover record";
+    const MAGIC: [u8; 4] = *b"PFCR";
+    const VERSION: u8 = 1;
+}
+
+/// Applies `change` by compare-and-swap, unless the record says `is_undone`, and returns the result.
+async fn update_record(
+    store: &Store,
+    cutover_id: u64,
+    change: impl Fn(&mut CutoverRecord),
+) -> Result<CutoverRecord, StorageError> {
+    let key = format!("cutovers/{cutover_id:016x}");
+    // Writes are stopped meanwhile, so the first attempt assumes that there is no record.
+    let (mut record, mut version) = (CutoverRecord::default(), None);
+    while !record.is_undone {
+        change(&mut record);
+        let write = store.replace(&key, record.encode(), version.as_ref(), Priority::Commit);
+        if write.await?.is_some() {
+            break;
+        }
+        let (current, current_version) = read_object(store, &key, Priority::Commit).await?.unzip();
+        (record, version) = (current.unwrap_or_default(), current_version);
+    }
+    Ok(record)
+}
+
+impl IncrementalImport {
+    /// Returns whether this import may activate its tenant with the state at `cutover_id`.
+    pub async fn claim_cutover(&self, cutover_id: u64) -> Result<bool, StorageError> {
+        let claim = (self.get_tenant().clone(), self.get_reservation());
+        let add_claim = |record: &mut CutoverRecord| {
+            if !record.claims.contains(&claim) {
+                record.claims.push(claim.clone());
+            }
+        };
+        let record = update_record(&self.bucket.store, cutover_id, add_claim).await?;
+        Ok(!record.is_undone)
+    }
+}
+
+/// Ensures that no import activates a tenant from `cutover_id` from now on. Returns the tenants of
+/// earlier claims that exist.
+pub async fn undo_cutover(store: &Store, cutover_id: u64) -> Result<Vec<TenantName>, StorageError> {
+    let record = update_record(store, cutover_id, |record| record.is_undone = true).await?;
+    let mut existing_tenants = Vec::new();
+    for (tenant, reservation) in record.claims {
+        let bucket = TenantBucket::new(store, &tenant);
+        IncrementalImport::cancel_activation(&bucket, reservation).await?;
+        // This also finds the tenant after an undeletion, which changes its first epoch.
+        if !finish_deletion(&bucket).await? {
+            existing_tenants.push(tenant);
+        }
+    }
+    Ok(existing_tenants)
+}

@@ -1,0 +1,100 @@
+//! `pagefill cutover --undo`: cancels the imports of a fenced database, and then removes its fence.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream};
+use pagefill_format::TenantName;
+use pagefill_storage::{is_store_in_use, undo_cutover};
+use pagefill_store::{Store, StoreOptions, Tuning};
+
+use super::cutover::describe_failure;
+use super::fence::{self, PendingImports};
+use super::live_database::open_database;
+use crate::import_activation::{Activation, CANCELLATION_TIMEOUT};
+use crate::output::print_line;
+
+const CANCELLATION_CONCURRENCY: usize = 16;
+const STORE_FAILURE_REMEDY: &str = "repeat this with the store's credentials once it answers, or \
+    stop the import, pass --force, and delete the tenant if it appears";
+
+/// Records in the store that `cutover_ids` are undone. Returns the tenants that they have created.
+async fn cancel_followers(cutover_ids: &[u64], options: &StoreOptions) -> Result<Vec<TenantName>> {
+    if cutover_ids.is_empty() {
+        return Ok(Vec::new());
+    }
+    let location = &options.store;
+    ensure!(
+        !location.is_empty(),
+        "`import --follow` may yet create a tenant from its cutover; pass the import's --store, \
+         with its credentials, or --force if no import has run"
+    );
+    let cancel = async {
+        let (store, mut tenants) = (Store::connect(options, Tuning::default())?, Vec::new());
+        for cutover_id in cutover_ids {
+            tenants.extend(undo_cutover(&store, *cutover_id).await?);
+        }
+        anyhow::Ok((tenants, is_store_in_use(&store).await?))
+    };
+    let result = tokio::time::timeout(CANCELLATION_TIMEOUT, cancel).await;
+    let (tenants, is_in_use) = (result.with_context(|| format!("{location} has not answered")))
+        .flatten()
+        .with_context(|| {
+            format!("`import --follow` may yet create a tenant; {STORE_FAILURE_REMEDY}")
+        })?;
+    ensure!(
+        is_in_use,
+        "no server or import has used {location}; pass the import's --store, or --force if no import has run"
+    );
+    Ok(tenants)
+}
+
+/// Ensures that none of `imports` creates a tenant from now on, and fails if one has.
+async fn cancel_imports(imports: &PendingImports, options: &StoreOptions) -> Result<()> {
+    let mut tenants = Vec::new();
+    for text in &imports.activations {
+        let activation: Activation = serde_json::from_str(text)?;
+        let is_active = activation.cancel().await.with_context(|| {
+            let tenant = &activation.tenant;
+            format!("an interrupted import may yet create tenant {tenant}; {STORE_FAILURE_REMEDY}")
+        })?;
+        tenants.extend(is_active.then_some(activation.tenant));
+    }
+    tenants.extend(cancel_followers(&imports.cutover_ids, options).await?);
+    if let Some(tenant) = tenants.first() {
+        bail!(
+            "an import has created tenant {tenant}; point the application at it, or delete it and repeat this"
+        );
+    }
+    Ok(())
+}
+
+/// Unless `is_forced`, no database accepts writes before the imports of all are cancelled.
+pub async fn undo_all(paths: &[PathBuf], options: &StoreOptions, is_forced: bool) -> Result<()> {
+    let cancel = async |path: &PathBuf| {
+        let imports = fence::read_pending_imports(&open_database(path)?)?;
+        match cancel_imports(&imports, options).await {
+            Err(error) if is_forced => {
+                tracing::warn!(path = %path.display(), "--force overrides an error: {error:#}")
+            }
+            result => result?,
+        }
+        anyhow::Ok(imports)
+    };
+    let cancellations = stream::iter(paths).map(cancel);
+    let results: Vec<_> = (cancellations.buffered(CANCELLATION_CONCURRENCY).collect()).await;
+    let mut cancelled = Vec::new();
+    for (path, result) in std::iter::zip(paths, results) {
+        cancelled.push(result.with_context(|| format!("{} still refuses writes", path.display()))?);
+    }
+    for (path, imports) in std::iter::zip(paths, cancelled) {
+        // The last connection to close checkpoints the WAL.
+        let _connection = open_database(path)?;
+        fence::remove_fence(path, &imports).with_context(|| describe_failure(path))?;
+        print_line(format_args!(
+            "{} accepts writes now, on new connections; restart Litestream, and then the application.",
+            path.display()
+        ))?;
+    }
+    Ok(())
+}
