@@ -9,6 +9,21 @@
 - **Fix:** a database with a partial index, or an index of an expression or a virtual column, gets `integrity_check`.
   A difference refuses the import and names the index. `REINDEX` in the source would not help, as it runs the old version.
 - **Tests:** `import::index_that_servers_compute_differently_is_refused_with_its_name`, which fails without the fix.
-- **Cost:** the check of such a database looks each row up in each index. That time was not measured.
-- **Limit:** `import --follow` checks pages only at each snapshot of the replica. A first such row that arrives
-  later is not noticed.
+- **Cost:** the check of such a database looks each row up in each index. In one run of a later check, `import
+  --cutover` of an 85 MB file with a partial index took 8.0 s against 1.6 s.
+
+## Rows that follow the check
+
+- **Case:** `tests/cases/migrate/follower_keeps_late_stale_index.py`.
+- **Cause:** `--follow` checks pages only at a snapshot, and `--cutover` before it reads the WAL. The error also
+  advised dropping an index that belongs to a UNIQUE constraint.
+- **Fix:** behind the fence, the import checks those tables again in its copy, and runs `REINDEX` there on any finding.
+  A refusal would leave the source's writes stopped. An index is skipped if the program of its `REINDEX` only copies
+  and compares, as for `WHERE deleted IS NULL`. The advice for an automatic index is a `REINDEX` in a copy.
+- **Not tried:** checking only the changed rows, which needs each index's expression and a way to find extra entries.
+- **Tests:** `migration::index_that_becomes_stale_after_the_check_is_rebuilt`, which fails without the fix, and the
+  unit test in `import_reindex.rs`.
+- **Cost:** the pause grows with the table. For 500,000 rows in 85 MB, with a debug build on a busy machine and three
+  alternating runs, it went from 0.54-0.56 s to 1.50-2.46 s with an index of `lower(email)`. With that partial index
+  it was 0.47-0.55 s before and 0.46-0.50 s after.
+- **Limit:** a skipped index can compare a REAL with text, and so depends on both versions parsing that text alike.

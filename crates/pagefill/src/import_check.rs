@@ -39,6 +39,13 @@ const STALE_INDEX_FINDINGS: [&str; 4] = [
     " stores an imprecise floating-point value ",
     "wrong # of entries in index ",
 ];
+/// Selects the table's row in `sqlite_schema` and the name of each index whose entries depend on an
+/// expression. Its results can differ between versions of SQLite.
+pub const COMPUTED_INDEXES_QUERY: &str = "SELECT DISTINCT tables.rowid, indexes.name
+    FROM sqlite_schema AS tables, pragma_index_list(tables.name) AS indexes,
+        pragma_index_xinfo(indexes.name) AS columns
+    WHERE tables.type = 'table' AND tables.rootpage > 0 AND (indexes.partial OR columns.cid = -2
+        OR columns.cid IN (SELECT cid FROM pragma_table_xinfo(tables.name) WHERE hidden = 2))";
 const REBUILD_ADVICE: &str = "`INSERT INTO name (name) VALUES ('rebuild')`, with the table's name, \
     rebuilds the index from its content";
 
@@ -183,14 +190,14 @@ fn is_expected_index_difference(connection: &Connection, finding: &str) -> Resul
     )
 }
 
-/// Returns whether the entries of an index depend on an expression, whose results can differ between
-/// versions of SQLite.
-fn has_computed_index(connection: &Connection) -> Result<bool> {
-    let sql = "SELECT 1 FROM sqlite_schema AS tables, pragma_index_list(tables.name) AS indexes,
-            pragma_index_xinfo(indexes.name) AS columns
-        WHERE tables.type = 'table' AND tables.rootpage > 0 AND (indexes.partial OR columns.cid = -2
-            OR columns.cid IN (SELECT cid FROM pragma_table_xinfo(tables.name) WHERE hidden = 2))";
-    Ok(connection.prepare(sql)?.exists([])?)
+/// Returns how to import a database with the stale index that `finding` names.
+fn describe_index_remedy(finding: &str) -> &'static str {
+    match finding.contains(" sqlite_autoindex_") {
+        true => {
+            "it belongs to a UNIQUE constraint, so import a copy in which that version has run `REINDEX`"
+        }
+        false => "drop the index, import the database, and create the index in the tenant",
+    }
 }
 
 /// Fails if a B-tree, an index or the freelist is damaged. Leaked pages and violated constraints are accepted,
@@ -200,7 +207,7 @@ pub fn check_pages(connection: &Connection) -> Result<()> {
     register_math_functions(connection)?;
     connection.pragma_update(None, "ignore_check_constraints", true)?;
     // Only the slower check compares indexes with their tables.
-    let has_computed_index = has_computed_index(connection)?;
+    let has_computed_index = connection.prepare(COMPUTED_INDEXES_QUERY)?.exists([])?;
     let pragma = match has_computed_index {
         true => "integrity_check",
         false => "quick_check",
@@ -230,9 +237,9 @@ pub fn check_pages(connection: &Connection) -> Result<()> {
                     .iter()
                     .any(|part| finding.contains(part))),
             "an index differs from its table: {finding}; it is damaged, or the servers' SQLite {} \
-             computes its expression differently; drop the index, import the database, and create \
-             the index in the tenant",
-            rusqlite::version()
+             computes its expression differently; {}",
+            rusqlite::version(),
+            describe_index_remedy(finding)
         );
         ensure!(
             (FULL_TEXT_FINDINGS.iter()).any(|start| finding.starts_with(start)),

@@ -10,6 +10,7 @@ mod import;
 mod import_activation;
 mod import_check;
 mod import_discovery;
+mod import_reindex;
 mod import_source;
 mod litestream;
 mod local_cluster;

@@ -20,6 +20,7 @@ use super::ltx::{Decoder, Header};
 use super::replica::FileEntry;
 use super::write_version::{WAL_WRITE_VERSION, WRITE_VERSION_OFFSET};
 use crate::import_check::check_schema;
+use crate::import_reindex::rebuild_stale_indexes;
 
 pub struct Mirror {
     file: Arc<VerifiedFile>,
@@ -137,7 +138,8 @@ impl Mirror {
             .use_connection(|connection| operation(&connection))
     }
 
-    /// Drops the write fence, and checks the final schema. No page can be applied afterwards.
+    /// Drops the write fence, checks the final schema, and rebuilds stale indexes. No page can be
+    /// applied afterwards.
     pub fn remove_fence(&mut self) -> Result<()> {
         (self.file).write_all_at(&[WAL_WRITE_VERSION], WRITE_VERSION_OFFSET as u64)?;
         self.changed_pages.insert(1);
@@ -145,8 +147,9 @@ impl Mirror {
         let page_count = database.use_connection(|connection| {
             connection.execute_batch("BEGIN")?;
             fence::drop_fence_objects(&connection)?;
-            connection.execute_batch("COMMIT; PRAGMA wal_checkpoint(TRUNCATE)")?;
             check_schema(&connection)?;
+            rebuild_stale_indexes(&connection)?;
+            connection.execute_batch("COMMIT; PRAGMA wal_checkpoint(TRUNCATE)")?;
             anyhow::Ok(connection.query_row("PRAGMA page_count", [], |row| row.get(0))?)
         })?;
         self.changed_pages |= database.list_written_pages();

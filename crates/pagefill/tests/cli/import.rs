@@ -313,6 +313,7 @@ async fn index_that_servers_compute_differently_is_refused_with_its_name() {
         "CREATE TABLE t (a); CREATE INDEX computed ON t (a + 100)",
         "CREATE TABLE t (a, b AS (a + 100)); CREATE UNIQUE INDEX computed ON t (b)",
         "CREATE TABLE t (a); CREATE INDEX computed ON t (a) WHERE a = 100",
+        "CREATE TABLE t (a, b AS (a + 100) UNIQUE)",
     ];
     for (index, schema) in schemas.into_iter().enumerate() {
         let file = format!("{index}.db");
@@ -328,7 +329,11 @@ async fn index_that_servers_compute_differently_is_refused_with_its_name() {
             "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '100', '200')",
         );
         let command = fixture.build_store_command("import", &["stale", &file]);
-        expect_failure(command, "index computed; ").await;
+        let expected_message = match schema.contains("computed") {
+            true => "index computed; ",
+            false => "a copy in which that version has run `REINDEX`",
+        };
+        expect_failure(command, expected_message).await;
     }
 }
 

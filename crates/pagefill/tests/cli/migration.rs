@@ -540,6 +540,37 @@ async fn wait_for_checkpoint(fixture: &Fixture) {
 }
 
 #[tokio::test]
+async fn index_that_becomes_stale_after_the_check_is_rebuilt() {
+    let schema = "CREATE TABLE prices (amount, label AS (amount + 100) UNIQUE);
+        CREATE INDEX computed ON items (id + 100)";
+    // The expressions then have other results, as they can in another version of SQLite.
+    let late_change = "INSERT INTO prices VALUES (1), (2); PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, '100', '200')";
+    for is_direct in [false, true] {
+        let fixture = Fixture::new().await;
+        let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+        writer.commit(schema);
+        let import = if is_direct {
+            let source = Connection::open(fixture.get_path("source.db")).unwrap();
+            // The import waits for this lock after its check and its checkpoint.
+            source.execute_batch("BEGIN IMMEDIATE").unwrap();
+            let import = FollowProcess::spawn(&fixture, &DIRECT_IMPORT);
+            wait_for_checkpoint(&fixture).await;
+            (source.execute_batch(&format!("{late_change}; COMMIT"))).unwrap();
+            import
+        } else {
+            let (follower, _) = FollowProcess::start(&fixture).await;
+            writer.commit(late_change);
+            run_cutover(&fixture, "source.db", &mut writer).await;
+            follower
+        };
+        assert!(import.wait_for_exit().await);
+        let restored_path = restore_tenant(&fixture, "acme").await;
+        assert_eq!(summarize_items(&restored_path), (300, 0, 0));
+    }
+}
+
+#[tokio::test]
 async fn undo_cancels_the_activation_of_a_killed_import() {
     let fixture = Fixture::new().await;
     let path = fixture.get_path("source.db");
