@@ -207,11 +207,56 @@ class BackendTest(DjangoTestCase):
                 self.assertEqual(connection.is_usable(), is_usable)
 
     def test_rollback_after_a_failed_request_releases_the_write_lock(self) -> None:
-        with transaction.atomic():
+        with self.assertRaisesRegex(OperationalError, "ABORTED"), transaction.atomic():
             self.add_amount("a", 1)
             self.fail_request(502, b"")
         self.add_amount("b", 1)
         self.assert_balances(100, 101)
+
+    def test_block_that_has_lost_its_transaction_cannot_end_normally(self) -> None:
+        def lose_request() -> None:
+            self.fail_request(502, b"")
+
+        def lose_request_and_roll_back_savepoint() -> None:
+            lose_request()
+            transaction.set_rollback(True)
+
+        def abort_on_server() -> None:
+            connections["default"].cursor().execute(
+                "UPDATE OR ROLLBACK auth_account SET name = 'c'"
+            )
+
+        for fail in lose_request, lose_request_and_roll_back_savepoint, abort_on_server:
+            with self.subTest(fail.__name__):
+                with self.assertRaisesRegex(OperationalError, "ABORTED"), transaction.atomic():
+                    self.add_amount("a", 1)
+                    with suppress(DatabaseError), transaction.atomic():
+                        fail()
+                with transaction.atomic():
+                    self.add_amount("b", 1)
+        self.assert_balances(100, 103)
+
+    def test_lost_transaction_adds_no_error_to_a_requested_rollback(self) -> None:
+        with transaction.atomic():
+            self.add_amount("a", 1)
+            self.fail_request(502, b"")
+            transaction.set_rollback(True)
+        with self.assertRaises(ZeroDivisionError), transaction.atomic():
+            self.add_amount("a", 1)
+            self.fail_request(502, b"")
+            raise ZeroDivisionError
+        self.assert_balances(100, 100)
+
+    def test_column_names_agree_with_the_sqlite_backend(self) -> None:
+        def read_names() -> list[str]:
+            sql = """SELECT 1 AS "a[0]", 2 AS "b  [c]", 3 AS "[", '[4]' ->> '$[0]'"""
+            return [
+                column[0] for column in connections["default"].cursor().execute(sql).description
+            ]
+
+        actual = read_names()
+        self.open_database(ENGINE="django.db.backends.sqlite3", NAME=":memory:")
+        self.assertEqual(actual, read_names())
 
     def test_rollback_statement_ends_a_lost_transaction(self) -> None:
         cursor = connections["default"].cursor()

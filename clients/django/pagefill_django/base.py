@@ -15,6 +15,28 @@ DEFAULT_TIMEOUT_SECONDS = 60
 class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
     display_name = "pagefill"
     ops_class = DatabaseOperations
+    is_marked_for_rollback = False
+    # Whether the application itself has set that mark, with `set_rollback(True)`.
+    is_rollback_requested = False
+
+    @property
+    def needs_rollback(self) -> bool:
+        """False as the outermost `atomic()` of a lost transaction ends, so that its commit raises.
+
+        Django sets this when it cannot roll back to a savepoint, and would end the block silently.
+        """
+        is_lost = isinstance(self.connection, Connection) and self.connection.has_lost_transaction()
+        must_raise = is_lost and not self.in_atomic_block and not self.is_rollback_requested
+        return self.is_marked_for_rollback and not must_raise
+
+    @needs_rollback.setter
+    def needs_rollback(self, is_marked: bool) -> None:
+        self.is_marked_for_rollback = is_marked
+        self.is_rollback_requested = self.is_rollback_requested and is_marked
+
+    def set_rollback(self, rollback: bool) -> None:
+        super().set_rollback(rollback)
+        self.is_rollback_requested = rollback
 
     def get_new_connection(self, conn_params: dict[str, Any]) -> object:
         # `manage.py test` replaces NAME with that of a database in memory.

@@ -109,6 +109,8 @@ class Connection:
         self.last_baton: str | None = None
         self.is_closed = False
         self.in_transaction = False
+        # Whether the server has said that it refuses all but a ROLLBACK in the open transaction.
+        self.is_aborted = False
         self.init_commands = init_commands
         self.foreign_keys_commands: list[str] = []
         # Whether the stream may have state that those commands do not restore.
@@ -147,6 +149,9 @@ class Connection:
     def is_usable(self) -> bool:
         return self.baton is not None or not self.has_later_state
 
+    def has_lost_transaction(self) -> bool:
+        return self.in_transaction and (self.baton is None or self.is_aborted)
+
     def open_stream(self) -> None:
         if not self.is_usable():
             raise sqlite3.OperationalError(
@@ -183,7 +188,9 @@ class Connection:
             [{"type": "execute", "stmt": statement}, {"type": "get_autocommit"}],
             self.timeout_seconds,
         )
-        if error := result.get("error") or state.get("error"):
+        error = result.get("error") or state.get("error")
+        self.is_aborted = error is not None and error["code"] == "TRANSACTION_ABORTED"
+        if error:
             # Only the application ends a transaction that an error has rolled back.
             if state.get("response", {}).get("is_autocommit", True) and self.in_transaction:
                 self.baton = None
