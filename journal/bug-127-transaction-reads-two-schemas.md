@@ -8,5 +8,5 @@
   every snapshot opens, gives the newest state if it has that schema, and otherwise the pinned one. A write then repeats
   the reads, as for any stale snapshot. Opening a snapshot at the first statement would bring bug 119 back.
 - **Tests:** `snapshot_has_the_schema_that_the_transaction_has_used` in pagefill-sqlite's `dependency`.
-- **Cost:** the pinned state holds back checkpoints, as a snapshot does. After `BEGIN; SELECT random()`, another client's
-  schema change fails the first write with `SQLITE_BUSY`.
+- **Cost:** the pinned state holds back checkpoints, as a snapshot does. After `BEGIN; SELECT random() FROM v`, on a view of
+  constants, another client's schema change fails the first write with `SQLITE_BUSY`.

@@ -4,7 +4,8 @@
 - **Cases:** `tests/cases/sql/function_call_ignores_statement_timeout.py` and
   `tests/cases/stress/statement_timeout_does_not_stop_function_call.py`, whose calls now end before the timeout;
   `tests/cases/sql/stuck_function_keeps_write_lock_after_commit.py` and
-  `tests/cases/sql/slow_function_reaches_statement_timeout.py`, which reach it. The last with `--full-text` is still open.
+  `tests/cases/sql/slow_function_reaches_statement_timeout.py`, which reach it.
+  `tests/cases/sql/stuck_function_delays_other_requests.py` has a call that is not stopped; with `--answer` it is still open.
 - **Symptom:** `instr` on two large values kept the write lock for hours.
 - **Cause:** SQLite calls back only in loops of its virtual machine, never inside a function, a long
   expression or most of a compilation.
@@ -14,10 +15,20 @@
   timeout and does not recurse. SQLite's interface cannot mark a function for the planner's use of an index, so the
   first call sets that flag in SQLite's own structure; a compile-time assertion ties this to the bundled version.
   `json_patch` splits a large patch, and calls SQLite's function for each part on a second connection.
-- **Open:** other calls that neither allocate nor call back, such as FTS5's `snippet()`, which is quadratic in the
-  matches of a row. No replacement was attempted. The next writer takes the write lock from such a call, which fails
-  at its end. Until then it uses a core, and it keeps the lock if its request has already committed.
-- **Tests:** `sandbox::string_functions`, `limits::statement_without_a_loop_is_interrupted`, and
+  FTS5's own `snippet`, `highlight` and `bm25` run with a copy of its method table, whose `xInst` checks the timeout.
+  Finding them reads two of its structures, under the same kind of assertion.
+- **Other calls:** a statement that is still running 1 s after its timeout loses the write lock, to the next writer or
+  to a check every 0.5 s, and fails at its end. If its request has committed, those changes are submitted then, with a
+  receipt that has no response, and its later writes are refused. Before, they waited for the call, and so did
+  every write and every read of them.
+- **Open:** such a call still uses a core, and answers late. With a timeout of 1 s on a busy machine, FTS4's `snippet`
+  took 20 s and `matchinfo` over 25 s (200 phrases, 500,000 matches), and `json_extract` and `json_remove` over 25 s
+  (999 paths, 4 million elements). `offsets` and `bm25` ended within 3 s, as they allocate. The loops of the first four
+  call nothing that can be replaced, so only copies of those functions or a patched SQLite could stop them. Neither
+  was attempted.
+- **Tests:** `sandbox::string_functions`, `limits::statement_without_a_loop_is_interrupted`,
+  `limits::stuck_function_delays_neither_the_commits_of_its_request_nor_other_writes`, and
   `statement_that_resists_its_timeout_loses_the_write_lock_and_its_transaction` in pagefill-sqlite's
   `dependency`.
-- **Cost:** each upgrade of SQLite needs a comparison of two structures. `json_patch` copies its arguments. A read that the allocator stops rolls back its transaction.
+- **Cost:** each upgrade of SQLite needs a comparison of four structures. A retry of a request that
+  lost the lock after a commit gets `OUTCOME_UNKNOWN`. `json_patch` copies its arguments. A read that the allocator stops rolls back its transaction.

@@ -62,7 +62,9 @@ impl From<VolumeError> for RequestError {
 impl From<FileError> for RequestError {
     fn from(error: FileError) -> Self {
         match error {
-            FileError::LockTimeout(_) => ErrorKind::Overloaded.with_message(error),
+            FileError::LockTimeout(_) | FileError::HeapFull => {
+                ErrorKind::Overloaded.with_message(error)
+            }
             _ => ErrorKind::Unavailable.with_message(error),
         }
     }

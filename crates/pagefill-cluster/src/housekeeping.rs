@@ -133,6 +133,13 @@ impl Node {
             for _ in 0..RATE_INTERVAL.as_millis() / LOAD_INTERVAL.as_millis() {
                 sleep_until(self.get_next_tick(LOAD_INTERVAL)).await;
                 self.update_load();
+                for owner in self
+                    .list_replicas()
+                    .iter()
+                    .filter_map(|replica| replica.get_owner())
+                {
+                    owner.write_access.release_overdue_holder();
+                }
             }
             for replica in self.list_replicas() {
                 replica.log.lock_head().remove_expired_receipts();

@@ -102,10 +102,11 @@ impl Job {
         let database = &self.replica.database;
         let initial_cpu_time = read_thread_cpu_time();
         let (write_access, write_checks) = (self.owner.as_ref())
-            .map(|(owner, _)| {
+            .map(|(owner, request_id)| {
                 let checks = Arc::new(WriteChecks::new(
                     self.replica.clone(),
                     owner.clone(),
+                    *request_id,
                     self.grant,
                     self.lease.clone(),
                 ));
@@ -150,7 +151,9 @@ impl Job {
                 return Ok(outcome);
             }
         };
-        let (session, has_committed) = (&connection.session, !execution.changes.is_empty());
+        let (session, has_changes) = (&connection.session, !execution.changes.is_empty());
+        let has_committed = has_changes
+            || (write_checks.as_ref()).is_some_and(|checks| checks.has_submitted_changes());
         // After a commit, only the refused statements fail: the request's error would deny that commit.
         let refusal = write_checks
             .as_ref()
@@ -180,7 +183,7 @@ impl Job {
             results: execution.results,
         };
         let body = Bytes::from(serde_json::to_vec(&response).expect("a response is valid JSON"));
-        if let Some((owner, request_id)) = self.owner.filter(|_| has_committed) {
+        if let Some((owner, request_id)) = self.owner.filter(|_| has_changes) {
             let response = (body.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| body.clone());
             owner.submit_changes(
                 execution.changes,

@@ -37,6 +37,7 @@ thread_local! {
     static STATE: Cell<State> = const {
         Cell::new(State { stack_base: 0, unchecked_bytes: 0, deadline: None, refusal: None })
     };
+    static MAY_USE_RESERVE: Cell<bool> = const { Cell::new(false) };
 }
 
 fn update_state<T>(update: impl FnOnce(&mut State) -> T) -> T {
@@ -95,4 +96,28 @@ pub(crate) fn guard_allocations<T>(
     let _outer = OuterState(STATE.get());
     update_state(|state| (state.deadline, state.refusal) = (deadline, None));
     (run(), STATE.get().refusal)
+}
+
+/// Returns whether an allocation of this thread may exceed its tenant's share of the heap.
+pub fn may_use_heap_reserve() -> bool {
+    MAY_USE_RESERVE.get()
+}
+
+/// Sets the result of [`may_use_heap_reserve`] until it is dropped.
+pub struct HeapReserveScope {
+    outer_value: bool,
+}
+
+impl HeapReserveScope {
+    pub fn enter(may_use_reserve: bool) -> Self {
+        Self {
+            outer_value: MAY_USE_RESERVE.replace(may_use_reserve),
+        }
+    }
+}
+
+impl Drop for HeapReserveScope {
+    fn drop(&mut self) {
+        MAY_USE_RESERVE.set(self.outer_value);
+    }
 }

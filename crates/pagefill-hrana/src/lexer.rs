@@ -228,6 +228,15 @@ pub(crate) fn is_full_rollback(statement: &str) -> bool {
         && classify_statement(statement) == StatementKind::End
 }
 
+/// Returns whether `statement`, of `kind`, ends a transaction or a savepoint, or drops an object.
+pub(crate) fn may_free_memory(statement: &str, kind: StatementKind<'_>) -> bool {
+    match kind {
+        StatementKind::End | StatementKind::Release | StatementKind::RollbackTo => true,
+        StatementKind::SchemaWrite => starts_with_keywords(statement, &["DROP"]),
+        _ => false,
+    }
+}
+
 /// Returns whether `statement` is an INSERT OR ROLLBACK or an UPDATE OR ROLLBACK.
 pub(crate) fn has_rollback_clause(statement: &str) -> bool {
     let tokens = split_tokens(statement);

@@ -36,7 +36,9 @@ mod temporary_file;
 mod transaction;
 mod value;
 
-pub use allocation_guard::{SQL_THREAD_STACK_BYTES, admit_allocation};
+pub use allocation_guard::{
+    HeapReserveScope, SQL_THREAD_STACK_BYTES, admit_allocation, may_use_heap_reserve,
+};
 pub use buffered_writes::BufferedWrites;
 pub use client_patterns::{
     DiscardedState, answer_expired_stream, answer_rollback, find_discarded_state,

@@ -3,9 +3,9 @@
 //! SQLite checks its parsed schema only in programs that open a table. Schema pragmas that find
 //! nothing, EXPLAIN, and a view of constants open none.
 //!
-//! Rule: a deferred transaction's first statement pins the schema. Its first use of a table takes
-//! the newest state as its snapshot or, if that has another schema, the state of its last statement
-//! before the change.
+//! Rule: a deferred transaction's first statement that can use the schema pins it. Its first use of a
+//! table takes the newest state as its snapshot or, if that has another schema, the state of its last
+//! such statement before the change.
 
 use rusqlite::{StatementStatus, TransactionState};
 
@@ -35,6 +35,12 @@ pub(crate) fn has_integrity_check(sql: &str) -> bool {
 }
 
 impl Executor {
+    /// Returns whether `query` is in a transaction and names no table or view, so must pin no schema.
+    pub fn can_skip_refresh(&self, query: &str) -> bool {
+        !self.connection.is_autocommit()
+            && !split_tokens(query).any(|token| is_any_keyword(token, &["EXPLAIN", "FROM", "IN"]))
+    }
+
     /// Like [`Self::refresh_schema`], but opens no snapshot while the schema is unchanged. In a
     /// deferred transaction, a snapshot makes the first write conflict with other commits.
     pub fn refresh_changed_schema(&self) -> rusqlite::Result<()> {

@@ -146,11 +146,13 @@ impl Session {
     }
 
     /// Returns a function, for other threads, that tells whether a statement is running although its
-    /// timeout has passed. Neither a progress callback nor an allocation has been able to stop it.
+    /// timeout has passed. Neither a progress callback nor an allocation has been able to stop it,
+    /// and it has not begun to commit.
     pub fn share_overdue_check(&self) -> Box<dyn Fn() -> bool + Send> {
         let sandbox = self.executor.sandbox.clone();
         Box::new(move || {
-            let deadline = sandbox.try_lock().and_then(|sandbox| sandbox.hard_deadline);
+            let sandbox = sandbox.try_lock().filter(|sandbox| !sandbox.is_committing);
+            let deadline = sandbox.and_then(|sandbox| sandbox.hard_deadline);
             deadline.is_some_and(|deadline| Instant::now() > deadline)
         })
     }

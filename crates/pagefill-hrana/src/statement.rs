@@ -11,14 +11,15 @@ use parking_lot::Mutex;
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_DEFENSIVE, SQLITE_DBCONFIG_ENABLE_FKEY};
 use rusqlite::{Connection, Row, Statement, StatementStatus};
 
-use crate::allocation_guard::{Refusal, guard_allocations};
+use crate::allocation_guard::{HeapReserveScope, Refusal, guard_allocations};
 use crate::alter_column::{AlterColumn, list_tokens, unquote_name};
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
 use crate::foreign_keys::UncountedKeys;
 use crate::lexer::{
-    StatementKind, classify_statement, is_delete, is_full_rollback, split_statements,
+    StatementKind, classify_statement, is_delete, is_full_rollback, may_free_memory,
+    split_statements,
 };
 use crate::pragma::PragmaKind;
 use crate::quoted_names::requote_result_columns;
@@ -67,6 +68,8 @@ pub(crate) struct Executor {
     pub checked_schema_version: Cell<Option<u32>>,
     /// Whether [`Self::enable_pattern_indexes`] has run since the functions were registered.
     pub has_pattern_indexes: Cell<bool>,
+    /// Whether [`Self::replace_full_text_functions`] has run.
+    pub has_full_text_functions: Cell<bool>,
     pub transaction: TransactionState,
     pub request: RequestState,
     /// Present once the transaction has made SQLite's count of foreign key violations inexact.
@@ -100,6 +103,7 @@ impl Executor {
             schema_source: None,
             checked_schema_version: Cell::new(None),
             has_pattern_indexes: Cell::new(false),
+            has_full_text_functions: Cell::new(false),
             transaction: TransactionState::default(),
             request: RequestState::default(),
             uncounted_keys: None,
@@ -119,6 +123,7 @@ impl Executor {
         stmt: &Stmt,
         mut sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
+        let _reserve = HeapReserveScope::enter(may_free_memory(sql, kind));
         self.run_with_exact_changes(kind, |executor| {
             executor.execute_once(sql, kind, stmt, sink.as_deref_mut())
         })
@@ -231,7 +236,8 @@ impl Executor {
     ) -> Result<(), Error> {
         let needs_refresh = match kind {
             _ if self.sandbox.lock().should_stop.is_some() => false,
-            StatementKind::Read | StatementKind::SchemaWrite => true,
+            StatementKind::Read => !self.can_skip_refresh(sql),
+            StatementKind::SchemaWrite => true,
             // Inside the transaction, a refresh would fix its snapshot.
             StatementKind::Begin | StatementKind::Savepoint => self.connection.is_autocommit(),
             StatementKind::Pragma { kind, .. } => {
@@ -246,6 +252,7 @@ impl Executor {
         }
         if kind == StatementKind::Read || kind.is_write() {
             self.enable_pattern_indexes()?;
+            self.replace_full_text_functions()?;
         }
         let run = || self.prepare_and_step(sql, kind, stmt, sink);
         let is_query = !kind.is_write() && !kind.is_transaction_control();
@@ -421,7 +428,9 @@ impl Executor {
         }
         self.run_activity(Activity::Describe, || {
             // Preparing alone does not notice that another connection has changed the schema.
-            self.refresh_changed_schema()?;
+            if kind != StatementKind::Read || !self.can_skip_refresh(sql) {
+                self.refresh_changed_schema()?;
+            }
             let sql = rewrite_statement(sql, kind);
             let statement = self.prepare_with_retry(|| self.connection.prepare(&sql))?;
             let describe_parameter = |index| DescribeParam {

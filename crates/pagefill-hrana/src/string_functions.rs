@@ -3,6 +3,7 @@
 //! SQLite cannot interrupt a function call, and one such call on two large values takes hours. These
 //! give the same results, also for text that is not UTF-8, in linear time or under the timeout.
 
+mod full_text;
 mod json_patch;
 mod pattern;
 
@@ -103,14 +104,29 @@ pub(crate) unsafe fn register_string_functions(
                 Some(drop_registration),
             )
         };
-        if code != ffi::SQLITE_OK {
-            return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None));
-        }
+        check_code(code)?;
     }
     Ok(())
 }
 
+fn check_code(code: c_int) -> rusqlite::Result<()> {
+    match code {
+        ffi::SQLITE_OK => Ok(()),
+        _ => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
+    }
+}
+
 impl Executor {
+    /// Puts FTS5's functions under the timeout. The first call may read the schema.
+    pub fn replace_full_text_functions(&self) -> rusqlite::Result<()> {
+        if !self.has_full_text_functions.get() {
+            // SAFETY: the connection's hooks hold the sandbox.
+            unsafe { full_text::register_full_text_functions(&self.connection, &self.sandbox) }?;
+            self.has_full_text_functions.set(true);
+        }
+        Ok(())
+    }
+
     /// Lets the query planner use an index for LIKE and GLOB. The first call reads the schema.
     pub fn enable_pattern_indexes(&self) -> rusqlite::Result<()> {
         if !self.has_pattern_indexes.get() {
@@ -154,9 +170,9 @@ struct WorkMeter<'a> {
 }
 
 impl<'a> WorkMeter<'a> {
-    fn new(call: &Call<'a>) -> Self {
+    fn new(sandbox: &'a Mutex<Sandbox>) -> Self {
         Self {
-            sandbox: call.sandbox,
+            sandbox,
             unchecked_bytes: 0,
         }
     }
@@ -398,7 +414,7 @@ fn trim_characters(call: &Call<'_>, trims_start: bool, trims_end: bool) -> Outco
         return Ok(());
     };
     let characters = truncate_at_nul(characters);
-    let mut meter = WorkMeter::new(call);
+    let mut meter = WorkMeter::new(call.sandbox);
     for (is_start, is_enabled) in [(true, trims_start), (false, trims_end)] {
         let mut candidates = if is_enabled { characters } else { &[] };
         while let Some(character) = take_character(&mut candidates) {

@@ -12,7 +12,7 @@ use crate::lexer::{StatementKind, classify_statement, has_rollback_clause, is_fu
 use crate::pragma::PragmaKind;
 use crate::read_log::{ReadLog, ResultHasher};
 use crate::statement::{Executor, RowSink};
-use crate::{Access, Changes, Error, Stmt};
+use crate::{Access, Changes, Error, HeapReserveScope, Stmt};
 
 pub(crate) struct TransactionState {
     pub is_read_only: bool,
@@ -251,6 +251,7 @@ impl Executor {
     }
 
     pub fn roll_back_connection(&self) -> rusqlite::Result<()> {
+        let _reserve = HeapReserveScope::enter(true);
         match self.connection.is_autocommit() {
             true => Ok(()),
             false => self.run_internal_sql("ROLLBACK"),

@@ -6,10 +6,13 @@ use std::sync::{
 };
 
 use pagefill_format::Txid;
-use pagefill_hrana::{Access, Limits, Session, StreamResult, set_temporary_file_tenant};
+use pagefill_hrana::{
+    Access, HeapReserveScope, Limits, Session, StreamResult, set_temporary_file_tenant,
+};
 use pagefill_storage::run_blocking;
 use pagefill_volume::{Change, Volume};
 use parking_lot::Mutex;
+use rusqlite::ErrorCode;
 use tokio::{sync::OwnedMutexGuard, time::Instant};
 
 use crate::{
@@ -48,6 +51,9 @@ pub trait WriteAdmission: Send + Sync {
     fn admit_write(&self, stage: WriteStage) -> Result<(), FileError>;
     /// Returns the size past which the database may not grow. It can change during a request.
     fn get_size_quota(&self) -> Option<u64>;
+    /// Submits the commits of a request that is losing the write lock, and refuses its later writes.
+    /// Its [`Execution`] omits them. It is not called on the request's thread.
+    fn submit_overdue_changes(&self, changes: Vec<Arc<Change>>);
 }
 
 /// The right to commit. It ends when the volume's generation changes, as it does when an owner is deposed.
@@ -90,18 +96,32 @@ impl WriteAccess {
         *self.holder.lock() = file;
     }
 
-    /// Waits, in arrival order, until no other transaction writes. A statement that is stuck in a
-    /// function call past its timeout loses the lock here.
+    /// Waits, in arrival order, until no other transaction writes.
     pub async fn lock(&self) -> Result<WriteGuard, FileError> {
-        let holder = self.holder.lock().upgrade();
-        // A file is locked while it waits for a page or for this lock, and both waits end.
-        if let Some(mut file) = holder.as_ref().and_then(|holder| holder.try_lock()) {
-            file.release_overdue_lock();
-        }
-        drop(holder);
+        self.release_overdue_holder();
         tokio::time::timeout(LOCK_TIMEOUT, self.lock.clone().lock_owned())
             .await
             .map_err(|_| FileError::LockTimeout(LOCK_TIMEOUT))
+    }
+
+    /// Takes the lock from a statement that is stuck in a function call past its timeout, and submits
+    /// what its request has committed. Later commits, and reads of those changes, wait for that.
+    pub fn release_overdue_holder(&self) {
+        let holder = self.holder.lock().upgrade();
+        // A file is locked while it waits for a page or for this lock, and both waits end.
+        let Some(mut file) = holder.as_ref().and_then(|holder| holder.try_lock()) else {
+            return;
+        };
+        let admission = (file.write_access.as_ref()).and_then(|access| access.admission.clone());
+        if let Some(admission) = admission.filter(|_| (file.is_overdue)()) {
+            let changes = file.take_changes();
+            if !changes.is_empty() {
+                // The request must not be discarded, and run again, at a later miss.
+                file.lock_state = LockState::Kept;
+                admission.submit_overdue_changes(changes);
+            }
+        }
+        file.release_overdue_lock();
     }
 }
 
@@ -196,6 +216,8 @@ impl Database {
         }
         self.has_connection.store(true, Relaxed);
         let _scope = TenantScope::enter(self.volume.get_tenant());
+        // A tenant over its share needs a connection to drop an object, or to get SQLITE_NOMEM.
+        let _reserve = HeapReserveScope::enter(true);
         let misses = MissResolver::new(self.volume.clone(), self.run_ahead.clone(), None);
         let vacuum_page_count = misses.vacuum_page_count.clone();
         let file = Arc::new(Mutex::new(LiveFile::new(
@@ -221,6 +243,9 @@ impl Database {
                 session.set_data_version_source(Box::new(get_version));
                 session.set_schema_source(file.clone());
                 Ok(Connection { session, file })
+            }
+            Err(error) if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) => {
+                Err(FileError::HeapFull)
             }
             Err(error) => Err(file
                 .lock()

@@ -4,6 +4,8 @@
 //! A failover opens dozens of connections at once, and their threads convoy on that mutex.
 //!
 //! A tenant's limit is proportional to the free heap, so no tenant can take the last of it.
+//! Other tenants can thus lower that share below what a tenant holds. The statements by which it frees
+//! memory then allocate from its reserve, a second account whose limit is proportional too.
 
 use std::{
     alloc::{Layout, alloc, dealloc, realloc},
@@ -18,7 +20,7 @@ use std::{
 };
 
 use pagefill_format::TenantName;
-use pagefill_hrana::admit_allocation;
+use pagefill_hrana::{admit_allocation, may_use_heap_reserve};
 use rusqlite::ffi;
 
 /// The start of each allocation.
@@ -26,20 +28,30 @@ use rusqlite::ffi;
 #[repr(align(8))]
 struct Header {
     size: c_int,
-    /// The element of `TENANT_BYTES` to which the allocation is charged.
+    account: Account,
+}
+
+/// The counter to which an allocation is charged.
+#[derive(Clone, Copy)]
+struct Account {
+    /// An index of `TENANT_BYTES`.
     tenant_index: u16,
+    is_reserve: bool,
 }
 
 /// SQLite requires this alignment.
 const HEADER_BYTES: usize = size_of::<Header>();
 /// A tenant may use this many bytes for each that stays free, which is 7/8 of what others leave.
 const TENANT_BYTES_PER_FREE_BYTE: u64 = 7;
+/// Its reserve is half of the rest.
+const RESERVE_BYTES_PER_FREE_BYTE: u64 = 1;
 
 static USED_BYTES: AtomicU64 = AtomicU64::new(0);
 static MAX_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 /// Indexed by a hash of the tenant's name, because an allocation can outlive its database. Tenants
-/// whose hashes collide share a limit.
-static TENANT_BYTES: [AtomicU64; 1 << u16::BITS] = [const { AtomicU64::new(0) }; 1 << u16::BITS];
+/// whose hashes collide share a limit. Each element counts the share and the reserve.
+static TENANT_BYTES: [[AtomicU64; 2]; 1 << u16::BITS] =
+    [const { [const { AtomicU64::new(0) }; 2] }; 1 << u16::BITS];
 static TENANT_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 thread_local! {
@@ -110,39 +122,78 @@ fn get_layout(size: c_int) -> Layout {
         .expect("SQLite requests a positive size below 2 GiB")
 }
 
+impl Account {
+    fn get_counters(self) -> [&'static AtomicU64; 2] {
+        let counters = &TENANT_BYTES[usize::from(self.tenant_index)];
+        [&USED_BYTES, &counters[usize::from(self.is_reserve)]]
+    }
+
+    /// Returns false, and charges nothing, if `byte_count` more bytes exceed the account's limit.
+    fn try_charge(self, byte_count: u64) -> bool {
+        let bytes_per_free_byte = match self.is_reserve {
+            true => RESERVE_BYTES_PER_FREE_BYTE,
+            false => TENANT_BYTES_PER_FREE_BYTE,
+        };
+        let is_within_limit = |[used_bytes, account_bytes]: [u64; 2]| {
+            let free_bytes = MAX_BYTES
+                .load(Relaxed)
+                .saturating_sub(used_bytes + byte_count);
+            account_bytes + byte_count <= free_bytes.saturating_mul(bytes_per_free_byte)
+        };
+        let counters = self.get_counters();
+        // Even a brief charge of a refused allocation could fail those of other tenants.
+        if !is_within_limit(counters.map(|counter| counter.load(Relaxed))) {
+            return false;
+        }
+        let is_charged =
+            is_within_limit(counters.map(|counter| counter.fetch_add(byte_count, Relaxed)));
+        if !is_charged {
+            self.refund(byte_count);
+        }
+        is_charged
+    }
+
+    fn refund(self, byte_count: u64) {
+        for counter in self.get_counters() {
+            counter.fetch_sub(byte_count, Relaxed);
+        }
+    }
+}
+
 /// Charges the growth from `header.size` to `size`, and stores the new header in the block that
 /// `get_block` returns. Returns null if a limit is exceeded or the block is null.
 ///
 /// # Safety
 /// `get_block` must return null or a block of `get_layout(size)`.
 unsafe fn resize(header: Header, size: c_int, get_block: impl FnOnce() -> *mut u8) -> *mut c_void {
-    // A negative growth wraps around, and so subtracts.
-    let growth = i64::from(size - header.size) as u64;
-    let counters = [&USED_BYTES, &TENANT_BYTES[usize::from(header.tenant_index)]];
-    let is_within_limit = |[used_bytes, tenant_bytes]: [u64; 2]| {
-        let free_bytes = MAX_BYTES.load(Relaxed).saturating_sub(used_bytes + growth);
-        tenant_bytes + growth <= free_bytes.saturating_mul(TENANT_BYTES_PER_FREE_BYTE)
+    let (old_bytes, new_bytes) = (header.size as u64, size as u64);
+    let growth = new_bytes.saturating_sub(old_bytes);
+    let reserve = Account {
+        is_reserve: true,
+        ..header.account
     };
-    let is_growing = size > header.size;
-    // Even a brief charge of a refused allocation could fail those of other tenants.
-    if is_growing && !is_within_limit(counters.map(|counter| counter.load(Relaxed))) {
+    let (account, charged_bytes) = if growth == 0 || header.account.try_charge(growth) {
+        (header.account, growth)
+    } else if may_use_heap_reserve() && reserve.try_charge(new_bytes) {
+        (reserve, new_bytes)
+    } else {
         return ptr::null_mut();
-    }
-    let old_counts = counters.map(|counter| counter.fetch_add(growth, Relaxed));
-    let is_admitted = || is_within_limit(old_counts) && admit_allocation(growth as usize);
-    let block = match !is_growing || is_admitted() {
+    };
+    let block = match growth == 0 || admit_allocation(growth as usize) {
         true => get_block(),
         false => ptr::null_mut(),
     };
     if block.is_null() {
-        for counter in counters {
-            counter.fetch_sub(growth, Relaxed);
-        }
+        account.refund(charged_bytes);
         return ptr::null_mut();
+    }
+    // The allocation has shrunk, or has moved to the reserve.
+    if old_bytes + charged_bytes > new_bytes {
+        header.account.refund(old_bytes + charged_bytes - new_bytes);
     }
     // SAFETY: the block is aligned, and begins with `HEADER_BYTES` bytes for the header.
     unsafe {
-        block.cast::<Header>().write(Header { size, ..header });
+        block.cast::<Header>().write(Header { size, account });
         block.add(HEADER_BYTES).cast()
     }
 }
@@ -157,7 +208,10 @@ unsafe fn read_header(memory: *mut c_void) -> Header {
 extern "C" fn allocate(size: c_int) -> *mut c_void {
     let header = Header {
         size: 0,
-        tenant_index: TENANT_INDEX.get(),
+        account: Account {
+            tenant_index: TENANT_INDEX.get(),
+            is_reserve: false,
+        },
     };
     // SAFETY: the layout is that of `size`, and is never empty.
     unsafe { resize(header, size, || alloc(get_layout(size))) }
@@ -176,9 +230,8 @@ unsafe extern "C" fn reallocate(memory: *mut c_void, size: c_int) -> *mut c_void
 unsafe extern "C" fn free(memory: *mut c_void) {
     // SAFETY: as in `reallocate`.
     unsafe {
-        let Header { size, tenant_index } = read_header(memory);
-        USED_BYTES.fetch_sub(size as u64, Relaxed);
-        TENANT_BYTES[usize::from(tenant_index)].fetch_sub(size as u64, Relaxed);
+        let Header { size, account } = read_header(memory);
+        account.refund(size as u64);
         dealloc(memory.byte_sub(HEADER_BYTES).cast(), get_layout(size));
     }
 }

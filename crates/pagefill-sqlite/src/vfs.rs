@@ -59,6 +59,8 @@ pub enum FileError {
     SpeculationEnded,
     #[error("cannot open a connection: {0}")]
     Open(String),
+    #[error("cannot open a connection: the tenant has used its share of max-sqlite-heap-size")]
+    HeapFull,
 }
 
 /// What SQLite asks of its main database file.

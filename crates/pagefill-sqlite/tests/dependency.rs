@@ -10,7 +10,7 @@ use pagefill_sqlite::{
 };
 use pagefill_storage::{Log, TenantBucket, import_database, run_blocking};
 use pagefill_store::{Priority, Store};
-use pagefill_volume::Volume;
+use pagefill_volume::{Change, Volume};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -277,6 +277,10 @@ impl WriteAdmission for LateQuota {
     fn get_size_quota(&self) -> Option<u64> {
         self.0.get().copied()
     }
+
+    fn submit_overdue_changes(&self, _: Vec<Arc<Change>>) {
+        unreachable!("no statement is overdue");
+    }
 }
 
 #[tokio::test]
@@ -500,7 +504,7 @@ async fn snapshot_has_the_schema_that_the_transaction_has_used() {
         }
 
         // A result that the new schema leaves the same is no conflict.
-        tenant.execute(connection, "BEGIN; SELECT 1");
+        tenant.execute(connection, "BEGIN; SELECT 1 FROM v");
         set_rate(5);
         assert_eq!(
             tenant
@@ -513,6 +517,37 @@ async fn snapshot_has_the_schema_that_the_transaction_has_used() {
         set_rate(6);
         assert!(connection.session.reset());
         assert_eq!(query_rate(connection, read_table), 6);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_that_names_no_table_pins_no_schema() {
+    run_on_tenant(|tenant| {
+        let (connection, other) = (&mut tenant.connect(), &mut tenant.connect());
+        for (column, statement) in [
+            ("x", "UPDATE a SET x = 1"),
+            ("y", "INSERT INTO a (y) VALUES (1)"),
+            ("z", "SELECT z FROM a"),
+        ] {
+            tenant.execute(connection, "BEGIN; SELECT 1");
+            let describe = StreamRequest::Describe("SELECT 2".into());
+            connection.session.execute(&[describe], Access::ReadWrite);
+            tenant.execute(other, &format!("ALTER TABLE a ADD COLUMN {column}"));
+            let outcome = tenant.execute(connection, &format!("{statement}; COMMIT"));
+            assert_eq!(outcome.get_code(), "OK", "{outcome:?}");
+        }
+
+        // IN can name a view without FROM.
+        let view = "CREATE VIEW v AS VALUES (1)";
+        tenant.execute(other, view);
+        let expected = tenant.execute(connection, "BEGIN; SELECT 1 IN v").results[1].take();
+        tenant.execute(other, "DROP VIEW v");
+        assert_eq!(
+            tenant.execute(connection, "SELECT 1 IN v").results[0],
+            expected
+        );
+        assert_eq!(expected["type"], "ok");
     })
     .await;
 }

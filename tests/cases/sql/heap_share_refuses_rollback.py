@@ -1,7 +1,8 @@
 """Another tenant's growth puts a tenant over its heap share, and then even its ROLLBACK fails with SQLITE_NOMEM.
 
 Trigger: `acme` holds 101 of 128 MB in temporary views and has an open write. `other` then allocates 15 MB.
-Expected: ROLLBACK succeeds, as about 10 MB are free. With `--control`, `other` allocates 1 MB.
+Expected: ROLLBACK and DROP VIEW succeed, as about 10 MB are free, and a new stream gets no UNAVAILABLE.
+With `--control`, `other` allocates 1 MB.
 """
 
 from harness import BugFound, Cluster, RequestError, run_case
@@ -26,9 +27,9 @@ def check_rollback(cluster: Cluster, is_control: bool) -> str:
         except RequestError as error:
             assert error.code in ("SQLITE_NOMEM", "UNAVAILABLE"), error
             errors[sql] = str(error)[:50]
-    if "ROLLBACK" in errors:
-        raise BugFound(f"expected ROLLBACK to succeed; got {errors}")
-    return f"ROLLBACK succeeded; other errors: {errors}"
+    if errors.keys() - {"SELECT 1"} or "UNAVAILABLE" in str(errors):
+        raise BugFound(f"expected ROLLBACK and DROP VIEW to succeed, and no UNAVAILABLE; got {errors}")
+    return f"ROLLBACK and DROP VIEW succeeded; other errors: {errors}"
 
 
 run_case(check_rollback)

@@ -102,7 +102,7 @@ fn match_pattern(call: &Call<'_>) -> Outcome {
     let mut matcher = Matcher {
         syntax: call.syntax,
         escape,
-        meter: WorkMeter::new(call),
+        meter: WorkMeter::new(call.sandbox),
     };
     matcher
         .meter

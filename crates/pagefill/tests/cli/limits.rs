@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefill_testkit::{Cluster, HranaClient, Value, build_http_client};
+use pagefill_testkit::{Cluster, HranaClient, HranaStream, Value, build_http_client, wait_until};
 use serde_json::json;
 
 use crate::fixture::{Fixture, TIMEOUT};
@@ -210,4 +210,129 @@ async fn open_streams_of_one_tenant_leave_heap_for_another() {
     let error = client.execute("acme", sql).await.unwrap_err();
     assert_eq!(error.get_code().unwrap(), "SQLITE_NOMEM");
     client.execute("other", sql).await.unwrap();
+}
+
+#[tokio::test]
+async fn tenant_over_its_heap_share_can_end_transactions_and_drop_objects() {
+    let fixture = Fixture::new().await;
+    let flags = [
+        "--max-sqlite-heap-size=64MB",
+        "--transaction-idle-timeout=1m",
+    ];
+    let (cluster, client) = start_server_with_tenant(&fixture, &flags).await;
+    (cluster.servers[0].admin().create_tenant("other").await).unwrap();
+    client.execute("acme", "CREATE TABLE t (x)").await.unwrap();
+    let [mut holder, mut writer, mut reader, mut other] =
+        ["acme", "acme", "acme", "other"].map(|tenant| client.open_stream(tenant));
+    // The parsed schema of each view stays on the heap.
+    let create_views = async |stream: &mut HranaStream, view_count, length| {
+        let literal = "x".repeat(length);
+        for index in 0..view_count {
+            let sql = format!("CREATE TEMP VIEW v{index} AS SELECT 1 WHERE '{literal}'");
+            stream.execute(sql.as_str()).await.unwrap();
+        }
+    };
+    create_views(&mut holder, 96, 500_000).await;
+    for sql in ["BEGIN", "SELECT * FROM t"] {
+        reader.execute(sql).await.unwrap();
+    }
+    for sql in [
+        "BEGIN",
+        "INSERT INTO t VALUES (1)",
+        "SAVEPOINT s",
+        "INSERT INTO t VALUES (2)",
+    ] {
+        writer.execute(sql).await.unwrap();
+    }
+    create_views(&mut other, 70, 100_000).await;
+    let query = "SELECT sum(x), length(randomblob(100000)) FROM t";
+    let assert_over_share = async || {
+        let error = client.execute("acme", query).await.unwrap_err();
+        assert_eq!(error.get_code().unwrap(), "SQLITE_NOMEM", "{error}");
+    };
+    assert_over_share().await;
+    reader.execute("ROLLBACK").await.unwrap();
+    for sql in ["ROLLBACK TO s", "RELEASE s", "COMMIT"] {
+        writer.execute(sql).await.unwrap();
+    }
+    assert_over_share().await;
+    for index in 0..48 {
+        let sql = format!("DROP VIEW v{index}");
+        holder.execute(sql.as_str()).await.unwrap();
+    }
+    let result = client.execute("acme", query).await.unwrap();
+    assert_eq!(result.rows[0][0], 1.into());
+}
+
+#[tokio::test]
+async fn connections_of_a_tenant_over_its_heap_share_leave_heap_for_another() {
+    let fixture = Fixture::new().await;
+    let (cluster, client) =
+        start_server_with_tenant(&fixture, &["--max-sqlite-heap-size=32MB"]).await;
+    (cluster.servers[0].admin().create_tenant("other").await).unwrap();
+    // Every connection parses these views.
+    let literal = "x".repeat(100_000);
+    for index in 0..30 {
+        let sql = format!("CREATE VIEW v{index} AS SELECT 1 WHERE '{literal}'");
+        client.execute("acme", sql.as_str()).await.unwrap();
+    }
+    let mut streams = Vec::new();
+    let error = loop {
+        let mut stream = client.open_stream("acme");
+        match stream.execute("BEGIN").await {
+            Ok(_) => streams.push(stream),
+            Err(error) => break error,
+        }
+    };
+    assert!(
+        error.to_string().contains("max-sqlite-heap-size"),
+        "{error}"
+    );
+    let sql = "SELECT length(randomblob(1000000))";
+    client.execute("other", sql).await.unwrap();
+}
+
+#[tokio::test]
+async fn stuck_function_delays_neither_the_commits_of_its_request_nor_other_writes() {
+    let fixture = Fixture::new().await;
+    let (mut cluster, client) =
+        start_server_with_tenant(&fixture, &["--statement-timeout=2s"]).await;
+    client.execute("acme", "CREATE TABLE t (x)").await.unwrap();
+    // `matchinfo` compares every phrase at each match, for minutes, and never allocates.
+    let setup = [
+        "CREATE VIRTUAL TABLE words USING fts4 (body)".into(),
+        "INSERT INTO words VALUES (replace(printf('%.*c', 100000, 'a'), 'a', 'a '))".into(),
+    ];
+    client.execute_pipeline("acme", &setup).await.unwrap();
+    // While a page is missing, run-ahead would make the call before the INSERT runs.
+    let check_fill = || async {
+        let status = cluster.servers[0].admin().get_tenant("acme").await?;
+        Ok((status.missing_page_count == Some(0)).then_some(()))
+    };
+    (wait_until("the file is complete", TIMEOUT, check_fill).await).unwrap();
+    let phrases = ["a"; 1000].join(" OR ");
+    let query = format!("SELECT matchinfo(words, 's') FROM words WHERE words MATCH '{phrases}'");
+    let statements = ["INSERT INTO t VALUES (1)".into(), query.as_str().into()];
+    let sum_rows = async |client: &HranaClient| {
+        let result = client.execute("acme", "SELECT total(x) FROM t").await;
+        result.unwrap().rows.remove(0).remove(0)
+    };
+    let read_and_write = async {
+        while sum_rows(&client).await != Value::Float(1.0) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        client
+            .execute("acme", "INSERT INTO t VALUES (2)")
+            .await
+            .unwrap();
+    };
+    tokio::select! {
+        result = client.execute_pipeline("acme", &statements) => panic!("the query ended: {result:?}"),
+        () = read_and_write => {}
+    }
+    let server = &mut cluster.servers[0];
+    server.wipe().await.unwrap();
+    server.start().await.unwrap();
+    let client = HranaClient::new(&server.url(), TIMEOUT);
+    assert_eq!(sum_rows(&client).await, Value::Float(3.0));
 }

@@ -121,6 +121,52 @@ fn calls_on_large_values_end() {
     }
 }
 
+#[test]
+fn full_text_functions_stop_at_the_timeout() {
+    let database = Database::new();
+    let script = "CREATE VIRTUAL TABLE words USING fts5 (body);
+                  INSERT INTO words VALUES (replace(printf('%.*c', 1000000, 'a'), 'a', 'a ')), ('b c')";
+    database.connect().execute_batch(script).unwrap();
+    let mut session = database.open_limited_session(Limits {
+        statement_timeout: Duration::from_millis(200),
+        ..Limits::default()
+    });
+    let snippet = "snippet(words, 0, '[', ']', '...', 8)";
+    for sql in [
+        format!("SELECT {snippet} FROM words('a')"),
+        "SELECT highlight(words, 0, '<mark>', '</mark>') FROM words('a')".into(),
+        "SELECT rank FROM words('a') WHERE rank MATCH 'snippet(0, 1, 2, 3, 8)'".into(),
+        format!("UPDATE t SET name = (SELECT {snippet} FROM words('a'))"),
+    ] {
+        assert_eq!(
+            get_error_code(&mut session, &sql),
+            "SQLITE_INTERRUPT",
+            "{sql}"
+        );
+    }
+}
+
+#[test]
+fn full_text_functions_return_the_results_of_sqlite() {
+    let script = "CREATE VIRTUAL TABLE words USING fts5 (title, body);
+                  INSERT INTO words VALUES ('a b', replace(printf('%.*c', 500, 'a'), 'a', 'a c. ') || 'b a'), ('c', 'b')";
+    let mut compare = create_comparison("UTF-8", script);
+    for call in [
+        "snippet(words, -1, '[', ']', '...', 4)",
+        "snippet(words, 1)",
+        "highlight(words, 1, '[', ']')",
+        "bm25(words, 2, 1)",
+        "fts5_get_locale(words, 0)",
+        "rank",
+    ] {
+        for query in ["a", "b OR c", "NEAR(a b)"] {
+            compare(&format!(
+                "(SELECT {call} FROM words('{query}') ORDER BY rank)"
+            ));
+        }
+    }
+}
+
 /// Runs `script` on a connection with the built-in functions and on a session, and returns a function
 /// that compares their value or error for an expression.
 fn create_comparison(encoding: &str, script: &str) -> impl FnMut(&str) -> String + use<> {
