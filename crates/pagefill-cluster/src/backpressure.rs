@@ -59,9 +59,9 @@ impl Owner {
     /// is durable. While the store fails, only the limits of `check_write_backlog` apply.
     pub async fn wait_for_shipping(&self, replica: &Replica, txid: Txid) -> Result<(), GateError> {
         let (mut stored, started_at) = (self.stored.subscribe(), Instant::now());
+        let bucket = &replica.log.bucket;
         while self.commits.lock().count_unshipped_bytes(txid) > MAX_BUCKET_LAG_BYTES
-            && !replica.log.bucket.store.is_down()
-            && !replica.has_store_error()
+            && !bucket.store.is_down(&bucket.format_key("log"))
         {
             if self.stepped_down.is_cancelled() {
                 return Err(GateError::SteppedDown);

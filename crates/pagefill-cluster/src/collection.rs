@@ -1,6 +1,6 @@
 //! Schedules the deletion of unreachable objects: by each owner, and by a sweep for deleted tenants.
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagefill_format::TenantName;
@@ -10,14 +10,16 @@ use pagefill_storage::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{Node, owner::Owner, placement::rank_members, replica::Replica};
+use crate::{Node, RequestError, owner::Owner, placement::rank_members, replica::Replica};
 
 const MIN_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+/// A live owner compacts an idle tail well within this time.
+const ABANDONED_TAIL_AGE: Duration = Duration::from_secs(300);
 const SWEEP_CONCURRENCY: usize = 16;
 
-fn report_failure(tenant: &TenantName, error: &StorageError) {
+fn report_failure(tenant: &TenantName, error: &impl Display) {
     tracing::warn!(%tenant, %error, "garbage collection failed");
     metrics::counter!("pagefill_collection_failures_total").increment(1);
 }
@@ -91,13 +93,23 @@ impl Node {
             for tenant in self.select_own_tenants(list_registered_tenants(&self.store).await) {
                 let owner = (self.get_route(&tenant)).and_then(|route| route.get_owner().cloned());
                 if owner.is_none_or(|owner| !self.get_members().contains(&owner))
-                    && let Err(error) =
-                        collect_closed_tenant(&TenantBucket::new(&self.store, &tenant)).await
+                    && let Err(error) = self.collect_without_owner(&tenant).await
                 {
                     report_failure(&tenant, &error);
                 }
             }
         }
+    }
+
+    /// Also requests an owner if the last one has died with commits that it had not compacted.
+    async fn collect_without_owner(&self, tenant: &TenantName) -> Result<(), RequestError> {
+        let bucket = TenantBucket::new(&self.store, tenant);
+        collect_closed_tenant(&bucket).await?;
+        let has_retention = self.settings.borrow().retention_ms.is_some();
+        if has_retention && bucket.has_abandoned_commits(ABANDONED_TAIL_AGE).await? {
+            self.request_owner(tenant, None, false).await?;
+        }
+        Ok(())
     }
 
     /// Finishes deletions whose server died, whose retention has ended or whose layers a fork was using.

@@ -65,6 +65,8 @@ pub(crate) struct CommitQueue {
     submitted_bytes: u64,
     /// Set once an upload is given up for a store outage, until the bucket takes another entry.
     is_in_outage: bool,
+    /// When the layer of a large entry was last uploaded. Its record follows in one round trip.
+    uploaded_at: Option<Instant>,
     /// Oldest first.
     unstored: VecDeque<UnstoredEntry>,
     /// The size and the last txid of the entries before `unstored`.
@@ -80,6 +82,7 @@ impl CommitQueue {
             last_txid,
             submitted_bytes: 0,
             is_in_outage: false,
+            uploaded_at: None,
             unstored: VecDeque::new(),
             stored_bytes: 0,
             stored_txid: Txid::ZERO,
@@ -125,12 +128,14 @@ impl CommitQueue {
 
     fn is_stalled(&self, durable_txid: Txid) -> bool {
         let (oldest, newest) = (self.unstored.front(), self.unstored.back());
+        let is_record_due =
+            (self.uploaded_at).is_some_and(|time| time.elapsed() <= STALL_THRESHOLD);
         self.get_age_after(durable_txid) > Some(STALL_THRESHOLD)
             || (self.is_in_outage && self.exceeds_backlog(self.submitted_bytes))
             || oldest.zip(newest).is_some_and(|(oldest, newest)| {
                 oldest.txid <= durable_txid
                     && (oldest.sent_at.elapsed() > MAX_UNSTORED_AGE
-                        || self.exceeds_backlog(newest.total_bytes))
+                        || (self.exceeds_backlog(newest.total_bytes) && !is_record_due))
             })
     }
 }
@@ -276,7 +281,10 @@ impl Owner {
         tokio::select! {
             biased;
             () = wait_for_outage, if byte_count <= MAX_OUTAGE_RESIDENT_BYTES => {}
-            layer = replica.retry_forever(upload) => return Some((layer, false)),
+            layer = replica.retry_forever(upload) => {
+                self.commits.lock().uploaded_at = Some(Instant::now());
+                return Some((layer, false));
+            }
         }
         let encode = move || source.0.encode_resident_layer(epoch, page_size);
         Some((run_blocking(encode).await, true))

@@ -76,6 +76,7 @@ impl Node {
             // Read first, so that a pause in between cannot make an expired lease look live.
             time: self.started_at.elapsed(),
             has_bucket_lease: self.bucket_lease.is_live(),
+            may_have_old_peers: self.peers.is_any_version_below(3),
         }
     }
 

@@ -119,6 +119,12 @@ impl Peers {
         lower_version.unwrap_or(self.versions.max)
     }
 
+    /// Returns whether this server exchanges messages with some peer in a version below `version`.
+    pub fn is_any_version_below(&self, version: u32) -> bool {
+        self.versions.max < version
+            || (self.lower_versions.lock().values()).any(|lower| *lower < version)
+    }
+
     pub fn may_support_leases(&self, peer: &NodeIdentity) -> bool {
         self.get_version(peer) >= LEASE_VERSION
     }

@@ -1,7 +1,7 @@
 //! Writers wait for checkpoints, compactions and shipping. Time is virtual.
 
 #[path = "support/crashes.rs"]
-#[allow(dead_code, reason = "no server restarts here")]
+#[allow(dead_code, reason = "each test file uses a part")]
 mod crashes;
 #[path = "support/streams.rs"]
 mod streams;
@@ -11,12 +11,12 @@ mod support;
 use std::{sync::Arc, time::Duration};
 
 use bytesize::ByteSize;
-use crashes::Cluster;
+use crashes::{Cluster, Process, SETTLING_TIME, STALL_DURATION};
 use futures::future::try_join_all;
-use pagefill_cluster::{ErrorKind, Node, Operation};
+use pagefill_cluster::{ErrorKind, Node, Operation, RequestError, VersionRange};
 use pagefill_format::{Durability, TenantName};
 use streams::Stream;
-use support::{execute_sql, start_cluster};
+use support::{Network, execute_sql, start_cluster};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
@@ -190,4 +190,80 @@ async fn commit_waits_for_a_large_record_that_takes_longer_than_the_durability_t
     let sql = "INSERT INTO item VALUES (randomblob(12000000))";
     cluster.execute(owner, sql).await.unwrap();
     assert_eq!(insert_and_count_unshipped(&cluster, owner, 1).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_time_out_while_the_store_answers_reads_do_not_lift_the_bound_on_the_lag() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    (0..3).for_each(|index| cluster.set_put_delay(index, STALL_DURATION));
+    for _ in 0..4 {
+        insert_and_count_unshipped(&cluster, owner, 1_000_000).await;
+    }
+    let insert = cluster.execute(owner, "INSERT INTO item VALUES (zeroblob(1000000))");
+    assert_eq!(insert.await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+}
+
+/// Commits 5 MB, and starts a store outage between the upload of its layer and that of its record.
+async fn commit_at_start_of_outage(
+    cluster: &Cluster,
+    owner: usize,
+) -> Result<String, RequestError> {
+    cluster.set_put_delay(owner, Duration::from_secs(1));
+    let start_outage = async {
+        sleep(Duration::from_millis(500)).await;
+        (0..3).for_each(|index| cluster.set_store_delay(index, STALL_DURATION));
+    };
+    let insert = cluster.execute(owner, "INSERT INTO item VALUES (randomblob(5000000))");
+    tokio::join!(insert, start_outage).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_just_after_the_upload_of_a_large_commit_does_not_stop_the_tenant() {
+    let mut cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    commit_at_start_of_outage(&cluster, owner).await.unwrap();
+    for index in 0..3 {
+        cluster.insert_rows(index, 1).await;
+        assert_eq!(cluster.count_rows(index).await.unwrap(), 2 + index as u64);
+    }
+    // Only the write-ahead logs name the layer.
+    cluster.crash_servers(&[0, 1, 2]);
+    for index in 0..3 {
+        let wal_directory = cluster.get_wal_directory(index);
+        cluster.start_server(index, Some(&wal_directory)).await;
+    }
+    sleep(SETTLING_TIME).await;
+    let sql = "SELECT sum(length(hex(body))) / 2 FROM item";
+    let response = cluster.execute(0, sql).await.unwrap();
+    assert!(response.contains("\"5000003\""), "{response}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploaded_commit_needs_its_record_while_a_peer_may_have_version_2() {
+    let (directory, tenant) = (tempfile::tempdir().unwrap(), "app".parse().unwrap());
+    let (network, mut processes) = (Arc::new(Network::default()), Vec::new());
+    for address in ["0", "1", "2"].map(str::to_owned) {
+        let versions = VersionRange {
+            min: 2,
+            max: if address == "0" { 2 } else { 3 },
+        };
+        let node = network.start_node(directory.path(), &address, versions);
+        processes.push(Process {
+            node: node.await.unwrap(),
+            address,
+            data_directory: Default::default(),
+        });
+    }
+    let cluster = Cluster {
+        network,
+        processes,
+        tenant,
+        directory,
+    };
+    cluster.create_tenant(Durability::Replicated).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    assert_ne!(owner, 0);
+    let result = commit_at_start_of_outage(&cluster, owner).await;
+    assert_eq!(result.unwrap_err().kind, ErrorKind::OutcomeUnknown);
 }

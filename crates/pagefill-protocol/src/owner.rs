@@ -221,10 +221,9 @@ impl Owner {
             .and_then(|sealing| sealing.entry_count);
         let end_index = persisted_count.min(sealed_count.unwrap_or(u64::MAX));
         self.durable_count = self.durable_count.max(member.stored_count);
-        // A reader without the owner could not apply an entry that is not resident.
         let entries = member.iter_entries(self.durable_count..end_index.max(self.durable_count));
         let last = entries
-            .take_while(|entry| entry.is_resident)
+            .take_while(|entry| entry.is_resident || !step.now.may_have_old_peers)
             .enumerate()
             .last();
         if let Some((offset, txid)) = last.map(|(offset, entry)| (offset, entry.txid)) {

@@ -4,12 +4,12 @@
 //! earlier owners and any late attempt to publish a layer, so what the listing holds and the new
 //! manifest does not reach is unreachable for good. Seals are never deleted: they fence deposed owners.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_format::{
-    ClusterSettings, Epoch, EpochEnd, ForkPin, LayerId, LogRecord, Manifest, Position, Seal,
-    Successor, TenantLifecycle, envelope::Envelope,
+    ClusterSettings, Epoch, EpochEnd, ForkPin, LayerId, LogRecord, LogState, Manifest, Position,
+    Seal, Successor, TenantLifecycle, envelope::Envelope,
 };
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep_until};
@@ -242,6 +242,28 @@ pub async fn collect_closed_tenant(bucket: &TenantBucket) -> Result<usize, Stora
     let expire = |manifest: &mut Manifest| expiry.apply(manifest);
     let (garbage, _) = release_objects(bucket, inventory, expire, is_final).await?;
     garbage.delete().await
+}
+
+impl TenantBucket {
+    /// Returns whether the log has commits after the manifest's floor, the last of them older than
+    /// `min_age`. The states that they replaced expire only once an owner has compacted them.
+    pub async fn has_abandoned_commits(&self, min_age: Duration) -> Result<bool, StorageError> {
+        let priority = Priority::Maintenance;
+        let manifest = self.read_existing_manifest(priority).await?;
+        let (floor, now_ms) = (&manifest.state, self.store.get_unix_time_ms());
+        // A time that is far in the future counts too, since a collection corrects it.
+        let is_old =
+            |state: &LogState| Duration::from_millis(now_ms.abs_diff(state.timestamp_ms)) > min_age;
+        if manifest.lifecycle != TenantLifecycle::Active
+            || !is_old(floor)
+            || (Log::read_record(self, floor.position, priority).await?).is_none()
+        {
+            return Ok(false);
+        }
+        let log = Log::open_current(self.clone(), priority).await?;
+        let head = log.lock_head();
+        Ok(head.state.txid > head.manifest.state.txid && is_old(&head.state))
+    }
 }
 
 impl Compactor {

@@ -111,6 +111,9 @@ impl Attempt {
             if longest_body.is_none_or(|(longest, _)| longest < length) {
                 *longest_body = Some((length, Instant::now()));
             }
+            if length > SMALL_REQUEST_BYTES {
+                client.reachability.lock().record_progress();
+            }
         }
         (self.request).increment_counter("pagefill_store_read_bytes_total", length);
         if actual != expected || length != expected_length {

@@ -1,6 +1,9 @@
 //! The state that all clones of a `Store` share.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -21,6 +24,16 @@ pub(crate) struct Outage {
     pub latest_cause: Option<String>,
 }
 
+/// A large upload that has succeeded.
+#[derive(Clone, Copy)]
+pub(crate) struct UploadSample {
+    /// How much longer it took than a small write may.
+    pub transfer_time: Duration,
+    pub size: u64,
+    /// The most bytes that were in flight on its link, its own included.
+    pub uplink_bytes: u64,
+}
+
 pub(crate) struct Client {
     pub backends: Backends,
     /// Empty, or ends with a slash.
@@ -29,8 +42,7 @@ pub(crate) struct Client {
     pub hedging: Mutex<HedgePolicy>,
     pub outage: Mutex<Option<Outage>>,
     outage_retries: Mutex<TokenBucket>,
-    /// The seconds for each byte that the latest large `Bulk` upload took.
-    pub upload_seconds_per_byte: Mutex<Option<f64>>,
+    pub last_upload: Mutex<Option<UploadSample>>,
     /// Shared with isolated clients.
     pub reachability: Arc<Mutex<Reachability>>,
     /// Whether a call outlasts its timeout while the store is slow.
@@ -53,7 +65,7 @@ impl Client {
                 OUTAGE_RETRY_BUDGET.0,
                 OUTAGE_RETRY_BUDGET.1,
             )),
-            upload_seconds_per_byte: Mutex::new(None),
+            last_upload: Mutex::new(None),
             reachability: Arc::new(Mutex::new(Reachability::new())),
             waits_for_slow_store: false.into(),
             is_isolated: false,

@@ -7,7 +7,8 @@ use tokio::time::Instant;
 
 use crate::{
     Priority, Store, StoreError, Version,
-    request::{Operation, Request},
+    expiring_map::ExpiringMap,
+    request::{Operation, Request, compute_flow_id},
     store::select_put_mode,
 };
 
@@ -18,9 +19,11 @@ const THROTTLED_READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// longer time. Silence alone cannot tell an outage from a store that answers late.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A write that the store refuses is retried well within this time.
+const WRITE_FAILURE_LIFETIME: Duration = Duration::from_secs(3);
 
 pub(crate) struct Reachability {
-    /// When a request of any kind last succeeded.
+    /// When a request of any kind last succeeded, or received a part of its reply.
     answered_at: Instant,
     /// When the first and the last attempt since then failed, other than by throttling.
     failure_times: Option<Range<Instant>>,
@@ -29,6 +32,8 @@ pub(crate) struct Reachability {
     is_throttled: bool,
     /// When the first GET since the last successful one was requested.
     get_requested_at: Option<Instant>,
+    /// By flow id: since when the tenant's writes have kept failing, with no success.
+    write_failure_starts: ExpiringMap<Instant>,
 }
 
 impl Reachability {
@@ -39,6 +44,7 @@ impl Reachability {
             read_at: Instant::now(),
             is_throttled: false,
             get_requested_at: None,
+            write_failure_starts: ExpiringMap::new(WRITE_FAILURE_LIFETIME),
         }
     }
 
@@ -48,12 +54,31 @@ impl Reachability {
         }
     }
 
-    pub fn record_success(&mut self, operation: Operation) {
+    /// Records a part of a large reply, behind which every other reply may be waiting.
+    pub fn record_progress(&mut self) {
+        self.answered_at = Instant::now();
+    }
+
+    pub fn record_success(&mut self, operation: Operation, flow_id: u64) {
         (self.answered_at, self.failure_times) = (Instant::now(), None);
         match operation {
-            Operation::Get => *self = Self::new(),
-            Operation::List => (self.read_at, self.is_throttled) = (Instant::now(), false),
-            _ => {}
+            Operation::Get | Operation::List => {
+                (self.read_at, self.is_throttled) = (Instant::now(), false);
+                self.get_requested_at
+                    .take_if(|_| operation == Operation::Get);
+            }
+            Operation::Put | Operation::ConditionalPut => {
+                self.write_failure_starts.remove(flow_id);
+            }
+            Operation::Delete | Operation::BulkDelete => {}
+        }
+    }
+
+    /// Records an attempt that ended in an error of any kind. One that is only late is not passed here.
+    pub fn record_failed_attempt(&mut self, operation: Operation, flow_id: u64) {
+        if operation.is_put() {
+            let start = self.write_failure_starts.remove(flow_id);
+            (self.write_failure_starts).insert(flow_id, start.unwrap_or_else(Instant::now));
         }
     }
 
@@ -78,10 +103,13 @@ impl Store {
             }
     }
 
-    /// Returns whether the store has an outage, and is not merely slow. The caller keeps sending requests.
-    pub fn is_down(&self) -> bool {
+    /// Returns whether the store has an outage, or refuses all writes to the tenant of `key`. Uploads
+    /// that time out while it answers other requests are merely slow. The caller keeps sending requests.
+    pub fn is_down(&self, key: &str) -> bool {
         let reachability = self.client.reachability.lock();
         reachability.answered_at.elapsed() >= SILENCE_TIMEOUT
+            || (reachability.write_failure_starts.get(compute_flow_id(key)))
+                .is_some_and(|start| start.elapsed() >= SILENCE_TIMEOUT)
             || (reachability.failure_times.as_ref())
                 .is_some_and(|times| times.end - times.start >= FAILURE_TIMEOUT)
     }

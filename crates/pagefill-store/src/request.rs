@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Priority, StoreError,
     attempt::Attempt,
-    client::Client,
+    client::{Client, UploadSample},
     error::Failure,
     hedging::OVERLOAD_LATENCY,
     scheduler::{Lane, Permit, SMALL_REQUEST_BYTES, Waiter},
@@ -58,6 +58,10 @@ pub(crate) enum Operation {
 }
 
 impl Operation {
+    pub fn is_put(self) -> bool {
+        matches!(self, Self::Put | Self::ConditionalPut)
+    }
+
     /// Prefixes `cause` with the name of the operation in the S3 API.
     fn describe_failure(self, cause: &str) -> String {
         let name = match self {
@@ -74,6 +78,13 @@ impl Operation {
 
 fn compute_transfer_allowance(byte_count: u64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / MINIMUM_BYTES_PER_S)
+}
+
+/// Identifies the tenant that is charged for a request for `key`.
+pub(crate) fn compute_flow_id(key: &str) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (key.split('/').take(2)).for_each(|segment| segment.hash(&mut hasher));
+    hasher.finish()
 }
 
 /// One call of the API, or one part of a divided read.
@@ -105,8 +116,6 @@ impl Request {
         priority: Priority,
     ) -> Result<Arc<Self>, StoreError> {
         client.reachability.lock().record_request(operation);
-        let mut hasher = DefaultHasher::new();
-        (key.split('/').take(2)).for_each(|segment| segment.hash(&mut hasher));
         Ok(Arc::new(Self {
             client: client.clone(),
             key: key.to_owned(),
@@ -115,7 +124,7 @@ impl Request {
             priority,
             size,
             lane: Lane::select(priority, operation, size),
-            flow_id: hasher.finish(),
+            flow_id: compute_flow_id(key),
             created_at: Instant::now(),
             progressed_at: Mutex::new(Instant::now()),
             longest_body: Mutex::default(),
@@ -272,7 +281,7 @@ impl Request {
         let mut next_attempt_at = Instant::now() + hedge_interval;
         let (mut backoff, mut last_cause, mut refused_at) = (INITIAL_BACKOFF, None, None);
         let (mut started_at, mut failure_count) = (Instant::now(), 0);
-        let mut peak_lane_bytes = permit.load.bytes;
+        let mut peak_uplink_bytes = permit.load.bytes;
         loop {
             let reply = tokio::select! {
                 biased;
@@ -296,12 +305,15 @@ impl Request {
                 && failure_count < MAXIMUM_SLOW_FAILURE_COUNT
             {
                 if self.is_bulk_upload() {
-                    let lane_bytes = self.client.scheduler.count_bytes_in_flight(self.lane);
-                    peak_lane_bytes = peak_lane_bytes.max(lane_bytes);
-                    let allowance = compute_transfer_allowance(peak_lane_bytes);
+                    peak_uplink_bytes = peak_uplink_bytes.max(self.count_uplink_bytes());
+                    let allowance = compute_transfer_allowance(peak_uplink_bytes);
                     deadline = deadline.max(started_at + self.get_timeout() + allowance);
-                    if now < started_at + self.get_upload_late_threshold(allowance) {
-                        next_attempt_at = now + STALL_TIMEOUT;
+                    // Each copy slows the others, so the intervals between hedges grow.
+                    let factor = attempts.len().pow(2) as u32;
+                    let late_at =
+                        started_at + self.get_upload_late_threshold(peak_uplink_bytes) * factor;
+                    if now < late_at {
+                        next_attempt_at = late_at.min(now + STALL_TIMEOUT);
                     }
                 } else {
                     deadline = deadline.max(*self.progressed_at.lock() + self.get_timeout());
@@ -312,7 +324,7 @@ impl Request {
             }
             match reply {
                 Some((result @ (Ok(_) | Err(Failure::NotFound)), is_late_hedge, sent_at)) => {
-                    self.record_success(&permit, now - sent_at);
+                    self.record_success(&permit, now - sent_at, peak_uplink_bytes);
                     if !attempts.is_empty() {
                         if is_late_hedge {
                             hedging.lock().record_late_hedge_win(self.size);
@@ -326,6 +338,8 @@ impl Request {
                     return result.map_err(|_| StoreError::NotFound { key: key.clone() });
                 }
                 Some((Err(failure @ (Failure::Permanent(_) | Failure::NotModified)), ..)) => {
+                    (self.client.reachability.lock())
+                        .record_failed_attempt(self.operation, self.flow_id);
                     // A rejected hedge says nothing about a write that is still in flight.
                     if attempts.is_empty() {
                         return Err(self.reject(failure.to_string()));
@@ -420,29 +434,45 @@ impl Request {
         compute_transfer_allowance(self.size)
     }
 
-    /// Returns whether the request is a segment of an import, a copy or a large commit.
+    /// Returns whether the request is a large log record or a segment of a layer.
     fn is_bulk_upload(&self) -> bool {
-        matches!(self.priority, Priority::Bulk | Priority::Commit)
-            && self.operation == Operation::Put
-            && self.size > SMALL_REQUEST_BYTES
+        self.operation.is_put() && self.size > SMALL_REQUEST_BYTES
     }
 
-    /// An upload reports no progress, so it is late only if it takes much longer than the latest
-    /// one did, or half of `lane_allowance`, which is for the bytes of all that share its link.
-    fn get_upload_late_threshold(&self, lane_allowance: Duration) -> Duration {
-        let seconds_per_byte = *self.client.upload_seconds_per_byte.lock();
-        let expected_s = seconds_per_byte.map_or(f64::INFINITY, |rate| rate * self.size as f64);
-        Duration::from_secs_f64((2.0 * expected_s).min(lane_allowance.as_secs_f64() / 2.0))
+    /// Returns the bytes in flight of the lanes with which this upload shares its link.
+    fn count_uplink_bytes(&self) -> u64 {
+        let other_lanes = [Lane::Write, Lane::Upload].into_iter();
+        (other_lanes
+            .filter(|lane| *lane != self.lane)
+            .chain([self.lane]))
+        .map(|lane| self.client.scheduler.count_bytes_in_flight(lane))
+        .sum()
     }
 
-    fn record_success(&self, permit: &Permit, attempt_duration: Duration) {
+    /// An upload reports no progress, so it is late only if it takes twice as long as the latest
+    /// one predicts, or the allowance for `uplink_bytes`, the bytes of all that share its link.
+    fn get_upload_late_threshold(&self, uplink_bytes: u64) -> Duration {
+        let allowance = compute_transfer_allowance(uplink_bytes);
+        let Some(last) = *self.client.last_upload.lock() else {
+            return allowance / 2;
+        };
+        let ratio = (self.size as f64 / last.size as f64)
+            .max(uplink_bytes as f64 / last.uplink_bytes as f64);
+        last.transfer_time.mul_f64(2.0 * ratio).min(allowance)
+    }
+
+    fn record_success(&self, permit: &Permit, attempt_duration: Duration, uplink_bytes: u64) {
         *self.client.outage.lock() = None;
         self.is_finished.store(true, Relaxed);
         if self.is_bulk_upload() {
-            let seconds_per_byte = attempt_duration.as_secs_f64() / self.size as f64;
-            *self.client.upload_seconds_per_byte.lock() = Some(seconds_per_byte);
+            let latency = self.client.hedging.lock().get_late_threshold(true);
+            *self.client.last_upload.lock() = Some(UploadSample {
+                transfer_time: attempt_duration.saturating_sub(latency),
+                size: self.size,
+                uplink_bytes: uplink_bytes.max(self.size),
+            });
         }
-        (self.client.reachability.lock()).record_success(self.operation);
+        (self.client.reachability.lock()).record_success(self.operation, self.flow_id);
         let transfer_time = Duration::from_secs_f64(self.size as f64 / TYPICAL_BYTES_PER_S);
         permit.record_reply(attempt_duration.saturating_sub(transfer_time));
     }
@@ -451,6 +481,7 @@ impl Request {
         let cause = failure.to_string();
         tracing::debug!(key = self.key, cause, "object store request failed");
         self.client.record_failure(Some(cause));
+        (self.client.reachability.lock()).record_failed_attempt(self.operation, self.flow_id);
         if let Failure::Throttled(_) = failure {
             self.increment_counter("pagefill_store_throttled_total", 1);
             self.client.hedging.lock().record_throttle();

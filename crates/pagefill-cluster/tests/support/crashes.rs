@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use crate::support::{Network, execute_sql};
 
 /// Longer than any test runs.
-pub const STALL_DURATION: Duration = Duration::from_secs(86_400);
+pub const STALL_DURATION: Duration = Duration::from_secs(7 * 86_400);
 /// Long enough for a group to form, and for its standby to load.
 pub const SETTLING_TIME: Duration = Duration::from_secs(5);
 
@@ -52,16 +52,17 @@ impl Cluster {
         for index in 0..server_count {
             cluster.start_server(index, None).await;
         }
-        let (node, tenant) = (cluster.get_node(0), &cluster.tenant);
-        node.create_tenant(tenant).await.unwrap();
+        cluster.create_tenant(durability).await;
         cluster
-            .execute(0, "CREATE TABLE item (body)")
-            .await
-            .unwrap();
+    }
+
+    pub async fn create_tenant(&self, durability: Durability) {
+        let (node, tenant) = (self.get_node(0), &self.tenant);
+        node.create_tenant(tenant).await.unwrap();
+        self.execute(0, "CREATE TABLE item (body)").await.unwrap();
         let change_level = node.run_operation(tenant, Operation::SetDurability(durability));
         change_level.await.unwrap();
         sleep(SETTLING_TIME).await;
-        cluster
     }
 
     /// Starts a new or crashed server. Its disk is empty, apart from a copy of `wal_directory`.

@@ -1,5 +1,7 @@
 //! Bulk transfers over a link that is healthy but slow.
 
+use tokio::time::timeout;
+
 use super::*;
 
 const SEGMENT_BYTES: usize = 16 << 20;
@@ -75,4 +77,44 @@ async fn transfers_fail_in_time_if_the_store_stalls_or_refuses() {
         store.get("a/a", Bulk).await.unwrap_err();
         assert!(started_at.elapsed().as_secs() < 35);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_records_that_share_a_link_of_one_megabyte_a_second_do_not_time_out() {
+    let (network, store) = create_store(1.0);
+    for (record_bytes, record_count) in [(2 << 20, 1), (2 << 20, 8), (256 << 10, 40)] {
+        network.lock().request_count = 0;
+        let create = |_| store.create("a/a", CONTENTS.slice(..record_bytes), Commit);
+        for result in join_all((0..record_count).map(create)).await {
+            result.unwrap();
+        }
+        let request_count = network.lock().request_count;
+        assert!(
+            request_count <= 2 * record_count,
+            "{request_count} requests for {record_count} records"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_is_not_down_while_the_bytes_of_a_download_arrive() {
+    let (_, store) = create_store(1.0);
+    let download = store.get_range("a/a", 0..SEGMENT_BYTES as u64, Bulk);
+    timeout(Duration::from_secs(12), download)
+        .await
+        .unwrap_err();
+    assert!(!store.is_down("a/a"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_answers_reads_is_down_only_for_a_tenant_whose_writes_it_refuses() {
+    let (network, store) = create_store(1000.0);
+    let _reader = Reader::start(&store, "b/b", Commit, 1);
+    network.lock().refuses_writes = true;
+    let put = store.put("a/a/log", CONTENTS.slice(..100), Commit);
+    put.await.unwrap_err();
+    assert!(store.is_down("a/a/manifest") && !store.is_down("b/b/manifest"));
+    network.lock().refuses_writes = false;
+    sleep(Duration::from_secs(3)).await;
+    assert!(!store.is_down("a/a/manifest"));
 }

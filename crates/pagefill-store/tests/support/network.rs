@@ -66,6 +66,7 @@ pub struct Network {
     pub is_long_tailed: bool,
     /// Refuses every request.
     pub is_down: bool,
+    pub refuses_writes: bool,
     pub extra_latency: Duration,
     pub request_count: u64,
     pub throttled_count: u64,
@@ -80,6 +81,7 @@ impl Network {
             throttle_probability: 0.0,
             is_long_tailed: false,
             is_down: false,
+            refuses_writes: false,
             extra_latency: Duration::ZERO,
             request_count: 0,
             throttled_count: 0,
@@ -125,9 +127,9 @@ impl SimulatedBackend {
         })
     }
 
-    fn check_connection(&self) -> Result<()> {
-        let source = "connection refused".into();
-        match self.network.lock().is_down {
+    fn check_connection(&self, is_write: bool) -> Result<()> {
+        let (source, network) = ("connection refused".into(), self.network.lock());
+        match network.is_down || (is_write && network.refuses_writes) {
             true => Err(Error::Generic {
                 store: "S3",
                 source,
@@ -183,7 +185,7 @@ impl std::fmt::Display for SimulatedBackend {
 impl ObjectStore for SimulatedBackend {
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         let (latency, is_throttled) = self.network.lock().admit_request();
-        self.check_connection()?;
+        self.check_connection(false)?;
         sleep(latency).await;
         let segment = location.as_ref().split('/').next().unwrap_or_default();
         let prefix = usize::from_str_radix(segment, 16).unwrap_or(0);
@@ -223,7 +225,7 @@ impl ObjectStore for SimulatedBackend {
 
     async fn put_opts(&self, _: &Path, payload: PutPayload, _: PutOptions) -> Result<PutResult> {
         let (latency, _) = self.network.lock().admit_request();
-        self.check_connection()?;
+        self.check_connection(true)?;
         sleep(latency).await;
         // With one chunk in flight each, concurrent uploads get equal shares of the link.
         for _ in 0..payload.content_length().div_ceil(CHUNK_BYTES) {
