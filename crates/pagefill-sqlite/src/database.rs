@@ -22,6 +22,7 @@ use crate::{
     live_file::{LOCK_TIMEOUT, LiveFile, LockState},
     miss::MissResolver,
     run_ahead::RunAhead,
+    spill::SpillCounter,
     vfs::open_connection,
 };
 
@@ -231,6 +232,8 @@ impl Database {
         };
         let session = open_connection(file.clone()).and_then(|connection| {
             observe_vacuums(&connection, vacuum_page_count);
+            // SAFETY: only `LiveFile::write` uses it, and `file` belongs to this connection alone.
+            file.lock().spills = Some(unsafe { SpillCounter::new(&connection) });
             Session::new(connection, self.options.limits.clone(), take_failure)
         });
         match session {

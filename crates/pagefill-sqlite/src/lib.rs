@@ -18,6 +18,7 @@ mod placeholder;
 mod quota;
 mod round;
 mod run_ahead;
+mod spill;
 mod temporary_file;
 mod trace;
 mod transaction;

@@ -20,6 +20,7 @@ use crate::{
     dependency::Dependency,
     miss::MissResolver,
     quota::compute_size_limit,
+    spill::SpillCounter,
     transaction::{Transaction, require_transaction},
     vfs::{DatabaseFile, invalidate_page_cache},
 };
@@ -63,6 +64,9 @@ pub(crate) struct LiveFile {
     max_transaction_bytes: u64,
     transaction: Option<Transaction>,
     memory: TransactionMemory,
+    /// Whether the transaction has added a page that `memory` refused. Its next spill waits.
+    is_over_reservation: bool,
+    pub spills: Option<SpillCounter>,
     pub is_writing: bool,
     /// Kept by the session: whether every write statement of the transaction is a DELETE.
     pub has_only_deletes: Arc<AtomicBool>,
@@ -98,6 +102,8 @@ impl LiveFile {
             is_overdue: Box::new(|| false),
             generation: volume.get_generation(),
             memory: TransactionMemory::new(volume.clone()),
+            is_over_reservation: false,
+            spills: None,
             volume,
             max_transaction_bytes,
             transaction: None,
@@ -356,15 +362,23 @@ impl DatabaseFile for LiveFile {
 
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
         self.check_size_quota(offset + data.len() as u64)?;
+        let may_be_spill = (self.spills.as_ref()).is_some_and(|spills| spills.take_count() > 0);
         let transaction = require_transaction(&mut self.transaction)?;
         let page_count = transaction.written_pages.len() as u64;
         let byte_count = self.volume.page_size.to_byte_count(page_count);
-        // A rollback must not wait. It writes only pages that were written, or are unchanged.
-        if !transaction.has_written_page(offset) && !self.memory.try_reserve(byte_count) {
-            if transaction.is_page_unchanged(offset, data)? {
+        if self.is_over_reservation || !transaction.has_written_page(offset) {
+            if self.memory.try_reserve(byte_count) {
+                self.is_over_reservation = false;
+            } else if transaction.is_page_unchanged(offset, data)? {
                 return Ok(());
+            } else if may_be_spill && self.is_over_reservation {
+                self.reserve_memory(byte_count)?;
+                self.is_over_reservation = false;
+            } else {
+                // A rollback must not wait. Like a commit, it adds at most the pages of SQLite's
+                // cache. Its first write looks like a spill if a temporary table has spilled.
+                self.is_over_reservation = true;
             }
-            self.reserve_memory(byte_count)?;
         }
         // The request's earlier commits are in memory until it ends, so they share the limit.
         let committed_bytes = self.volume.page_size.to_byte_count(self.change_page_count);
@@ -416,7 +430,7 @@ impl DatabaseFile for LiveFile {
     }
 
     fn unlock(&mut self, keeps_read: bool) {
-        self.is_writing = false;
+        (self.is_writing, self.is_over_reservation) = (false, false);
         self.memory.release();
         self.transaction = self.transaction.take().filter(|_| keeps_read);
         match &mut self.transaction {

@@ -110,6 +110,47 @@ async fn larger_transaction_grows_although_a_small_one_has_passed_the_page_memor
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rollback_of_pages_that_were_dirty_before_the_savepoint_does_not_wait_for_page_memory() {
+    const SCHEMA: &str = "CREATE TABLE item (value CHECK (value >= 0), body);
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 1000)
+        INSERT INTO item SELECT 0, zeroblob(3000) FROM series";
+    // SQLite has not spilled the last 400 rows. The spills of the temporary table are not the file's.
+    const UPDATE: &[&str] = &[
+        "BEGIN",
+        "UPDATE item SET value = 7",
+        "SAVEPOINT s",
+        "UPDATE item SET value = 8 WHERE rowid > 600",
+        "CREATE TEMP TABLE scratch AS SELECT zeroblob(5000000)",
+    ];
+    const VIOLATION: &str = "UPDATE item SET value = 999 - rowid WHERE rowid > 600";
+    let fixture = Fixture::new(SCHEMA).await;
+    for (rollback, error_code, expected_sum) in [
+        ("ROLLBACK TO s", None, "2800"),
+        (VIOLATION, Some("SQLITE_CONSTRAINT"), "3200"),
+    ] {
+        let limits = create_limits(16 << 20);
+        let open = || fixture.open_with_limits(true, limits.clone());
+        let database = open().await;
+        let (connection, results) = run_statements(database.clone(), UPDATE).await;
+        assert_success(&results);
+        let insert = ["BEGIN", "INSERT INTO item VALUES (0, zeroblob(12000000))"];
+        let other = run_statements(open().await, &insert).await;
+        assert_success(&other.1);
+        let statements = [rollback, "SELECT sum(value) FROM item WHERE rowid > 600"];
+        let run = continue_stream(database, connection, &statements);
+        // A wait for memory takes 20 s.
+        let (_, results) = timeout(Duration::from_secs(19), run).await.expect(rollback);
+        let result = serde_json::json!(results[0]);
+        let is_expected = error_code.map_or(result["type"] == "ok", |code| {
+            result["error"]["code"].as_str().unwrap().starts_with(code)
+        });
+        assert!(is_expected, "{result}");
+        let sum = &assert_success(&results[1..])["result"]["rows"][0][0]["value"];
+        assert_eq!(sum, expected_sum);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rollback_does_not_wait_for_page_memory() {
     const SCHEMA: &str = "CREATE TABLE item (value, body);
         WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 1000)
