@@ -11,3 +11,5 @@
 - **Tried for `--close`:** making Litestream's `INSERT` a no-op behind the fence. With a trigger that raises
   `IGNORE` it still fails with `SQLITE_READONLY`, and on a view with "cannot UPSERT a view". A second `cutover`
   creates the WAL again, and the case's import then ended.
+- **Considered for `--close`:** waiting for the upload. The follower's claim (bug 23) proves it, but `cutover` would
+  need the store in every use. Keeping the WAL needs a connection that outlives `cutover`. Neither was built.

@@ -27,3 +27,13 @@
   alternating runs, it went from 0.54-0.56 s to 1.50-2.46 s with an index of `lower(email)`. With that partial index
   it was 0.47-0.55 s before and 0.46-0.50 s after.
 - **Limit:** a skipped index can compare a REAL with text, and so depends on both versions parsing that text alike.
+
+## A replaced collation
+
+- **Found by:** a model-run check of the operator's tools.
+- **Case:** `tests/cases/migrate/import_accepts_replaced_collation.py`.
+- **Symptom:** the application had replaced `NOCASE` with a Unicode-aware collation. In the tenant, lookups missed 133
+  of 300 rows, and a UNIQUE index accepted duplicates.
+- **Fix:** both checks also cover indexes and primary keys with a collation other than `BINARY`.
+- **Tests:** `import::index_in_the_order_of_a_replaced_collation_is_refused`, and the test above.
+- **Cost:** such tables have the costs above. A replaced `BINARY` is not noticed.

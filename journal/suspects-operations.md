@@ -10,6 +10,8 @@ A model-run check of suspicions that earlier checks had left. "By reading" means
 | `revoke` misses a server that is cut off for over 15 minutes | Bug 152, which names the case that remains |
 | A cutover through a symlink skips the wait for Litestream | Bug 153 |
 | A 0.1.0 server restarts during a new server's probe | Another path to bug 77. The new server now lists the records again after each probe: `membership::server_of_version_1_is_refused_if_it_restarts_during_the_probe` |
+| `serve` blames a concurrent write on a store that needs `If-Match` without quotes | Bug 171 |
+| The demo's NEW OWNER column is mostly blank | Bug 172 |
 
 ## Settled by earlier fixes
 
@@ -28,13 +30,12 @@ A model-run check of suspicions that earlier checks had left. "By reading" means
 
 ## Not settled
 
-By reading, none loses data or gives a wrong answer. There was no time to reproduce them.
+By reading, none loses data or gives a wrong answer.
 
 | Suspicion | What is known |
 |---|---|
 | Large responses delay other tenants' commits | True by reading: `exchange_frames` writes whole frames in order, and all requests between two servers share the data lane |
-| The demo's NEW OWNER column is mostly blank | It reads the status once, right after a read that needs no owner |
 | Some shutdowns take 30 to 50 s | Bug 69 fixed one cause. Others were not looked for |
-| A 307 on PUT fails | Not tried |
-| Delete markers time listings out | Not tried. docs/bucket.md gives a lifecycle rule for versioned buckets |
-| `serve` blames a concurrent write on a store that needs `If-Match` without quotes | Not tried |
+| A 307 on PUT fails | True, with a proxy that redirects every request: `serve` and `import` exit at once with `PutObject: HTTP 307`. Left as it is, since the error is clear and `--store-endpoint` can name the target |
+| A restore in place fails with "object does not exist" during rapid compactions | Seen once, and not in 54 restores to the latest txid under six writers. By reading, it retries once if a compaction releases its layers, and then returns `UNAVAILABLE` without an effect |
+| Delete markers time listings out | Not tried. By reading, empty pages do not count as progress, so 10 s of them fail a listing. docs/bucket.md gives a lifecycle rule for versioned buckets |

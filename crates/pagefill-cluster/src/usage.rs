@@ -8,9 +8,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use pagefill_format::{TenantName, Usage};
-use pagefill_storage::{
-    StorageError, TenantBucket, TenantSize, list_registered_tenants, read_usage,
-};
+use pagefill_storage::{StorageError, TenantBucket, TenantSize, list_existing_tenants, read_usage};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -170,7 +168,7 @@ impl Node {
                 record.tenants.retain(|name, _| name == tenant);
                 vec![tenant.clone()]
             }
-            None => list_registered_tenants(&self.store).await?,
+            None => list_existing_tenants(&self.store).await?,
         };
         let has_usage = !record.tenants.is_empty();
         for name in names {

@@ -14,7 +14,10 @@ use pagefill_format::{Durability, TenantName};
 use pagefill_storage::list_registered_tenants;
 use pagefill_store::Store;
 use support::execute_sql;
-use tokio::{task::JoinHandle, time::sleep};
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
 
 const PUT_DELAY: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -71,5 +74,20 @@ async fn running_creation_succeeds_after_a_read_has_fenced_its_activation() {
         sleep(POLL_INTERVAL).await;
     }
     assert!(not_found_count > 0);
+    creation.await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_do_not_starve_a_creator_whose_store_is_slow() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let (reader, tenant) = (cluster.get_node(1), "shop".parse().unwrap());
+    let creation = start_activation(&cluster, &tenant).await;
+    let deadline = Instant::now() + 10 * PUT_DELAY;
+    while execute_sql(reader, &tenant, "SELECT 1").await.is_err() {
+        // Each compare-and-swap takes longer than the first delay of a fence.
+        cluster.set_put_delay(0, Duration::from_secs(3));
+        assert!(Instant::now() < deadline, "reads starve the creation");
+        sleep(POLL_INTERVAL).await;
+    }
     creation.await.unwrap().unwrap();
 }

@@ -2,37 +2,49 @@
 //!
 //! An activation is a compare-and-swap of the pending manifest, which the store can apply after its
 //! creator has failed. Any other change of the manifest fences it, and a running creator repeats it.
+//!
+//! The txid of a pending manifest counts fences and announcements. It is odd after a fence, so later
+//! readers need none, and a creator makes it even again before it sends an activation.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use pagefill_format::{Manifest, TenantLifecycle, envelope::Envelope};
-use pagefill_store::{Priority, Version};
+use futures::{StreamExt, TryStreamExt, stream};
+use pagefill_format::{Manifest, TenantLifecycle, TenantName, Txid, envelope::Envelope};
+use pagefill_store::{Priority, Store, Version};
 use tokio::time::{Instant, sleep};
 
-use crate::{StorageError, TenantBucket, incremental_import::has_checkpoint};
+use crate::{StorageError, TenantBucket, list_deleted_tenants, list_registered_tenants};
 
-/// A reader fences a pending manifest that has not changed for this long. The delay keeps readers
-/// from failing every compare-and-swap of a running creator.
+/// A reader fences a pending manifest that has not changed for this long. The delay doubles with each
+/// announcement after the first, so that readers do not fail every compare-and-swap of a slow creator.
 const FENCE_DELAY: Duration = Duration::from_secs(2);
+const MAX_DOUBLING_COUNT: u64 = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const SETTLEMENT_CONCURRENCY: usize = 64;
+
+/// The txid of a pending manifest for which no activation has been announced.
+pub(crate) const UNANNOUNCED_TXID: Txid = Txid::FIRST;
+
+/// Returns whether a creator may send an activation for `manifest`.
+pub(crate) fn is_announced(manifest: &Manifest) -> bool {
+    manifest.lifecycle == TenantLifecycle::Pending && manifest.state.txid.get().is_multiple_of(2)
+}
+
+/// `manifest` must be pending.
+pub(crate) fn announce_activation(manifest: &mut Manifest, now_ms: u64) {
+    manifest.state.txid = Txid::new(manifest.state.txid.get().next_multiple_of(2));
+    manifest.state.timestamp_ms = now_ms;
+}
+
+/// The age of the announcement counts too, since a request can time out before a long delay ends.
+fn is_fence_due(manifest: &Manifest, waited: Duration, now_ms: u64) -> bool {
+    let doubling_count = (manifest.state.txid.get() / 2).saturating_sub(1);
+    let delay = FENCE_DELAY * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
+    let age = Duration::from_millis(now_ms.saturating_sub(manifest.state.timestamp_ms));
+    waited >= FENCE_DELAY && waited.max(age) >= delay
+}
 
 impl TenantBucket {
-    async fn may_be_activating(
-        &self,
-        manifest: &Manifest,
-        priority: Priority,
-    ) -> Result<bool, StorageError> {
-        if !has_checkpoint(manifest) {
-            return Ok(manifest.lifecycle == TenantLifecycle::Pending);
-        }
-        // An import can be pending for days, and registers the tenant just before it activates it.
-        Ok((self
-            .store
-            .get(&self.format_registry_key(), priority)
-            .await?)
-            .is_some())
-    }
-
     /// Like `read_active_manifest`. After `TenantNotFound`, no activation that was sent before this
     /// call can be applied.
     pub(crate) async fn read_settled_manifest(
@@ -49,13 +61,12 @@ impl TenantBucket {
             }
             let (first_revision, read_at) =
                 *first_read.get_or_insert((manifest.revision, Instant::now()));
-            if manifest.revision != first_revision
-                || !self.may_be_activating(&manifest, priority).await?
-            {
+            if manifest.revision != first_revision || !is_announced(&manifest) {
                 break;
             }
-            if read_at.elapsed() >= FENCE_DELAY {
+            if is_fence_due(&manifest, read_at.elapsed(), self.store.get_unix_time_ms()) {
                 manifest.revision += 1;
+                manifest.state.txid += 1;
                 let fence = (self.store).replace(&key, manifest.encode(), Some(&version), priority);
                 if fence.await?.is_some() {
                     break;
@@ -65,4 +76,29 @@ impl TenantBucket {
         }
         Err(StorageError::TenantNotFound(self.tenant.clone()))
     }
+}
+
+/// Like `list_registered_tenants`, without the names whose creation is unfinished. It settles those.
+pub async fn list_existing_tenants(store: &Store) -> Result<Vec<TenantName>, StorageError> {
+    let mut tenants = list_registered_tenants(store).await?;
+    // A creation requests a sweep before it registers the name, and until it has activated it.
+    let mut candidates = list_deleted_tenants(store).await?;
+    let registered = BTreeSet::from_iter(&tenants);
+    candidates.retain(|name| registered.contains(name));
+    let select_if_absent = |name: TenantName| async move {
+        let bucket = TenantBucket::new(store, &name);
+        match bucket.read_settled_manifest(Priority::Commit).await {
+            Err(StorageError::TenantNotFound(_)) => Ok(Some(name)),
+            Ok(_) | Err(StorageError::Corrupt { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    };
+    let checks = stream::iter(candidates).map(select_if_absent);
+    let absent: Vec<_> = (checks
+        .buffer_unordered(SETTLEMENT_CONCURRENCY)
+        .try_collect())
+    .await?;
+    let absent = BTreeSet::from_iter(absent.into_iter().flatten());
+    tenants.retain(|name| !absent.contains(name));
+    Ok(tenants)
 }

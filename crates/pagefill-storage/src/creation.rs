@@ -16,6 +16,7 @@ use pagefill_store::{Priority, Store};
 use crate::{
     BackupReport, Layer, LayerStack, Log, MEMBER_RECORD_PREFIX, Progress, StorageError,
     TenantBucket,
+    activation_fence::{announce_activation, is_announced},
     compaction::MIN_TAIL_LENGTH_HINT,
     deletion::{withdraw_sweep_request, write_tombstone},
     finish_deletion,
@@ -182,6 +183,10 @@ pub(crate) async fn activate_tenant(
             Err(StorageError::CreationSuperseded(bucket.tenant.clone()))
         }
         TenantLifecycle::Active => Ok(()),
+        TenantLifecycle::Pending if !is_announced(manifest) => {
+            announce_activation(manifest, bucket.store.get_unix_time_ms());
+            Ok(())
+        }
         TenantLifecycle::Pending => {
             manifest.lifecycle = TenantLifecycle::Active;
             manifest.page_size = stack.page_size;
@@ -191,7 +196,12 @@ pub(crate) async fn activate_tenant(
             complete_manifest(manifest)
         }
     };
-    let manifest = bucket.update_manifest(activate).await?;
+    let manifest = loop {
+        let manifest = bucket.update_manifest(&activate).await?;
+        if manifest.lifecycle == TenantLifecycle::Active {
+            break manifest;
+        }
+    };
     // If this fails, the next sweep withdraws the request.
     _ = withdraw_sweep_request(bucket, &manifest).await;
     Ok(())

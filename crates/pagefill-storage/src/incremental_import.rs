@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupReport, Layer, LayerStack, Progress, StorageError, TenantBucket,
+    activation_fence::{UNANNOUNCED_TXID, announce_activation},
     creation::{activate_tenant, reserve_name},
     finish_deletion,
     image::Image,
@@ -54,7 +55,7 @@ impl Envelope for ImportCheckpoint {
 }
 
 /// Returns whether `manifest` is that of an import with a checkpoint from which it can resume.
-pub(crate) fn has_checkpoint(manifest: &Manifest) -> bool {
+fn has_checkpoint(manifest: &Manifest) -> bool {
     manifest.lifecycle == TenantLifecycle::Pending && !manifest.layers.is_empty()
 }
 
@@ -101,7 +102,7 @@ impl IncrementalImport {
                     {
                         return Err(bucket.report_superseded());
                     }
-                    manifest.state.epoch_nonce = nonce;
+                    (manifest.state.epoch_nonce, manifest.state.txid) = (nonce, UNANNOUNCED_TXID);
                     manifest.state.timestamp_ms = store.get_unix_time_ms();
                     Ok(())
                 };
@@ -239,6 +240,8 @@ impl IncrementalImport {
         let publish_layers = |manifest: &mut Manifest| {
             self.check_reservation(manifest)?;
             (manifest.page_size, manifest.layers) = (stack.page_size, stack.list_descriptors());
+            // An import can be pending for days, during which readers need not wait for it.
+            manifest.state.txid = UNANNOUNCED_TXID;
             manifest.state.timestamp_ms = bucket.store.get_unix_time_ms();
             Ok(())
         };
@@ -271,9 +274,18 @@ impl IncrementalImport {
         progress: Progress<'_>,
     ) -> Result<LayerStack, StorageError> {
         let bucket = &self.bucket;
-        let stack = self.upload_changes(file, false, progress).await?;
-        tokio::try_join!(bucket.write_boot_pack(&stack.layers), bucket.register())?;
-        Ok(stack)
+        let upload = async {
+            let stack = self.upload_changes(file, false, progress).await?;
+            tokio::try_join!(bucket.write_boot_pack(&stack.layers), bucket.register())?;
+            Ok(stack)
+        };
+        // `activate` would do this too, but the source refuses writes meanwhile.
+        let announce = bucket.update_manifest(|manifest| {
+            self.check_reservation(manifest)?;
+            announce_activation(manifest, bucket.store.get_unix_time_ms());
+            Ok(())
+        });
+        Ok(tokio::try_join!(upload, announce)?.0)
     }
 
     pub fn get_tenant(&self) -> &TenantName {
@@ -300,7 +312,7 @@ impl IncrementalImport {
                 TenantLifecycle::Pending
                     if (state.first_epoch, state.epoch_nonce) == reservation =>
                 {
-                    state.epoch_nonce = fastrand::u64(..);
+                    (state.epoch_nonce, state.txid) = (fastrand::u64(..), UNANNOUNCED_TXID);
                     Ok(())
                 }
                 _ => Err(bucket.report_superseded()),

@@ -8,7 +8,7 @@ use futures::{future::try_join_all, try_join};
 use crate::{
     Priority, Store, StoreError, Version,
     request::{Operation, Request},
-    store::select_put_mode,
+    store::{CONFLICT_CAUSE, select_put_mode},
 };
 
 /// A store that checks a condition and writes in two steps lets several of these writers win.
@@ -90,7 +90,16 @@ impl Store {
         if winners.is_empty() {
             // The winner's reply was lost, or all writes conflicted. This call retries conflicts,
             // so it returns only once some write with the condition has been applied.
-            (self.replace(key, header.into(), expected.as_ref(), Priority::Commit)).await?;
+            match (self.replace(key, header.into(), expected.as_ref(), Priority::Commit)).await {
+                // No other write of this key is in flight.
+                Err(StoreError::Unavailable { cause, .. }) if cause.contains(CONFLICT_CAUSE) => {
+                    return Err(StoreError::Incompatible(format!(
+                        "every write with {header} was refused although its condition held; \
+                         pagefill requires conditional writes, and sends an ETag in quotes"
+                    )));
+                }
+                result => drop(result?),
+            }
         }
         let actual = (self.get(key, Priority::Commit).await?).map(|object| object.version);
         let is_latest = |version: &Version| {

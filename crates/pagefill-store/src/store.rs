@@ -354,6 +354,8 @@ pub(crate) fn select_put_mode(expected: Option<&Version>) -> PutMode {
     })
 }
 
+pub(crate) const CONFLICT_CAUSE: &str = "conflict with a concurrent write";
+
 fn describe_conflict() -> Failure {
-    Failure::Transient("conflict with a concurrent write".to_owned())
+    Failure::Transient(CONFLICT_CAUSE.to_owned())
 }

@@ -240,7 +240,13 @@ async fn fail_over(
             actual == expected,
             "{tenant} answered {actual:?}, expected {expected:?}"
         );
-        let status = client.get_status(tenant).await?;
+        // A standby can answer before any server owns the tenant.
+        let get_owned_status = || async {
+            let status = client.get_status(tenant).await?;
+            let has_moved = (status.owner.as_ref()).is_some_and(|owner| *owner != victim.node_id);
+            Ok(has_moved.then_some(status))
+        };
+        let status = wait_until("the tenant has a new owner", TIMEOUT, get_owned_status).await?;
         Ok([
             tenant.to_string(),
             status.owner.unwrap_or_default(),

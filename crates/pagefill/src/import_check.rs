@@ -33,18 +33,20 @@ const FULL_TEXT_FINDINGS: [&str; 3] = [
     "unable to validate the inverted index ",
 ];
 /// The parts of the findings of `PRAGMA integrity_check` about an index that differs from its table.
-const STALE_INDEX_FINDINGS: [&str; 4] = [
+const STALE_INDEX_FINDINGS: [&str; 5] = [
+    " not in PRIMARY KEY order ",
     " missing from index ",
     " values differ from index ",
     " stores an imprecise floating-point value ",
     "wrong # of entries in index ",
 ];
 /// Selects the table's row in `sqlite_schema` and the name of each index whose entries depend on an
-/// expression. Its results can differ between versions of SQLite.
+/// expression or a collation. Those can differ between versions of SQLite, or be the application's own.
 pub const COMPUTED_INDEXES_QUERY: &str = "SELECT DISTINCT tables.rowid, indexes.name
     FROM sqlite_schema AS tables, pragma_index_list(tables.name) AS indexes,
         pragma_index_xinfo(indexes.name) AS columns
     WHERE tables.type = 'table' AND tables.rootpage > 0 AND (indexes.partial OR columns.cid = -2
+        OR columns.coll != 'BINARY' COLLATE NOCASE
         OR columns.cid IN (SELECT cid FROM pragma_table_xinfo(tables.name) WHERE hidden = 2))";
 const REBUILD_ADVICE: &str = "`INSERT INTO name (name) VALUES ('rebuild')`, with the table's name, \
     rebuilds the index from its content";
@@ -192,9 +194,9 @@ fn is_expected_index_difference(connection: &Connection, finding: &str) -> Resul
 
 /// Returns how to import a database with the stale index that `finding` names.
 fn describe_index_remedy(finding: &str) -> &'static str {
-    match finding.contains(" sqlite_autoindex_") {
+    match finding.contains(" sqlite_autoindex_") || finding.contains(" PRIMARY KEY ") {
         true => {
-            "it belongs to a UNIQUE constraint, so import a copy in which that version has run `REINDEX`"
+            "it belongs to a constraint, so import a copy in which that version has run `REINDEX`"
         }
         false => "drop the index, import the database, and create the index in the tenant",
     }
@@ -237,7 +239,7 @@ pub fn check_pages(connection: &Connection) -> Result<()> {
                     .iter()
                     .any(|part| finding.contains(part))),
             "an index differs from its table: {finding}; it is damaged, or the servers' SQLite {} \
-             computes its expression differently; {}",
+             computes its expression or collation differently; {}",
             rusqlite::version(),
             describe_index_remedy(finding)
         );

@@ -16,22 +16,33 @@ const STABLE_OPCODES: &str = "And BitAnd Clear Close Column Eq Ge Goto Gt Halt I
     OpenWrite Or RealAffinity ReleaseReg Rewind Rowid SeekEnd SorterCompare SorterData SorterInsert \
     SorterNext SorterOpen SorterSort String8 TableLock Transaction";
 
+/// An application can replace them, as with one that ignores the case of all letters.
+const COLLATIONS: [&str; 2] = ["NOCASE", "RTRIM"];
+
 struct ComputedIndex {
     /// The table's row in `sqlite_schema`.
     table_rowid: i64,
     reindex_sql: String,
 }
 
-fn is_version_dependent(connection: &Connection, reindex_sql: &str) -> Result<bool> {
+fn may_differ_in_source(connection: &Connection, reindex_sql: &str) -> Result<bool> {
     let mut statement = connection.prepare(&format!("EXPLAIN {reindex_sql}"))?;
-    let opcodes = statement.query_map([], |row| row.get("opcode"))?;
-    let opcodes: Vec<String> = opcodes.collect::<Result<_, _>>()?;
-    let is_stable = |opcode: &String| STABLE_OPCODES.split(' ').any(|stable| stable == opcode);
-    Ok(!opcodes.iter().all(is_stable))
+    let mut instructions = statement.query([])?;
+    while let Some(instruction) = instructions.next()? {
+        let opcode = instruction.get_ref("opcode")?.as_str()?;
+        let operand = instruction.get_ref("p4")?.as_bytes_or_null()?;
+        let operand = String::from_utf8_lossy(operand.unwrap_or_default());
+        if !STABLE_OPCODES.split(' ').any(|stable| stable == opcode)
+            || COLLATIONS.iter().any(|name| operand.contains(name))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Those of one table are adjacent.
-fn list_version_dependent_indexes(connection: &Connection) -> Result<Vec<ComputedIndex>> {
+fn list_possibly_stale_indexes(connection: &Connection) -> Result<Vec<ComputedIndex>> {
     let mut statement = connection.prepare(&format!("{COMPUTED_INDEXES_QUERY} ORDER BY 1"))?;
     let (mut rows, mut indexes) = (statement.query([])?, Vec::new());
     while let Some(row) = rows.next()? {
@@ -40,7 +51,7 @@ fn list_version_dependent_indexes(connection: &Connection) -> Result<Vec<Compute
             // A statement cannot hold a name that is not UTF-8.
             Err(_) => "REINDEX".to_owned(),
         };
-        if is_version_dependent(connection, &reindex_sql)? {
+        if may_differ_in_source(connection, &reindex_sql)? {
             indexes.push(ComputedIndex {
                 table_rowid: row.get(0)?,
                 reindex_sql,
@@ -54,7 +65,7 @@ fn list_version_dependent_indexes(connection: &Connection) -> Result<Vec<Compute
 pub fn rebuild_stale_indexes(connection: &Connection) -> Result<()> {
     register_math_functions(connection)?;
     connection.pragma_update(None, "ignore_check_constraints", true)?;
-    let indexes = list_version_dependent_indexes(connection)?;
+    let indexes = list_possibly_stale_indexes(connection)?;
     for indexes in indexes.chunk_by(|left, right| left.table_rowid == right.table_rowid) {
         // Any finding counts, since the check stops after 100.
         let sql =
@@ -81,20 +92,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_indexes_with_a_function_or_a_conversion_delay_a_cutover() {
+    fn only_indexes_with_a_function_a_conversion_or_a_collation_delay_a_cutover() {
         let connection = Connection::open_in_memory().unwrap();
         let schema = "CREATE TABLE t (a REAL, b TEXT, c TEXT AS (a));
             CREATE INDEX plain ON t (a);
             CREATE UNIQUE INDEX live ON t (a, b) WHERE b IS NULL;
             CREATE INDEX open ON t (a) WHERE b IN ('new', 'open') AND NOT a > 5;
+            CREATE INDEX collated ON t (b COLLATE nocase);
             CREATE INDEX virtual_text ON t (c);
             CREATE INDEX concatenated ON t ('EUR ' || a);
             CREATE INDEX rounded ON t (b) WHERE round(a, 2) > 1";
         connection.execute_batch(schema).unwrap();
-        let indexes = list_version_dependent_indexes(&connection).unwrap();
+        let indexes = list_possibly_stale_indexes(&connection).unwrap();
         let mut statements = Vec::from_iter(indexes.into_iter().map(|index| index.reindex_sql));
         statements.sort();
-        let expected = ["concatenated", "rounded", "virtual_text"];
+        let expected = ["collated", "concatenated", "rounded", "virtual_text"];
         assert_eq!(
             statements,
             expected.map(|name| format!("REINDEX main.\"{name}\""))

@@ -29,13 +29,17 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     source.execute("BEGIN IMMEDIATE")
     first_import = start_import(cluster, "import1", "--all", location, "--cutover")
     time.sleep(4)
-    key = "/layer" if is_control else "/manifest"
-    cluster.set_store_faults({"kind": "stall", "client": "import1", "method": "PUT", "key_contains": key})
+    stall = {"kind": "stall", "client": "import1", "method": "PUT"}
+    cluster.set_store_faults(stall | {"key_contains": "/layer"})
     source.execute("COMMIT")
     wait_until(
         lambda: source.execute("SELECT 1 FROM sqlite_schema WHERE name = '_pagefill_cutover'").fetchall(), "the fence"
     )
     time.sleep(3)
+    if not is_control:
+        # The activation is the first write of the manifest after the last upload.
+        cluster.set_store_faults(stall | {"key_contains": "/manifest"})
+        time.sleep(3)
     first_import.send_signal(signal.SIGINT)
     assert first_import.wait(30) == 1
     cluster.run_cli("cutover", "--undo", location / "acme.db")

@@ -101,6 +101,15 @@ async fn startup_check_refuses_conditional_writes_that_are_not_atomic() {
 }
 
 #[tokio::test]
+async fn startup_check_names_a_condition_that_the_store_always_refuses() {
+    let (stand_in, store) = start_store().await;
+    stand_in.set_faults(vec![Fault::new(FaultKind::Conflict)]);
+    let error = store.check_requirements().await.unwrap_err();
+    let expected = "If-None-Match was refused although its condition held";
+    assert!(error.to_string().contains(expected), "{error}");
+}
+
+#[tokio::test]
 async fn startup_check_accepts_lost_replies_and_conflicts() {
     let (stand_in, store) = start_store().await;
     for kind in [FaultKind::LoseReply, FaultKind::Conflict] {

@@ -105,5 +105,11 @@ async fn demo_passes_its_checks_and_removes_its_files() {
         output.contains("KILL TO FIRST ANSWER") && output.contains("Byte-identical"),
         "{output}"
     );
+    let first_row = (output
+        .lines()
+        .skip_while(|line| !line.contains("NEW OWNER")))
+    .find(|line| line.contains("shop-"));
+    let owner = first_row.unwrap().split_whitespace().nth(1).unwrap();
+    assert!(owner.parse::<u64>().is_err(), "no owner in: {output}");
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
 }

@@ -338,6 +338,25 @@ async fn index_that_servers_compute_differently_is_refused_with_its_name() {
 }
 
 #[tokio::test]
+async fn index_in_the_order_of_a_replaced_collation_is_refused() {
+    let fixture = Fixture::new().await;
+    for (index, suffix) in ["", "WITHOUT ROWID"].into_iter().enumerate() {
+        let file = format!("{index}.db");
+        // The index is then not in the order of the built-in NOCASE.
+        let sql = format!(
+            "CREATE TABLE t (a TEXT PRIMARY KEY COLLATE rtrim) {suffix};
+             INSERT INTO t VALUES ('a'), ('B'), ('c'), ('D'); PRAGMA writable_schema = ON;
+             UPDATE sqlite_schema SET sql = replace(sql, 'rtrim', 'nocase')"
+        );
+        (Connection::open(fixture.get_path(&file)).unwrap())
+            .execute_batch(&sql)
+            .unwrap();
+        let command = fixture.build_store_command("import", &["stale", &file]);
+        expect_failure(command, "collation differently; it belongs to a constraint").await;
+    }
+}
+
+#[tokio::test]
 async fn schema_that_needs_an_extension_is_refused_with_its_name() {
     let fixture = Fixture::new().await;
     // Each schema is created with a built-in name, which is then replaced by `custom`.

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Stdio;
 
 use pagefill_s3sim::{Fault, FaultKind};
-use pagefill_storage::TenantBucket;
+use pagefill_storage::{Log, StorageError, TenantBucket};
 use pagefill_store::{Priority, Store, StoreOptions};
 use pagefill_testkit::{build_http_client, wait_until};
 use rusqlite::{Connection, ErrorCode, MAIN_DB};
@@ -531,21 +531,37 @@ fn stall_puts(fixture: &Fixture, key_part: &str) -> impl Future<Output = ()> {
     async move { (wait_until("a request stalls", TIMEOUT, check_count).await).unwrap() }
 }
 
-async fn wait_for_checkpoint(fixture: &Fixture) {
+fn connect_bucket(fixture: &Fixture) -> TenantBucket {
     let options = StoreOptions::for_stand_in("s3://test", &fixture.location.endpoint);
     let store = Store::connect(&options, Default::default()).unwrap();
-    let key = TenantBucket::new(&store, &"acme".parse().unwrap()).format_key("import");
-    let read_checkpoint = || async { Ok(store.get(&key, Priority::Commit).await?) };
+    TenantBucket::new(&store, &"acme".parse().unwrap())
+}
+
+async fn wait_for_announcement(fixture: &Fixture) {
+    let bucket = connect_bucket(fixture);
+    let check_txid = || async {
+        let manifest = bucket.read_existing_manifest(Priority::Commit).await?;
+        Ok((manifest.state.txid.get() == 2).then_some(()))
+    };
+    (wait_until("the activation is announced", TIMEOUT, check_txid).await).unwrap();
+}
+
+async fn wait_for_checkpoint(fixture: &Fixture) {
+    let bucket = connect_bucket(fixture);
+    let key = bucket.format_key("import");
+    let read_checkpoint = || async { Ok(bucket.store.get(&key, Priority::Commit).await?) };
     (wait_until("the import has a checkpoint", TIMEOUT, read_checkpoint).await).unwrap();
 }
 
 #[tokio::test]
 async fn index_that_becomes_stale_after_the_check_is_rebuilt() {
     let schema = "CREATE TABLE prices (amount, label AS (amount + 100) UNIQUE);
-        CREATE INDEX computed ON items (id + 100)";
-    // The expressions then have other results, as they can in another version of SQLite.
-    let late_change = "INSERT INTO prices VALUES (1), (2); PRAGMA writable_schema = ON;
-        UPDATE sqlite_schema SET sql = replace(sql, '100', '200')";
+        CREATE INDEX computed ON items (id + 100);
+        CREATE TABLE names (name PRIMARY KEY COLLATE rtrim) WITHOUT ROWID";
+    // The expressions and the collation then have other results, as they can in the servers' SQLite.
+    let late_change = "INSERT INTO prices VALUES (1), (2); INSERT INTO names VALUES ('a'), ('B');
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(replace(sql, '100', '200'), 'rtrim', 'nocase')";
     for is_direct in [false, true] {
         let fixture = Fixture::new().await;
         let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
@@ -579,9 +595,11 @@ async fn undo_cancels_the_activation_of_a_killed_import() {
     source.execute_batch("BEGIN IMMEDIATE").unwrap();
     let mut import = FollowProcess::spawn(&fixture, &DIRECT_IMPORT);
     wait_for_checkpoint(&fixture).await;
-    let stall = stall_puts(&fixture, "/manifest");
+    let stall = stall_puts(&fixture, "/boot");
     source.execute_batch("COMMIT").unwrap();
     stall.await;
+    wait_for_announcement(&fixture).await;
+    stall_puts(&fixture, "/manifest").await;
     import.child.kill().await.unwrap();
 
     let mut undo = build_command(&["cutover", "--undo", path.to_str().unwrap()]);
@@ -618,36 +636,34 @@ async fn undo_cancels_the_activation_of_a_killed_import() {
 #[tokio::test]
 async fn follower_settles_or_reports_an_activation_with_an_unknown_outcome() {
     let fixture = Fixture::new().await;
-    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-    let (mut follower, _) = FollowProcess::start(&fixture).await;
-    let stall = stall_puts(&fixture, "/manifest");
-    run_cutover(&fixture, "source.db", &mut writer).await;
-    stall.await;
+    let mut follower = stall_activation(&fixture).await;
     let process_id = rustix::process::Pid::from_raw(follower.child.id().unwrap() as i32).unwrap();
     rustix::process::kill_process(process_id, rustix::process::Signal::INT).unwrap();
     follower.wait_for_output("tenant acme may yet appear").await;
     assert!(!follower.wait_for_exit().await);
 
     let fixture = Fixture::new().await;
-    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    let mut follower = stall_last_upload(&fixture).await;
     let fault = Fault::new(FaultKind::AccessDenied).with_method("PUT");
     (fixture.store).set_faults(vec![fault.with_key_contains("/manifest").with_count(1)]);
-    run_cutover(&fixture, "source.db", &mut writer).await;
     follower.wait_for_output("will not appear").await;
     assert!(!follower.wait_for_exit().await);
     expect_no_tenant(&fixture).await;
 }
 
-/// Runs a follower and a cutover, and returns once the activation of the tenant stalls.
-async fn stall_activation(fixture: &Fixture) -> FollowProcess {
+/// Runs a follower and a cutover, and returns once the write before the activation stalls.
+async fn stall_last_upload(fixture: &Fixture) -> FollowProcess {
     let mut writer = ReplicaWriter::new(fixture, "source.db", "replica");
     let (follower, _) = FollowProcess::start(fixture).await;
     let stall = stall_puts(fixture, "/boot");
     run_cutover(fixture, "source.db", &mut writer).await;
     stall.await;
-    // The writes that the follower sends beside that of the boot pack end meanwhile.
-    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    wait_for_announcement(fixture).await;
+    follower
+}
+
+async fn stall_activation(fixture: &Fixture) -> FollowProcess {
+    let follower = stall_last_upload(fixture).await;
     stall_puts(fixture, "/manifest").await;
     follower
 }
@@ -664,16 +680,29 @@ async fn undo_cancels_the_activation_of_a_follower() {
 }
 
 #[tokio::test]
+async fn read_fences_the_activation_of_a_follower_that_is_not_registered() {
+    let fixture = Fixture::new().await;
+    let _follower = stall_activation(&fixture).await;
+    let bucket = connect_bucket(&fixture);
+    // The deletion of an earlier tenant of this name can arrive this late.
+    let keys = ["tenants/acme".to_owned()];
+    bucket.store.delete(&keys, Priority::Commit).await.unwrap();
+    let read_revision = async || {
+        let manifest = bucket.read_existing_manifest(Priority::Commit).await;
+        manifest.unwrap().revision
+    };
+    let revision = read_revision().await;
+    let result = Log::open_settled(bucket.clone(), Priority::Commit).await;
+    assert!(matches!(result, Err(StorageError::TenantNotFound(_))));
+    assert!(read_revision().await > revision);
+}
+
+#[tokio::test]
 async fn follower_that_is_killed_in_its_last_upload_does_not_fail_a_copy() {
     let fixture = Fixture::new().await;
-    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-    expect_success(fixture.build_store_command("import", &["other", "replica"])).await;
-    let (mut follower, _) = FollowProcess::start(&fixture).await;
-    let stall = stall_puts(&fixture, "/boot");
-    run_cutover(&fixture, "source.db", &mut writer).await;
-    stall.await;
-    // The writes that the follower sends beside that of the boot pack end meanwhile.
-    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    create_database(&fixture.get_path("other.db"), "", 1);
+    expect_success(fixture.build_store_command("import", &["other", "other.db"])).await;
+    let mut follower = stall_last_upload(&fixture).await;
     follower.child.kill().await.unwrap();
     fixture.store.set_faults(Vec::new());
     expect_success(fixture.build_store_command("copy", &["--to", "s3://copy"])).await;
