@@ -94,7 +94,8 @@ impl Node {
             )));
         }
         (TenantBucket::new(&self.store, tenant).revoke_tokens(issued_before_ms)).await?;
-        self.announce_manifest(tenant, "the revocation").await?;
+        self.announce_manifest(tenant, "the revocation", true)
+            .await?;
         Ok(issued_before_ms)
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     request_lease::LeaseGrantor,
     request_log::log_rerouted_request,
     streams::Baton,
-    workload::encode_requests,
+    workload::{encode_requests, may_commit},
 };
 
 /// Passing over a standby or a later candidate makes another server open the tenant. That adds load
@@ -25,6 +25,8 @@ use crate::{
 const FALLBACK_SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_CANDIDATE_COUNT: usize = 8;
 const ROUTING_TIMEOUT: Duration = Duration::from_secs(15);
+/// The limit with the time that was spent on former owners.
+const MAX_ROUTING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_PREFETCH_REQUEST_BYTES: usize = 256 << 10;
 
@@ -33,16 +35,24 @@ type FinishedCall = (Result<Reply, CallError>, NodeIdentity, Instant);
 
 /// Paces the rounds of one request, and ends them at a deadline.
 struct Rounds {
-    deadline: Instant,
+    started_at: Instant,
+    timeout: Duration,
     count: u32,
 }
 
 impl Rounds {
     fn new() -> Self {
         Self {
-            deadline: Instant::now() + ROUTING_TIMEOUT,
+            started_at: Instant::now(),
+            timeout: ROUTING_TIMEOUT,
             count: 0,
         }
+    }
+
+    /// Does not count a call that was sent at `sent_at` and redirected to a later epoch. Its server
+    /// may have held it throughout a handover, which can outlast `ROUTING_TIMEOUT`.
+    fn exclude_call(&mut self, sent_at: Instant) {
+        self.timeout = (self.timeout + sent_at.elapsed()).min(MAX_ROUTING_TIMEOUT);
     }
 
     /// The first few rounds follow routes at once; later ones back off.
@@ -53,7 +63,7 @@ impl Rounds {
         }
         let message =
             || format!("no server took a request for tenant {tenant} within {ROUTING_TIMEOUT:?}");
-        (Instant::now() < self.deadline)
+        (self.started_at.elapsed() < self.timeout)
             .then_some(())
             .ok_or_else(|| ErrorKind::Unavailable.with_message(message()))
     }
@@ -239,7 +249,7 @@ impl Node {
         let mut rounds = Rounds::new();
         loop {
             rounds.start_next(tenant).await?;
-            let route = self.get_route(tenant);
+            let (route, sent_at) = (self.get_route(tenant), Instant::now());
             let request = TenantRequest::Read {
                 pipeline: pipeline.clone(),
                 known_route: route.clone(),
@@ -252,7 +262,12 @@ impl Node {
                     self.learn_route(tenant, route);
                     return Ok(Some(body));
                 }
-                Some(Reply::Route(route)) => self.learn_route(tenant, route),
+                Some(Reply::Route(newer)) => {
+                    if route.is_some_and(|route| route.position.epoch < newer.position.epoch) {
+                        rounds.exclude_call(sent_at);
+                    }
+                    self.learn_route(tenant, newer)
+                }
                 Some(_) => return Ok(None),
                 None => {}
             }
@@ -375,7 +390,7 @@ impl Node {
                 break error;
             }
             let Some(route) = find_route() else { continue };
-            let epoch = route.position.epoch;
+            let (epoch, sent_at) = (route.position.epoch, Instant::now());
             let request = create_request(Attempt {
                 epoch,
                 request_id,
@@ -401,6 +416,9 @@ impl Node {
             needs_lookup = true;
             match reply {
                 Ok(Reply::Route(route)) => {
+                    if route.position.epoch > epoch {
+                        rounds.exclude_call(sent_at);
+                    }
                     self.learn_route(tenant, route);
                     needs_lookup = false;
                 }
@@ -472,7 +490,11 @@ impl Node {
         if let Err(error) = &mut result
             && error.kind == ErrorKind::OutcomeUnknown
         {
-            match is_read {
+            let is_query = intent == Intent::ReadOnly
+                && !may_commit(request.baton, &pipeline.requests)
+                    .await
+                    .unwrap_or(true);
+            match is_query {
                 true => error.kind = ErrorKind::Unavailable,
                 false => grantor.wait_for_expiry().await,
             }

@@ -66,13 +66,18 @@ pub(crate) fn report_expired_stream() -> RequestError {
     )
 }
 
-/// When a transaction's first request was answered. It is unset while that request runs.
+/// Both fields are unset while the transaction's first request runs.
 #[derive(Default)]
-pub(crate) struct TransactionStart(OnceLock<Instant>);
+pub(crate) struct TransactionStart {
+    /// When that request was answered.
+    answered_at: OnceLock<Instant>,
+    /// Identifies the transaction within its session.
+    begin_time: OnceLock<std::time::Instant>,
+}
 
 impl TransactionStart {
     fn is_recent(&self) -> bool {
-        (self.0.get()).is_none_or(|start| start.elapsed() < TRANSACTION_GRACE_PERIOD)
+        (self.answered_at.get()).is_none_or(|start| start.elapsed() < TRANSACTION_GRACE_PERIOD)
     }
 }
 
@@ -142,8 +147,12 @@ impl Streams {
         self.writer_expiries.clone()
     }
 
-    fn is_expired_writer(&self, stream: &Stream) -> bool {
+    fn is_expiring_writers(&self) -> bool {
         Arc::strong_count(&self.writer_expiries) > 1
+    }
+
+    fn is_expired_writer(&self, stream: &Stream) -> bool {
+        self.is_expiring_writers()
             && stream.connection.holds_write_lock()
             && !stream
                 .transaction_start
@@ -178,10 +187,19 @@ impl Streams {
         transaction_timeout: Duration,
         transaction_start: Option<Arc<TransactionStart>>,
     ) {
-        let transaction_start =
+        let mut transaction_start =
             transaction_start.filter(|_| connection.session.is_in_transaction());
-        if let Some(start) = &transaction_start {
-            start.0.get_or_init(Instant::now);
+        if let Some(start) = &mut transaction_start {
+            let begin_time = connection.session.get_transaction_begin_time();
+            // The request has ended one transaction and begun another. That passes no gate, so once
+            // writers expire, a new start for each would keep the write lock from a handover for good.
+            if (start.begin_time.get()).is_some_and(|previous| *previous != begin_time)
+                && !self.is_expiring_writers()
+            {
+                *start = self.create_transaction_start();
+            }
+            start.begin_time.get_or_init(|| begin_time);
+            start.answered_at.get_or_init(Instant::now);
         }
         let timeout = if connection.session.is_in_transaction() {
             transaction_timeout

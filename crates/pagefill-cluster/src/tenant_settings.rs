@@ -27,10 +27,13 @@ impl Node {
 
     /// Returns once every server that may answer for the tenant has read the manifest, or has been
     /// replaced and fenced. An error names `change`.
+    ///
+    /// With `affects_reads`, that includes a server whose member record has expired in a partition.
     pub(crate) async fn announce_manifest(
         &self,
         tenant: &TenantName,
         change: &str,
+        affects_reads: bool,
     ) -> Result<(), RequestError> {
         let stored_at = Instant::now();
         let report_unconfirmed = |cause: String| {
@@ -44,11 +47,8 @@ impl Node {
         let mut confirmed = Vec::new();
         let members = self.peers.registry.read_members().await;
         let members = members.map_err(report_store_error)?;
-        if (self
-            .send_manifest_notices(tenant, &members, &mut confirmed)
-            .await)
-            .is_err()
-        {
+        let notices = self.send_manifest_notices(tenant, &members, &mut confirmed);
+        if notices.await.is_err() || affects_reads {
             // After this, a server reads the manifest before it answers outside a group, or takes over.
             sleep_until(stored_at + COLLECTION_GRACE).await;
         }
@@ -117,6 +117,7 @@ impl Node {
             ));
         }
         (TenantBucket::new(&self.store, tenant).set_size_quota(size_quota_bytes)).await?;
-        self.announce_manifest(tenant, "the size quota").await
+        self.announce_manifest(tenant, "the size quota", false)
+            .await
     }
 }

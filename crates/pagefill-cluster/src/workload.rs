@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefill_hrana::{Intent, StoredSql, StreamRequest, classify_requests};
+use pagefill_hrana::{Intent, PipelineRequest, StoredSql, StreamRequest, classify_requests};
 use pagefill_sqlite::Workload;
 use pagefill_storage::run_blocking;
 
@@ -73,6 +73,15 @@ async fn create_workload(
         stored_sql,
     };
     Ok(run_parser(sql_bytes.max(json_bytes), create).await)
+}
+
+/// Applies `PipelineRequest::may_commit` to the requests in `json`.
+pub(crate) async fn may_commit(baton: Option<String>, json: &Bytes) -> Result<bool, RequestError> {
+    let workload = parse_workload(json, StoredSql::default()).await?;
+    let requests = workload.requests.clone();
+    let sql_bytes = StoredSql::default().count_sql_bytes(&requests);
+    let request = PipelineRequest { baton, requests };
+    Ok(run_parser(sql_bytes, move || request.may_commit()).await)
 }
 
 pub(crate) async fn may_read_after_commit(workload: &Arc<Workload>) -> bool {

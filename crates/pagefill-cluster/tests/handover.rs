@@ -102,3 +102,81 @@ async fn overlapping_transactions_each_get_five_seconds() {
     assert_eq!(result.unwrap_err().kind, ErrorKind::StreamExpired);
     assert_eq!(cluster.count_rows(witness).await.unwrap(), 6);
 }
+
+/// The handover waits for a transaction that is queued behind others, and then for a slow store.
+#[tokio::test(start_paused = true)]
+async fn transaction_that_waits_out_a_long_handover_runs_on_the_successor() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    let (node, owner_id) = (cluster.get_node(witness), owner.to_string());
+    let run_transaction = async |start_ms, duration_ms| {
+        sleep(Duration::from_millis(start_ms)).await;
+        let mut stream = Stream::new(node, &cluster.tenant);
+        stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+        sleep(Duration::from_millis(duration_ms)).await;
+        stream.execute(&[INSERT, "COMMIT"]).await.unwrap();
+    };
+    let drain = async {
+        sleep(INTERVAL).await;
+        node.drain_node(&owner_id).await.unwrap();
+    };
+    let delay_store = async {
+        sleep(Duration::from_secs(15)).await;
+        for index in [owner, standby] {
+            cluster.set_put_delay(index, Duration::from_millis(1500));
+        }
+    };
+    tokio::join!(
+        drain,
+        delay_store,
+        run_transaction(0, 4000),
+        run_transaction(3900, 4000),
+        run_transaction(4400, 4200),
+        run_transaction(4500, 4800),
+        run_transaction(4700, 0),
+    );
+    assert_eq!(cluster.count_rows(witness).await.unwrap(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_that_begins_in_the_request_of_a_commit_gets_five_seconds() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let [owner, _, witness] = cluster.get_group(0).await;
+    let (node, owner_id) = (cluster.get_node(witness), owner.to_string());
+    let mut stream = Stream::new(node, &cluster.tenant);
+    stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+    let started_at = Instant::now();
+    let run_transactions = async {
+        for commit_count in 0..10 {
+            sleep(40 * INTERVAL).await;
+            if let Err(error) = stream.execute(&[INSERT, "COMMIT", "BEGIN IMMEDIATE"]).await {
+                return (commit_count, error.kind);
+            }
+        }
+        panic!("the transactions have prevented the handover");
+    };
+    let drain = async {
+        node.drain_node(&owner_id).await.unwrap();
+        started_at.elapsed()
+    };
+    let (result, drain_duration) = tokio::join!(run_transactions, drain);
+    assert_eq!(result, (2, ErrorKind::StreamExpired));
+    assert_eq!(drain_duration.as_secs(), 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_request_of_a_transaction_has_an_unknown_outcome_only_if_it_may_commit() {
+    for (statements, expected) in [
+        (&["SELECT * FROM item"][..], ErrorKind::Unavailable),
+        (&["COMMIT"], ErrorKind::OutcomeUnknown),
+    ] {
+        let cluster = Cluster::start(4, Durability::Bucket).await;
+        let [owner, _, witness] = cluster.get_group(0).await;
+        let mut stream = Stream::new(cluster.get_node(witness), &cluster.tenant);
+        stream.execute(&["BEGIN IMMEDIATE", INSERT]).await.unwrap();
+        cluster.crash_servers(&[owner]);
+        (0..4).for_each(|index| cluster.set_store_delay(index, crashes::STALL_DURATION));
+        let error = stream.execute(statements).await.unwrap_err();
+        assert_eq!(error.kind, expected, "{statements:?}: {error}");
+    }
+}

@@ -144,3 +144,25 @@ async fn server_that_is_cut_off_from_its_peers_keeps_its_record() {
     tokio::time::sleep(Duration::from_secs(30)).await;
     assert_eq!(count_records().await, 1);
 }
+
+/// A server's record expires while it has neither peers nor the store, and returns only after its next listing.
+#[tokio::test(start_paused = true)]
+async fn revocation_outlasts_the_manifest_of_a_reader_without_a_record() {
+    let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
+    let (network, nodes) = start_cluster(directory.path(), 2).await;
+    nodes[0].create_tenant(&tenant).await.unwrap();
+    network.silent_ids.lock().insert("1".to_owned());
+    // Any server answers for a tenant without an owner. This one neither becomes that nor registers.
+    network.stores.lock()["1"]
+        .config_mut(|config| config.wait_put_per_call = Duration::from_secs(60));
+    let store = Store::from_object_store(network.bucket.clone(), Default::default());
+    let records = (store.list(MEMBER_RECORD_PREFIX, Priority::Commit).await).unwrap();
+    let mut keys = Vec::from_iter(records.into_iter().map(|record| record.key));
+    keys.retain(|key| key.contains("1,2,"));
+    assert_eq!(keys.len(), 1);
+    store.delete(&keys, Priority::Commit).await.unwrap();
+    let read = || execute_with_token(&nodes[1], &tenant, "SELECT 1");
+    read().await.unwrap();
+    nodes[0].revoke_tokens(&tenant, None).await.unwrap();
+    assert_eq!(read().await, Err(ErrorKind::TokenRejected));
+}

@@ -174,6 +174,11 @@ impl Session {
         self.executor.is_in_transaction()
     }
 
+    /// Returns when the open transaction began, which tells it from the session's earlier ones.
+    pub fn get_transaction_begin_time(&self) -> std::time::Instant {
+        self.executor.transaction.started_at
+    }
+
     /// Returns whether a later request could tell this session from a new one, other than by
     /// its [`Counters`]. False once the stream is closed.
     pub fn has_stream_state(&self) -> bool {

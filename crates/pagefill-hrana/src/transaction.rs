@@ -19,7 +19,7 @@ pub(crate) struct TransactionState {
     /// False if SAVEPOINT has opened the transaction.
     pub has_begin: bool,
     /// When the last statement outside a transaction began, and so when an open transaction did.
-    started_at: Instant,
+    pub started_at: Instant,
     /// The error of every statement, once the transaction was rolled back.
     abort_error: Option<Error>,
     /// Whether the cause was the client's own OR ROLLBACK, after which BEGIN serves as ROLLBACK does.

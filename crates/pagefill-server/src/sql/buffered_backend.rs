@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
-use pagefill_hrana::{Access, Intent, PipelineRequest, StreamRequest, classify_requests};
+use pagefill_hrana::{Access, PipelineRequest, StreamRequest};
 use pagefill_storage::run_blocking;
 use serde::Deserialize;
 
@@ -39,7 +39,7 @@ impl BufferedBackend {
         };
         let (baton, may_have_committed) = run_blocking(move || {
             let response = serde_json::from_slice::<ResponseBaton>(&json).ok();
-            let may_have_committed = grant.access == Access::ReadWrite && may_commit(&request);
+            let may_have_committed = grant.access == Access::ReadWrite && request.may_commit();
             (
                 response.and_then(|response| response.baton),
                 may_have_committed,
@@ -60,15 +60,5 @@ impl BufferedBackend {
             kind: ErrorKind::OutcomeUnknown,
             message: format!("the request has run, but its response was dropped: {refusal}"),
         }))
-    }
-}
-
-fn may_commit(request: &PipelineRequest) -> bool {
-    match classify_requests(&request.requests) {
-        Intent::ReadOnly => false,
-        Intent::Stateful => {
-            request.baton.is_some() && request.requests != [StreamRequest::ReadSpool]
-        }
-        Intent::Write => true,
     }
 }

@@ -66,6 +66,27 @@ async fn unread_responses_count_toward_the_budget_of_their_tenant() {
     }
 }
 
+#[tokio::test]
+async fn dropped_response_of_reads_and_a_commit_has_an_unknown_outcome() {
+    let server = Server::start_with_budget(Authenticator::disabled(), BufferBudget::new(2 << 20));
+    let (path, query) = ("/t/acme/v3/pipeline", format!("SELECT {LARGE_VALUE}"));
+    let begin = json!({"requests": [{"type": "sequence", "sql": "BEGIN; CREATE TABLE t (a)"}]});
+    let baton = server.post(path, &[], begin).await.1[0]["baton"].take();
+    let body = create_pipeline(&query).to_string();
+    let _unread_response = server.call_router(path, "", body.into()).await;
+    let requests = json!([
+        {"type": "sequence", "sql": "SAVEPOINT a"},
+        {"type": "execute", "stmt": {"sql": query}},
+        {"type": "sequence", "sql": "RELEASE a; COMMIT"},
+        {"type": "close"},
+    ]);
+    let (_, response) =
+        (server.post(path, &[], json!({"baton": baton, "requests": requests}))).await;
+    assert_eq!(response[0]["code"], "OUTCOME_UNKNOWN");
+    let (_, response) = (server.post(path, &[], create_pipeline("SELECT * FROM t"))).await;
+    assert_eq!(response[0]["results"][0]["type"], "ok");
+}
+
 #[tokio::test(start_paused = true)]
 async fn connection_is_closed_when_its_client_stalls() {
     let server = Server::start(Authenticator::disabled());
