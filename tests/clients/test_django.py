@@ -9,6 +9,7 @@ import urllib.request
 from contextlib import suppress
 from email.message import Message
 from http.client import RemoteDisconnected
+from itertools import product
 from typing import Any
 from unittest import mock
 
@@ -131,18 +132,22 @@ class BackendTest(DjangoTestCase):
         self.assertEqual(self.query_rows("SELECT id FROM auth_group ORDER BY id"), [(2,), (3,)])
         self.assertEqual(apps.get_model("auth.Group").objects.count(), 2)
 
-    def test_writes_after_a_lost_response_are_stored(self) -> None:
+    def fail_response(self, keyword: str, error: BaseException) -> Any:
+        """Returns a patch that raises `error` after the server has run a `keyword` statement."""
         open_url = urllib.request.urlopen
 
         def lose_response(request: Any, timeout: float) -> Any:
             response = open_url(request, timeout=timeout)
-            if b"COMMIT" not in request.data:
+            if keyword.encode() not in request.data:
                 return response
             response.close()
-            raise RemoteDisconnected("the server closed the connection")
+            raise error
 
+        return mock.patch("urllib.request.urlopen", lose_response)
+
+    def test_writes_after_a_lost_response_are_stored(self) -> None:
         with (
-            mock.patch("urllib.request.urlopen", lose_response),
+            self.fail_response("COMMIT", RemoteDisconnected("EOF")),
             self.assertRaisesRegex(OperationalError, "OUTCOME_UNKNOWN"),
             transaction.atomic(),
         ):
@@ -150,6 +155,100 @@ class BackendTest(DjangoTestCase):
         with transaction.atomic():
             self.add_amount("b", 2)
         self.assert_balances(101, 102)
+
+    def test_unanswered_commit_is_never_reported_as_aborted(self) -> None:
+        cursor = connections["default"].cursor()
+        for begin, commit in (
+            ("BEGIN", "COMMIT"),
+            ("BEGIN", "/**/end"),
+            ("SAVEPOINT a", "RELEASE a"),
+        ):
+            cursor.execute(begin)
+            self.add_amount("a", 1)
+            with self.fail_response(commit, RemoteDisconnected("EOF")):
+                self.assertRaisesRegex(OperationalError, "UNKNOWN", cursor.execute, commit)
+            self.assertRaisesRegex(OperationalError, "UNKNOWN", transaction.commit)
+            self.assertRaisesRegex(OperationalError, "UNKNOWN", self.add_amount, "b", 1)
+            transaction.rollback()
+        self.assert_balances(103, 100)
+
+    def test_unanswered_release_of_an_inner_block_aborts_the_transaction(self) -> None:
+        with self.assertRaisesRegex(OperationalError, "ABORTED"), transaction.atomic():
+            failure = self.fail_response("RELEASE", RemoteDisconnected("EOF"))
+            with failure, suppress(OperationalError), transaction.atomic():
+                Account.objects.count()
+
+    def test_interrupted_end_of_a_block_keeps_its_exception(self) -> None:
+        hook = mock.Mock()
+        for keyword in "COMMIT", "ROLLBACK":
+            failure = self.fail_response(keyword, KeyboardInterrupt())
+            with failure, self.assertRaises(KeyboardInterrupt), transaction.atomic():
+                self.add_amount("a", 1)
+                transaction.on_commit(hook)
+                transaction.set_rollback(keyword == "ROLLBACK")
+            self.assertTrue(transaction.get_autocommit())
+            self.add_amount("b", 1)
+            if keyword == "COMMIT":
+                with transaction.atomic():
+                    self.add_amount("b", 1)
+        hook.assert_not_called()
+        self.assert_balances(101, 103)
+
+    def test_autocommit_turns_on_after_a_failed_commit(self) -> None:
+        transaction.set_autocommit(False)
+        self.add_amount("a", 1)
+        with self.fail_response("COMMIT", RemoteDisconnected("EOF")):
+            self.assertRaisesRegex(OperationalError, "UNKNOWN", transaction.commit)
+        transaction.set_autocommit(True)
+        self.add_amount("b", 1)
+        self.assert_balances(101, 101)
+
+    def test_autocommit_turns_on_although_its_commit_fails(self) -> None:
+        for code in "TRANSACTION_ABORTED", "OUTCOME_UNKNOWN":
+            transaction.set_autocommit(False)
+            self.add_amount("a", 1)
+            if code == "TRANSACTION_ABORTED":
+                self.fail_request(502, b"")
+            with self.fail_response("COMMIT", RemoteDisconnected("EOF")):
+                self.assertRaisesRegex(OperationalError, code, transaction.set_autocommit, True)
+            self.assertTrue(transaction.get_autocommit())
+            self.add_amount("b", 1)
+        self.assert_balances(101, 102)
+
+    def test_transaction_states_agree_with_the_sqlite_backend(self) -> None:
+        def record_states() -> list[object]:
+            connection = connections["default"]
+            cursor, states = connection.cursor(), list[object]()
+            steps = [
+                lambda: self.add_amount("a", 1),
+                lambda: Account.objects.filter(name="b").update(name="a"),
+                lambda: Account.objects.filter(name="b").update(sponsor_id=99),
+                lambda: cursor.execute("BEGIN IMMEDIATE"),
+                lambda: cursor.execute("PRAGMA foreign_keys = ON"),
+                lambda: transaction.set_autocommit(True),
+                transaction.commit,
+                transaction.rollback,
+            ]
+            for sequence in product(steps, repeat=3):
+                transaction.set_autocommit(False)
+                for step in sequence:
+                    try:
+                        step()
+                    except DatabaseError as error:
+                        states.append(type(error))
+                    raw = connection.connection
+                    states.append((raw.in_transaction, raw.isolation_level, connection.autocommit))
+                transaction.rollback()
+            return [*states, *Account.objects.order_by("pk").values_list()]
+
+        actual = record_states()
+        self.open_database(ENGINE="django.db.backends.sqlite3", NAME=":memory:")
+        self.assertEqual(actual, record_states())
+
+    def test_commit_on_a_closed_connection_fails(self) -> None:
+        connection = connections["default"].connection
+        connections["default"].close()
+        self.assertRaises(sqlite3.ProgrammingError, connection.commit)
 
     def fail_request(self, status: int, body: bytes) -> str:
         error = urllib.error.HTTPError("", status, "", Message(), io.BytesIO(body))
@@ -323,12 +422,24 @@ class BackendTest(DjangoTestCase):
             Account.objects.bulk_create(
                 Account(name=index, opened_at=start + index * step) for index in range(40)
             )
+            cursor = connections["default"].cursor()
+            for fraction, offset in product(["", ".000", ".12", ".9999999"], ["", "+09:00", "-11"]):
+                text = f"2021-01-01 07:08:09{fraction}{offset}"
+                cursor.execute(
+                    "INSERT INTO auth_account (name, balance, opened_at) VALUES (%s, 0, %s)",
+                    [text, text],
+                )
+            for limit in datetime.datetime.min, datetime.datetime.max:
+                Account.objects.create(name=limit, opened_at=limit.replace(tzinfo=datetime.UTC))
             units = ["year", "quarter", "month", "week", "day", "hour", "minute", "second"]
             parts = [*units, "iso_year", "week_day", "iso_week_day"]
             date, time = functions.TruncDate("opened_at"), functions.TruncTime("opened_at")
             lookups = [date, time, functions.TruncWeek(date), functions.TruncHour(time)]
             lookups += [functions.Trunc("opened_at", unit) for unit in units]
             lookups += [functions.Extract("opened_at", part) for part in parts]
+            lookups += [functions.ExtractSecond(time), functions.ExtractWeek(date)]
+            # A filter compares the text, which the conversion of a result would normalize.
+            lookups += [functions.Cast(lookup, models.TextField()) for lookup in lookups]
             with timezone.override("UTC"):
                 return list(Account.objects.order_by("pk").values_list(*lookups))
 

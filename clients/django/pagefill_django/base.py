@@ -19,13 +19,16 @@ class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
     # Whether the application itself has set that mark, with `set_rollback(True)`.
     is_rollback_requested = False
 
+    def has_lost_transaction(self) -> bool:
+        return isinstance(self.connection, Connection) and self.connection.has_lost_transaction()
+
     @property
     def needs_rollback(self) -> bool:
         """False as the outermost `atomic()` of a lost transaction ends, so that its commit raises.
 
         Django sets this when it cannot roll back to a savepoint, and would end the block silently.
         """
-        is_lost = isinstance(self.connection, Connection) and self.connection.has_lost_transaction()
+        is_lost = self.has_lost_transaction()
         must_raise = is_lost and not self.in_atomic_block and not self.is_rollback_requested
         return self.is_marked_for_rollback and not must_raise
 
@@ -37,6 +40,15 @@ class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
     def set_rollback(self, rollback: bool) -> None:
         super().set_rollback(rollback)
         self.is_rollback_requested = rollback
+
+    def _set_autocommit(self, autocommit: bool) -> None:
+        """Turning autocommit on ends a lost transaction, even as it raises the commit's error."""
+        try:
+            super()._set_autocommit(autocommit)
+        finally:
+            if autocommit and self.has_lost_transaction():
+                self.autocommit = True
+                self.rollback()
 
     def get_new_connection(self, conn_params: dict[str, Any]) -> object:
         # `manage.py test` replaces NAME with that of a database in memory.

@@ -35,6 +35,9 @@ STATE_PATTERN = re.compile(
     re.IGNORECASE | re.DOTALL | re.VERBOSE,
 )
 ROLLBACK_PATTERN = re.compile(r"\s*ROLLBACK(\s+TRANSACTION)?[\s;]*", re.IGNORECASE)
+KEYWORD_PATTERN = re.compile(r"[\s;]*(\w*)")
+# Inside a transaction these would fail, or do nothing as `PRAGMA foreign_keys` does.
+NO_IMPLICIT_BEGIN_KEYWORDS = {"BEGIN", "PRAGMA", "VACUUM"}
 # Django's schema editor changes this one setting, so a new stream repeats its last change.
 FOREIGN_KEYS_PATTERN = re.compile(r"PRAGMA foreign_keys = (ON|OFF)")
 # By default, the server itself rolls back a transaction that has been idle this long.
@@ -85,6 +88,12 @@ def convert_value(value: object, converter: Converter | None) -> object:
     return converter(data) if data else None
 
 
+def parse_keyword(sql: str) -> str:
+    """Returns the first word of `sql` in upper case."""
+    match = KEYWORD_PATTERN.match(COMMENT_PATTERN.sub(" ", sql))
+    return match[1].upper() if match else ""
+
+
 def describe_http_error(status: int, body: bytes) -> str:
     """Any other body than the server's error is a proxy's, whose request may have run."""
     description = f"HTTP {status}: {body.decode(errors='replace')}"
@@ -111,6 +120,10 @@ class Connection:
         self.in_transaction = False
         # Whether the server has said that it refuses all but a ROLLBACK in the open transaction.
         self.is_aborted = False
+        # Whether a SAVEPOINT began the open transaction, so that a RELEASE may commit it.
+        self.is_savepoint_transaction = False
+        # The error of the open transaction's last statement, if that was a commit.
+        self.commit_error: str | None = None
         self.init_commands = init_commands
         self.foreign_keys_commands: list[str] = []
         # Whether the stream may have state that those commands do not restore.
@@ -124,12 +137,13 @@ class Connection:
 
     @isolation_level.setter
     def isolation_level(self, level: str | None) -> None:
-        if level is None:
-            self.commit()
         self._isolation_level = level
+        # A second error would replace the exception that the failed commit has raised.
+        if level is None and not (self.has_lost_transaction() and self.commit_error):
+            self.commit()
 
     def send_requests(self, requests: list[Json], timeout_seconds: float) -> list[Json]:
-        """Leaves no baton unless a whole response arrives, whatever interrupts the request."""
+        """Leaves no baton. The caller restores `last_baton` once it has recorded the results."""
         baton, self.baton = self.baton, None
         body = json.dumps({"baton": baton, "requests": requests}).encode()
         request = urllib.request.Request(self.url, body, self.headers)
@@ -143,7 +157,7 @@ class Connection:
         except (OSError, http.client.HTTPException, ValueError) as error:
             message = f"OUTCOME_UNKNOWN: no valid response from {self.url}: {error!r}"
             raise sqlite3.OperationalError(message) from error
-        self.baton = self.last_baton = pipeline["baton"]
+        self.last_baton = pipeline["baton"]
         return list(pipeline["results"])
 
     def is_usable(self) -> bool:
@@ -168,20 +182,38 @@ class Connection:
         if self.is_closed:
             raise sqlite3.ProgrammingError("cannot run a statement on a closed connection")
         sql = COMMENT_PATTERN.sub(" ", statement["sql"])
+        keyword = parse_keyword(sql)
+        if not self.in_transaction:
+            self.is_savepoint_transaction = keyword == "SAVEPOINT"
+        is_commit = self.in_transaction and (
+            keyword in ("COMMIT", "END") or (keyword == "RELEASE" and self.is_savepoint_transaction)
+        )
         if self.in_transaction and self.baton is None:
             if ROLLBACK_PATTERN.fullmatch(sql):
                 self.close_stream()
                 return {"cols": [], "rows": [], "affected_row_count": 0}
-            message = "TRANSACTION_ABORTED: an earlier request failed; roll the transaction back"
-            raise sqlite3.OperationalError(message)
+            message = self.commit_error or "TRANSACTION_ABORTED: an earlier request failed"
+            if is_commit:
+                self.commit_error = message
+            raise sqlite3.OperationalError(f"{message}; roll the transaction back")
         if self.baton is None:
             self.open_stream()
-        result = self.send_statement(statement)
+        self.commit_error = None
+        result = self.send_commit(statement) if is_commit else self.send_statement(statement)
         if not FOREIGN_KEYS_PATTERN.fullmatch(statement["sql"]):
             self.has_later_state |= bool(STATE_PATTERN.match(sql))
         elif not self.in_transaction:
             self.foreign_keys_commands = [statement["sql"]]
         return result
+
+    def send_commit(self, statement: Json) -> Json:
+        # This stays if another exception, such as a signal handler's, interrupts the request.
+        self.commit_error = "OUTCOME_UNKNOWN: the commit was interrupted"
+        try:
+            return self.send_statement(statement)
+        except sqlite3.Error as error:
+            self.commit_error = str(error)
+            raise
 
     def send_statement(self, statement: Json) -> Json:
         result, state = self.send_requests(
@@ -192,12 +224,13 @@ class Connection:
         self.is_aborted = error is not None and error["code"] == "TRANSACTION_ABORTED"
         if error:
             # Only the application ends a transaction that an error has rolled back.
-            if state.get("response", {}).get("is_autocommit", True) and self.in_transaction:
-                self.baton = None
+            if self.in_transaction != state.get("response", {}).get("is_autocommit", True):
+                self.baton = self.last_baton
             is_constraint = error["code"] == "SQLITE_CONSTRAINT"
             error_class = sqlite3.IntegrityError if is_constraint else sqlite3.OperationalError
             raise error_class(f"{error['code']}: {error['message']}")
         self.in_transaction = not state["response"]["is_autocommit"]
+        self.baton = self.last_baton
         return dict(result["response"]["result"])
 
     def cursor(self, factory: object = None) -> "Cursor":
@@ -205,15 +238,17 @@ class Connection:
         return Cursor(self) if factory is None else FormatCursor(self)
 
     def commit(self) -> None:
-        if self.in_transaction:
+        if self.in_transaction or self.is_closed:
             self.run_statement({"sql": "COMMIT"})
 
     def rollback(self) -> None:
         if self.in_transaction:
             try:
-                self.run_statement({"sql": "ROLLBACK"})
-            except sqlite3.Error:
-                self.close_stream()
+                with suppress(sqlite3.Error):
+                    self.run_statement({"sql": "ROLLBACK"})
+            finally:
+                if self.in_transaction:
+                    self.close_stream()
 
     def close(self) -> None:
         self.is_closed = True
@@ -227,7 +262,6 @@ class Connection:
             timeout_seconds = min(self.timeout_seconds, CLOSE_TIMEOUT_SECONDS)
             with suppress(sqlite3.Error):
                 self.send_requests([{"type": "close"}], timeout_seconds)
-        self.baton = None
 
 
 class Cursor:
@@ -252,7 +286,8 @@ class Cursor:
         elif parameters is not None:
             statement["args"] = [encode_value(value) for value in parameters]
         connection = self.connection
-        if connection.isolation_level is not None and not connection.in_transaction:
+        needs_begin = connection.isolation_level is not None and not connection.in_transaction
+        if needs_begin and parse_keyword(sql) not in NO_IMPLICIT_BEGIN_KEYWORDS:
             connection.run_statement({"sql": "BEGIN"})
         result = connection.run_statement(statement)
         converters = [get_converter(column) for column in result["cols"]]

@@ -8,6 +8,13 @@ from django.db.backends.sqlite3 import operations
 Parameters = Sequence[object]
 Expression = tuple[str, Parameters]
 
+# Django ignores a stored UTC offset, which SQLite would apply, and SQLite would round a fraction.
+WHOLE_SECONDS = "substr({0}, 1, instr({0} || ':', ':') + 5)"
+# As in `time.isoformat()`, a fraction has six digits or is absent. `Now()` stores three.
+FRACTION = (
+    "replace(substr(printf('%.6f', '0' || substr({0}, instr({0} || ':', ':') + 6, 7)), 2),"
+    " '.000000', '')"
+)
 EXTRACTIONS = {
     "year": "strftime('%Y', {0})",
     "iso_year": "strftime('%G', {0})",
@@ -47,9 +54,7 @@ class DatabaseOperations(operations.DatabaseOperations):  # type: ignore[misc]
     def format_lookup(
         self, template: str, sql: str, params: Parameters, tzname: str | None
     ) -> Expression:
-        """Cuts off the fraction of a second, which SQLite would round."""
-        template = template.replace("{0}", "substr({0}, 1, instr({0} || '.', '.') - 1)")
-        return self.format_expression(template, sql, params, tzname)
+        return self.format_expression(template.format(WHOLE_SECONDS), sql, params, tzname)
 
     def datetime_extract_sql(
         self, lookup_type: str, sql: str, params: Parameters, tzname: str | None = None
@@ -77,12 +82,12 @@ class DatabaseOperations(operations.DatabaseOperations):  # type: ignore[misc]
     def datetime_cast_date_sql(
         self, sql: str, params: Parameters, tzname: str | None
     ) -> Expression:
-        return self.format_expression("substr({0}, 1, 10)", sql, params, tzname)
+        return self.format_lookup("date({0})", sql, params, tzname)
 
     def datetime_cast_time_sql(
         self, sql: str, params: Parameters, tzname: str | None
     ) -> Expression:
-        return self.format_expression("substr({0}, 12)", sql, params, tzname)
+        return self.format_expression(f"(time({WHOLE_SECONDS}) || {FRACTION})", sql, params, tzname)
 
     def last_executed_query(self, cursor: object, sql: str, params: Parameters) -> str:
         """Django's SQLite backend would run a query to quote `params`."""

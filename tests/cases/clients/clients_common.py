@@ -7,7 +7,10 @@
 import json
 import os
 import subprocess
+import threading
+import urllib.request
 import uuid
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
 from harness import Cluster, Server, send_request, wait_until
@@ -60,6 +63,24 @@ def start_nginx(cluster: Cluster, http_version: str = "1.1") -> str:
     cluster.start_process("nginx", ["nginx", "-e", "stderr", "-p", directory, "-c", directory / "nginx.conf"])
     wait_until(lambda: send_request("GET", f"http://{LOAD_BALANCER_ADDRESS}/health")[0] == 200, "nginx")
     return LOAD_BALANCER_ADDRESS
+
+
+def start_recording_proxy(server: Server) -> tuple[str, list[tuple[str, str, bytes]]]:
+    """Return the URL of a proxy to `server`, and a list that gets each request's first line, headers and body."""
+    requests, opener = [], urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    class RecordingProxy(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            requests.append((self.requestline, str(self.headers), body))
+            with opener.open(server.url + self.path, body) as response:
+                self.send_response_only(response.status)
+                self.end_headers()
+                self.wfile.write(response.read())
+
+    proxy = ThreadingHTTPServer(("127.0.0.1", 0), RecordingProxy)
+    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    return f"http://127.0.0.1:{proxy.server_port}", requests
 
 
 def build_python_command(cluster: Cluster, source: str) -> list[str]:

@@ -5,12 +5,9 @@ statement on a second connection. `--control` prepares the statement on the tran
 """
 
 import os
-import threading
-import urllib.request
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from clients_common import run_client
+from clients_common import run_client, start_recording_proxy
 
 from harness import BugFound, Cluster, run_case
 
@@ -20,27 +17,14 @@ def check_rollback(cluster: Cluster, is_control: bool) -> str:
     server = cluster.start_server("s1")
     cluster.call_admin("PUT", "tenants/acme")
     cluster.execute_sql("acme", "CREATE TABLE entries (id)")
-    requests, opener = [], urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-    class RecordingProxy(BaseHTTPRequestHandler):
-        def do_POST(self) -> None:
-            body = self.rfile.read(int(self.headers["Content-Length"]))
-            # Only the ROLLBACK has a baton, whose value is random.
-            if b"ROLLBACK" not in body and b'"sql"' in body:
-                requests.append((self.requestline, self.headers.items(), body))
-            with opener.open(server.url + self.path, body) as response:
-                self.send_response_only(response.status)
-                self.end_headers()
-                self.wfile.write(response.read())
-
-    proxy = ThreadingHTTPServer(("127.0.0.1", 0), RecordingProxy)
-    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    proxy_url, requests = start_recording_proxy(server)
 
     def record_requests(target: str) -> list[object]:
         requests.clear()
         program = Path(os.environ["RUST_CLIENT"]).with_name("prepared_statement")
-        run_client([str(program), target], DATABASE_URL=f"http://127.0.0.1:{proxy.server_port}/t/acme/")
-        return list(requests)
+        run_client([str(program), target], DATABASE_URL=f"{proxy_url}/t/acme/")
+        # Only the ROLLBACK has a baton, whose value is random.
+        return [(*head, body) for *head, body in requests if b"ROLLBACK" not in body and b'"sql"' in body]
 
     actual = record_requests("transaction" if is_control else "connection")
     if rows := cluster.execute_sql("acme", "SELECT * FROM entries"):
