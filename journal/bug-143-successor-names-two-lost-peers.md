@@ -6,5 +6,14 @@
   That group could not commit, so it needed a second revocation.
 - **Fix:** a successor whose two chosen peers are both silent starts alone.
 - **Tests:** `lost_servers_are_replaced_in_the_documented_time`. Without the fix 6 of 150 seeds failed,
-  among them the test's 8 and 17. With it 1 of 300 fails: seed 140, which was not diagnosed.
+  among them the test's 8 and 17. With it 10 of 1,000 failed, for the causes below.
 - **Cost:** if both peers were only slow, the tenant has no standby until its next change of group.
+
+## The remaining seeds
+
+In a cluster of three, no third rack answers, so the witness waits 400 ms before it opens the tenant. The
+revocations take 2,013 ms, on a clock that may be 5% slow. Between the two, the fence waited 100 ms for
+promises of members whose calls had already failed.
+
+It now revokes as soon as the calls in flight cannot make a quorum
+(`successor_revokes_dead_members_without_waiting_for_their_promises`). That left 3 of 2,000 seeds, by at most 45 ms.

@@ -20,10 +20,22 @@ The first case stalled the successor's seal until a read had returned, which now
 
 **What no read can settle.** A request in a socket, from a client or from a router that is still alive, is known to no server. A read that settled it would have to refuse every request sent before it, and only the client knows that order. The manual gives the safe way to repeat such a write: a unique key.
 
-**What remains.** A peer's read can still miss an unannounced commit if the owner stalls or is cut off from both peers within about 100 ms of that commit, the request is lost too, and the owner then recovers before it is replaced. Closing that means that no peer answers a read before the takeover.
-
 **Tests:** `standby_does_not_show_a_commit_absent_that_its_owner_is_still_uploading`, `deposed_owner_does_not_show_a_write_absent_that_is_in_its_successors_seal`, `late_write_is_not_applied`, `queued_write_commits_only_while_its_router_waits` and `read_settles_the_write_of_a_lost_owner_whose_record_is_on_its_way` in `crates/pagefill-cluster/tests/late_requests.rs`.
 
 **Cost.** In a group of fewer than three, or after the loss of two members, the first read waits for the takeover: its timeout and one PUT. It fails while the store takes no writes. An owner that has lost both peers answers reads only after its new group's seal, in 1 to 2 s. A router that stalls for 2 s expires the transaction of a statement that it has in flight. An abandoned pipeline of several transactions holds back the tenant's reads until it ends.
 
-**Still open: a partitioned owner.** The notice of a commit cannot cross a partition, so the peers go on confirming reads while the write lands. `tests/cases/history/partitioned_owner_write_lands_after_read.py` is the expected failure. One attempt made a peer acknowledge that it stops confirming reads before the owner runs a write. That case then passed at both levels, but seed 3 of the simulation's `server-loss` profile exceeded its 2.7 s. That was not diagnosed, and the change is not merged.
+## A partitioned owner
+
+**Case:** `tests/cases/history/partitioned_owner_write_lands_after_read.py`.
+
+**Cause.** A notice that follows the commit cannot cross a partition. The peers went on confirming reads, and the commit became durable later in one of three ways: the partition ended, the owner's own seal carried it into a new group, or a successor took it from the dead owner's write-ahead log.
+
+**Fix.** The notice now precedes the write. A peer neither sends nor answers a query for the end of the log unless the owner's newest notice of that epoch allows it. Before the owner runs a request that may commit, one peer acknowledges a notice that forbids it, or the group is fenced. After 10 ms without a writer the owner allows reads again, for peers that have its last commit. A deletion or restore does the same ([bug 162](bug-162-abandoned-deletion.md)). A peer of version 2 counts as having acknowledged, and the peers of a version 2 owner confirm no reads.
+
+**What I tried first.** The first version tested the notice as a read arrived. That refused reads of a tenant without an owner, which need no seal, and did not stop a successor that is active before its seal. It also compared the notice with the last epoch that the peer had heard of, not with the query's. Its failure in `server-loss` seed 3 was [bug 143](bug-143-successor-names-two-lost-peers.md), which failed 1% of the seeds with or without it.
+
+I rejected a design without a cost for writes, in which a peer that has confirmed a read refuses older commits. The owner would have to discard commits that it has executed, and a restarted owner's log would still supply them.
+
+**Tests:** `standby_does_not_show_a_write_absent_that_its_partitioned_owner_applies` and `standby_does_not_show_a_write_absent_that_only_its_owners_log_holds` fail without the fix. `read_needs_no_seal_if_the_owner_was_idle_or_there_is_none` covers the reads that must stay fast. The case's `--unknown` variant now gets `UNAVAILABLE`, since the write never runs, and then requires that the row is absent. `migrate/rolling_upgrade_under_load.py` passes with `2c31e40`.
+
+**Cost.** A write that follows 10 ms without one takes one more LAN round trip, and four more calls. That latency was not measured. So does any other request with a read-write token that is not read-only, such as `BEGIN`, which after a takeover also waits for the fence. If an owner fails while it is writing, reads wait for the takeover, and fail while the store takes no writes. That is every failure of a tenant with over about 100 writes a second.

@@ -5,7 +5,7 @@ A change of the product can change what a seed does.
 
 | Check | Now | Result |
 |---|---|---|
-| Disk losses during a rebuild | The simulation's `group-rebuild` loses one or two members' disks under writes, and two more 7 s after their return. The fault harness has `wipe-members-in-turn` | 299 of 300 seeds pass. In seed 116 the tenant did not answer; not diagnosed. With the last losses 0 to 10 s after the return, 32 of 150 left a tenant unavailable, so the promise keeps "before the group is replaced" |
+| Disk losses during a rebuild | The simulation's `group-rebuild` loses one or two members' disks under writes, and two more 7 s after their return. The fault harness has `wipe-members-in-turn` | Found [bug 163](bug-163-idle-group-keeps-restarted-members.md); 2,000 seeds now pass. Before that fix, with the last losses 0 to 10 s after the return, 32 of 150 left a tenant unavailable, so the promise keeps "before the group is replaced" |
 | Default `--takeover-timeout` | Every test in `tests/clients` has it | No failure from a takeover was seen, at load averages up to 38. The tests of usage, the status page and paused fills keep 3 s |
 | Retry storms | At most 150 store requests for each open, and one burst in `cargo test` | 14 seeds of `open-burst` pass with up to 143. Seed 795 without `--profile` fails with 159; not diagnosed. The real-process burst in `cargo test` still skips its restarts |
 | Recovery times | 11 s after any faults, 2.7 s after lost servers, and 5.7, 10.7 or 11 s with one server cut off from the store. Cutoffs with descheduled threads keep 30 s. `pagefill-faults run` allows 11 s and 5.7 s | Found [bug 143](bug-143-successor-names-two-lost-peers.md). 300 seeds of `store-cutoff` pass. Real processes recovered in at most 4.2 s |

@@ -25,6 +25,7 @@ use crate::{
 };
 
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 const PEER_RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -79,6 +80,18 @@ impl Node {
             }
         }
         None
+    }
+
+    /// An owner first learns whether it has been replaced. It answers without that proof after
+    /// `CONFIRMATION_TIMEOUT`, so that an operator can inspect the tenant during a store outage.
+    pub(crate) async fn answer_status_request(&self, tenant: &TenantName) -> Reply {
+        if let Some((replica, owner)) = self.find_owner(tenant) {
+            _ = timeout(CONFIRMATION_TIMEOUT, owner.confirm_ownership(&replica)).await;
+        }
+        match self.find_owner(tenant) {
+            Some((replica, owner)) => Reply::Tenants(vec![self.describe_tenant(&replica, &owner)]),
+            None => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
+        }
     }
 
     /// Asks the owner, or reads the log if there is none. It does not open the tenant.
@@ -261,7 +274,7 @@ impl Node {
         let _quiescence = owner.quiesce(replica).await?;
         if !matches!(
             owner
-                .write_final_seal(replica, Seal::new(Successor::Released), None)
+                .write_final_seal(replica, Seal::new(Successor::Released), None, None)
                 .await,
             Reply::Done
         ) {
@@ -406,11 +419,8 @@ impl Node {
             Err(_) if attempt.retry.is_some() => return Ok(Reply::Interrupted),
             result => result?,
         };
-        if !lease.is_valid() {
-            return Ok(Reply::Refused);
-        }
         let reply = owner
-            .write_final_seal(&replica, Seal::new(Successor::Deleted), None)
+            .write_final_seal(&replica, Seal::new(Successor::Deleted), None, Some(lease))
             .await;
         if let Reply::Done = reply {
             // The tenant is gone. A sweep, or the next creation of its name, finishes what fails here.

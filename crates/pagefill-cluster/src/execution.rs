@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::{RequestId, Txid};
-use pagefill_hrana::{Intent, StreamRequest};
+use pagefill_hrana::{Access, Intent, StreamRequest};
 use pagefill_sqlite::{MissStatistics, Workload};
 use tokio::time::{Instant, timeout};
 
@@ -266,10 +266,18 @@ impl Node {
             }
         }
         let (is_read_only, started_at) = (job.workload.intent == Intent::ReadOnly, Instant::now());
+        let may_commit =
+            job.holds_write_lock() || (!is_read_only && pipeline.grant.access == Access::ReadWrite);
+        let suspension = OptionFuture::from(may_commit.then(|| owner.suspend_peer_reads()));
+        let writer_guard = match suspension.await.transpose() {
+            Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
+            result => result?,
+        };
         let confirm = || replica.driver.confirm_read(replica);
         let confirm_early = OptionFuture::from(is_read_only.then(confirm));
         let run = async { (self.run_with_prefetch(job, pipeline).await, Instant::now()) };
         let (confirmation, (outcome, executed_at)) = tokio::join!(biased; confirm_early, run);
+        drop(writer_guard);
         let outcome = match outcome {
             Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
             Err(error)

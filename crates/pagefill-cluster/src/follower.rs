@@ -276,6 +276,7 @@ impl Node {
             .map(|(_, time)| *time);
         let is_known_alive = !is_owner_needed
             && self.peers.get_silence(owner).is_zero()
+            && !self.has_other_process(owner)
             && last_update_at
                 .is_some_and(|time| time.elapsed() < HEARTBEAT_INTERVAL + CHECK_INTERVAL);
         let has_failed = !is_known_alive

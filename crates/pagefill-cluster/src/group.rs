@@ -17,7 +17,10 @@ use pagefill_storage::{Log, LogHead, StorageError};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
-use crate::{Node, replica::Replica, shared_wait::SharedWaits, takeover::Takeover};
+use crate::{
+    Node, commit_notice::CommitNotice, message::Route, owner::Owner, replica::Replica,
+    request_lease::RequestLease, shared_wait::SharedWaits, takeover::Takeover,
+};
 
 const YIELD_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -66,10 +69,10 @@ struct State {
     durable_txid: Txid,
     /// The last epoch that another server began to end, and when.
     last_fence: Option<(Epoch, Instant)>,
-    /// The last replicated epoch whose owner has called this server, and that owner.
+    /// The last replicated epoch in which this server is known to be a peer, and its owner.
     replicated_owner: Option<(Epoch, MemberId)>,
-    /// The newest commit of which an owner has sent a notice, and the newest that one has announced.
-    noted_commit: (Epoch, Txid),
+    /// The newest notice of an owner, and the newest commit that this member has accepted from one.
+    commit_notice: Option<CommitNotice>,
     announced_commit: (Epoch, Txid),
     timer: Option<Duration>,
 }
@@ -80,10 +83,12 @@ impl State {
         self.last_id
     }
 
-    /// Returns whether the owner has a commit that this member lacks, and that may yet become durable.
-    fn lacks_noted_commit(&self) -> bool {
-        self.noted_commit > self.announced_commit
-            && self.noted_commit.0 >= self.machine.get_status().epoch
+    /// Returns whether the owner of `epoch` may have a commit that this member lacks, and that may
+    /// yet become durable. The member then neither sends nor answers a `Query`.
+    fn may_lack_commit(&self, epoch: Epoch) -> bool {
+        let notice = self.commit_notice.filter(|notice| notice.epoch == epoch);
+        (notice.and_then(|notice| notice.min_txid))
+            .is_none_or(|txid| txid > Txid::ZERO && (epoch, txid) > self.announced_commit)
     }
 
     fn answer_readers(&mut self, last_round: u64, confirmation: &Confirmation) {
@@ -140,7 +145,7 @@ impl Node {
                 durable_txid: Txid::ZERO,
                 last_fence: None,
                 replicated_owner: None,
-                noted_commit: Default::default(),
+                commit_notice: None,
                 announced_commit: Default::default(),
                 timer: None,
             }),
@@ -151,6 +156,18 @@ impl Node {
             .entry(tenant.clone())
             .or_insert_with(|| create_driver().into())
             .clone()
+    }
+
+    /// Records the part of this server in the group of `route`, so that it watches the owner even
+    /// if that fails before its first `Append`.
+    pub(crate) fn record_replicated_role(self: &Arc<Self>, tenant: &TenantName, route: &Route) {
+        if let Some(group) = (route.ownership.as_ref()).filter(|group| group.is_replicated)
+            && (group.iter_members().skip(1)).any(|peer| *peer == self.identity)
+        {
+            let (driver, owner) = (self.get_driver(tenant), MemberId(group.owner.incarnation));
+            let known = &mut driver.state.lock().replicated_owner;
+            *known = (*known).max(Some((route.position.epoch, owner)));
+        }
     }
 }
 
@@ -189,7 +206,7 @@ impl GroupDriver {
     pub fn get_replicated_role(&self) -> Option<ReplicatedRole> {
         let state = self.state.lock();
         let ((epoch, owner), status) = (state.replicated_owner?, state.machine.get_status());
-        (epoch == status.epoch).then_some(ReplicatedRole {
+        (epoch >= status.epoch).then_some(ReplicatedRole {
             epoch,
             owner,
             has_unstored_entries: status.unstored_count > 0,
@@ -276,9 +293,9 @@ impl GroupDriver {
             && state.readers.iter().any(|(_, reader)| !reader.is_closed())
     }
 
-    pub fn note_commit(&self, epoch: Epoch, txid: Txid) {
+    pub fn note_commit(&self, notice: CommitNotice) {
         let mut state = self.state.lock();
-        state.noted_commit = state.noted_commit.max((epoch, txid));
+        state.commit_notice = state.commit_notice.max(Some(notice));
     }
 
     pub async fn answer_request(
@@ -304,13 +321,16 @@ impl GroupDriver {
             {
                 state.replicated_owner = state.replicated_owner.max(Some((epoch, sender)));
             }
+            let status = state.machine.get_status();
             match &request {
-                GroupRequest::Append { epoch, tail, .. } => {
+                GroupRequest::Append { epoch, tail, .. }
+                    if *epoch > status.epoch || !status.has_promised =>
+                {
                     let last_txid = tail.entries.last().map(|entry| entry.txid);
                     let txid = tail.durable_txid.max(last_txid.unwrap_or_default());
                     state.announced_commit = state.announced_commit.max((*epoch, txid));
                 }
-                GroupRequest::Query { .. } if state.lacks_noted_commit() => {
+                GroupRequest::Query { epoch, .. } if state.may_lack_commit(*epoch) => {
                     return GroupReply::Refused;
                 }
                 _ => {}
@@ -335,10 +355,14 @@ impl GroupDriver {
         let (sender, confirmation) = oneshot::channel();
         {
             let mut state = self.state.lock();
-            if !std::ptr::eq(state.replica.as_ptr(), replica)
-                || (state.lacks_noted_commit() && replica.get_owner().is_none())
-            {
+            if !std::ptr::eq(state.replica.as_ptr(), replica) {
                 return Err(ConfirmationError::NeedsOwner);
+            }
+            // A successor's seal that waits for a commit is this read's only proof.
+            let epoch = state.stored.0;
+            let is_candidate = |owner: Arc<Owner>| epoch < owner.first_epoch;
+            if replica.get_owner().is_some_and(is_candidate) && state.may_lack_commit(epoch) {
+                self.step(&mut state, Event::Flush, None);
             }
             let round = state.generate_id();
             state.readers.push_back((round, sender));
@@ -350,15 +374,22 @@ impl GroupDriver {
     }
 
     /// Starts to end `epoch` with `seal`. The result says whether that seal began the next epoch.
+    /// It does nothing if `lease` has ended.
     pub fn begin_seal(
         self: &Arc<Self>,
         epoch: Epoch,
         seal: Seal,
         mode: SealMode,
         takeover: Option<Takeover>,
+        lease: Option<&RequestLease>,
     ) -> oneshot::Receiver<bool> {
         let ((outcome, has_won), nonce) = (oneshot::channel(), seal.nonce);
         let mut state = self.state.lock();
+        // Under the lock, so that no read is confirmed between the lease's end and the seal.
+        if lease.is_some_and(|lease| !lease.is_valid()) {
+            _ = outcome.send(false);
+            return has_won;
+        }
         state.seals.push(PendingSeal {
             seal,
             takeover,

@@ -122,7 +122,10 @@ impl Node {
             Some(load) if load.is_cut_off => Some(Defect::FailedPeer),
             _ => None,
         };
-        let ping_interval = defect.map_or(HEARTBEAT_INTERVAL, |_| CHECK_INTERVAL / 2);
+        let ping_interval = match defect.is_some() || self.has_other_process(peer) {
+            true => CHECK_INTERVAL / 2,
+            false => HEARTBEAT_INTERVAL,
+        };
         self.peers.start_ping(peer, ping_interval);
         defect
     }
@@ -160,9 +163,10 @@ impl Owner {
             durability,
             ..Seal::new(Successor::Owned(ownership.into()))
         };
-        let has_won = replica
-            .driver
-            .begin_seal(self.get_epoch(), seal, SealMode::Immediate, None);
+        let has_won =
+            replica
+                .driver
+                .begin_seal(self.get_epoch(), seal, SealMode::Immediate, None, None);
         has_won.await.unwrap_or(false)
     }
 
@@ -292,11 +296,18 @@ impl Owner {
                 .and(defect_start.or_else(|| Some((Instant::now(), node.draw_spread_delay()))));
             let durable_txid = *self.durable_txid.borrow();
             let has_waiting_request = replica.driver.has_undecided_read()
+                || self.has_waiting_writer()
                 || self.commits.lock().get_age_after(durable_txid).is_some();
             let is_due = defect
                 .zip(defect_start)
                 .is_some_and(|(defect, (since, spread))| match defect {
                     Defect::FailedPeer => since.elapsed() >= REPLACEMENT_DELAY + spread,
+                    // No takeover by a restarted peer is to be expected.
+                    Defect::NoMajority
+                        if current.iter().all(|peer| node.has_other_process(peer)) =>
+                    {
+                        has_waiting_request || since.elapsed() >= spread
+                    }
                     Defect::NoMajority => has_waiting_request || since.elapsed() >= ISOLATION_DELAY,
                     Defect::Planned => true,
                 });

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Failover, Grant, RequestError, TenantStatus,
+    commit_notice::CommitNotice,
     group::{GroupReply, GroupRequest, Payload},
     placement::Load,
     streams::Baton,
@@ -171,11 +172,8 @@ pub(crate) enum TenantRequest {
     LoadWorkingSet {
         hot_pages: Vec<PageNumber>,
     },
-    /// From version 3: the owner of `epoch` has committed up to `txid`, and may not have announced that.
-    NoteCommit {
-        epoch: Epoch,
-        txid: Txid,
-    },
+    /// From version 3: whether the owner's peers may confirm reads.
+    NoteCommit(CommitNotice),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -40,7 +40,7 @@ use crate::{
     routes::RouteTable,
     takeover::TakeoverCause,
     tcp::{TcpTransport, bind_listener},
-    wal::WriteAheadLog,
+    wal::{MarkWriter, WriteAheadLog},
     wire::Message,
     working_set::MAX_PEER_READ_COUNT,
 };
@@ -259,9 +259,10 @@ impl Node {
         let store = &self.store;
         (store.run_without_timeouts(store.check_requirements())).await?;
         let register = async {
+            let mark_writer = MarkWriter::open(store, &self.identity.id).await?;
             tokio::try_join!(biased; self.record_key_order(), self.register(), self.renew_bucket_lease(store).err_into())?;
             // A duplicate of this server must be refused before it replaces the log's mark.
-            tokio::try_join!(biased; self.join_settings().err_into(), self.open_write_ahead_log().err_into()).map(drop)
+            tokio::try_join!(biased; self.join_settings().err_into(), self.open_write_ahead_log(mark_writer).err_into()).map(drop)
         };
         let (result, ()) =
             tokio::join!(biased; store.run_without_timeouts(register), store.warm_connections());
@@ -469,11 +470,12 @@ impl Node {
                 self.load_working_set(tenant, hot_pages).await?
             }
             TenantRequest::AnnounceRoute(route) => {
+                self.record_replicated_role(tenant, &route);
                 self.learn_route(tenant, route);
                 Reply::Done
             }
-            TenantRequest::NoteCommit { epoch, txid } => {
-                self.get_driver(tenant).note_commit(epoch, txid);
+            TenantRequest::NoteCommit(notice) => {
+                self.get_driver(tenant).note_commit(notice);
                 Reply::Done
             }
             TenantRequest::ProbeWrite => self.answer_write_probe(tenant).await,
@@ -485,12 +487,7 @@ impl Node {
                     None => run_blocking(move || Volume::count_stored_pages(&directory)).await,
                 })
             }
-            TenantRequest::GetStatus => match self.find_owner(tenant) {
-                Some((replica, owner)) => {
-                    Reply::Tenants(vec![self.describe_tenant(&replica, &owner)])
-                }
-                None => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
-            },
+            TenantRequest::GetStatus => self.answer_status_request(tenant).await,
             TenantRequest::Operate(operation) => {
                 self.perform_operation(tenant, operation, lease).await?
             }

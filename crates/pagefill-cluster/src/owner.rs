@@ -14,9 +14,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ErrorKind, Node, RequestError, commit::CommitQueue, idempotency::RequestTable,
-    job::WriterQueue, maintenance::FillState, replica::Replica, replication::Replication,
-    request_lease::RequestLease, streams::Streams,
+    ErrorKind, Node, RequestError, commit::CommitQueue, commit_notice::NoticeState,
+    idempotency::RequestTable, job::WriterQueue, maintenance::FillState, replica::Replica,
+    replication::Replication, request_lease::RequestLease, streams::Streams,
 };
 
 pub(crate) const DURABILITY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -54,6 +54,7 @@ pub(crate) struct Owner {
     pub is_settled: watch::Sender<bool>,
     pub commits: Mutex<CommitQueue>,
     pub commit_due: Notify,
+    pub notices: watch::Sender<NoticeState>,
     pub requests: RequestTable,
     pub replication: Replication,
     pub group_check_due: Notify,
@@ -96,6 +97,7 @@ impl Node {
             commits: CommitQueue::new(txid).into(),
             is_settled: Default::default(),
             commit_due: Default::default(),
+            notices: Default::default(),
             requests: Default::default(),
             replication: Default::default(),
             group_check_due: Default::default(),
@@ -165,7 +167,7 @@ impl Owner {
         self.replication.observe_manifest(head.manifest.revision);
     }
 
-    async fn wait_for_value<T>(
+    pub async fn wait_for_value<T>(
         &self,
         value: &watch::Sender<T>,
         is_reached: impl FnMut(&T) -> bool,
@@ -229,8 +231,8 @@ impl Owner {
         Ok(())
     }
 
-    /// Returns once every commit that was acknowledged before the call is in the bucket.
-    pub async fn ship_commits(&self, replica: &Arc<Replica>) -> Result<(), SteppedDown> {
+    /// Succeeds if no successor had acknowledged a commit before the call.
+    pub async fn confirm_ownership(&self, replica: &Arc<Replica>) -> Result<(), SteppedDown> {
         // A successor may have acknowledged commits of its own. The log then has its seal, so unlike
         // a read this needs no answer of a peer.
         let probe_log = async {
@@ -242,9 +244,15 @@ impl Owner {
             confirmation = replica.driver.confirm_read(replica) => confirmation.is_ok(),
             result = probe_log => result.is_ok(),
         };
-        if !is_confirmed || self.stepped_down.is_cancelled() {
-            return Err(SteppedDown);
+        match is_confirmed && !self.stepped_down.is_cancelled() {
+            true => Ok(()),
+            false => Err(SteppedDown),
         }
+    }
+
+    /// Returns once every commit that was acknowledged before the call is in the bucket.
+    pub async fn ship_commits(&self, replica: &Arc<Replica>) -> Result<(), SteppedDown> {
+        self.confirm_ownership(replica).await?;
         let txid = self.commits.lock().last_txid;
         self.wait_until_stored(replica, txid).await
     }

@@ -38,6 +38,11 @@ impl Node {
         self.members.borrow().clone()
     }
 
+    /// Returns whether another process of the server of `peer` is a member. Either may be the later one.
+    pub(crate) fn has_other_process(&self, peer: &NodeIdentity) -> bool {
+        (self.get_members().iter()).any(|member| member.id == peer.id && member != peer)
+    }
+
     /// Returns up to `count` other members, in random order.
     pub(crate) fn sample_peers(&self, count: usize) -> Vec<NodeIdentity> {
         let mut peers = self.get_members().to_vec();

@@ -82,8 +82,11 @@ impl Node {
     pub(crate) fn announce_route(self: &Arc<Self>, replica: &Replica) {
         let route = replica.get_route();
         self.learn_route(&replica.tenant, route.clone());
+        let mut receivers = BTreeSet::from_iter(self.list_route_holders(&replica.tenant));
+        let replicated_group = route.ownership.iter().filter(|group| group.is_replicated);
+        receivers.extend(replicated_group.flat_map(|group| group.iter_members().skip(1).cloned()));
         let request = TenantRequest::AnnounceRoute(route).address(&replica.tenant);
-        for holder in self.list_route_holders(&replica.tenant) {
+        for holder in receivers {
             let (node, request) = (self.clone(), request.clone());
             self.spawn(async move { node.peers.call_live(&holder, request).await });
         }

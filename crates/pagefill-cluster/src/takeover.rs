@@ -5,6 +5,7 @@ mod successor_requests;
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::OptionFuture;
 use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
 use pagefill_protocol::{Event, SealMode};
 use pagefill_storage::StorageError;
@@ -16,6 +17,7 @@ use crate::{
     owner::{DURABILITY_TIMEOUT, Owner},
     placement::{GroupPeers, Load},
     replica::Replica,
+    request_lease::RequestLease,
 };
 
 const MAX_RECENT_FAILOVER_COUNT: usize = 100;
@@ -150,7 +152,7 @@ impl Node {
         drop(
             replica
                 .driver
-                .begin_seal(route.position.epoch, seal, mode, Some(takeover)),
+                .begin_seal(route.position.epoch, seal, mode, Some(takeover), None),
         );
     }
 
@@ -308,7 +310,8 @@ impl Owner {
 
     /// Steps down, and ends the epoch with a seal that names no owner. The caller has quiesced.
     ///
-    /// With `expected_epoch`, the seal is sent in no other epoch.
+    /// With `expected_epoch`, the seal is sent in no other epoch. With the `lease` of a request, it
+    /// is begun only under that lease, and no member confirms a read until it is decided.
     /// Returns `Reply::Done` if the seal has won, `Reply::Refused` if it was never sent, and
     /// otherwise `Reply::Interrupted`. No error can follow a seal that may be in the log.
     pub async fn write_final_seal(
@@ -316,12 +319,19 @@ impl Owner {
         replica: &Replica,
         seal: Seal,
         expected_epoch: Option<Epoch>,
+        lease: Option<&RequestLease>,
     ) -> Reply {
+        let suspension = OptionFuture::from(lease.map(|_| self.suspend_peer_reads()));
+        let Ok(_writer_guard) = suspension.await.transpose() else {
+            return Reply::Refused;
+        };
         let seal = async {
             // The machine writes one seal at a time, and the owner may be changing its group.
             while !self.stepped_down.is_cancelled() {
                 let (epoch, nonce) = (self.get_epoch(), fastrand::u64(..));
-                if expected_epoch.is_some_and(|expected| expected != epoch) {
+                if expected_epoch.is_some_and(|expected| expected != epoch)
+                    || lease.is_some_and(|lease| !lease.is_valid())
+                {
                     break;
                 }
                 let seal = Seal {
@@ -330,7 +340,7 @@ impl Owner {
                 };
                 match replica
                     .driver
-                    .begin_seal(epoch, seal, SealMode::Final, None)
+                    .begin_seal(epoch, seal, SealMode::Final, None, lease)
                     .await
                 {
                     Ok(true) => return Reply::Done,

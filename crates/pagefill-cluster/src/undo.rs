@@ -183,10 +183,9 @@ impl Node {
             }
             Err(error) => return Err(error),
         };
-        let (Successor::Restored { txid }, true) = (&seal.successor, lease.is_valid()) else {
+        let Successor::Restored { txid } = seal.successor else {
             return Ok(Reply::Refused);
         };
-        let txid = *txid;
         seal.commits.push(Commit {
             receipts: vec![Receipt {
                 request_id,
@@ -194,7 +193,9 @@ impl Node {
             }],
             ..Commit::default()
         });
-        let reply = owner.write_final_seal(&replica, seal, Some(epoch)).await;
+        let reply = owner
+            .write_final_seal(&replica, seal, Some(epoch), Some(lease))
+            .await;
         drop(quiescence);
         let Reply::Done = reply else { return Ok(reply) };
         let restoration = replica.describe_restoration(txid);

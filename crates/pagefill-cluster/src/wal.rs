@@ -26,9 +26,10 @@ use tokio::{
     time::sleep,
 };
 
+pub(crate) use self::mark::MarkWriter;
 use self::{
     file::{LogFiles, Run},
-    mark::{LogPosition, Mark, MarkWriter},
+    mark::{LogPosition, Mark},
 };
 use crate::{
     ErrorKind, Node,
@@ -264,8 +265,11 @@ impl Node {
     /// Reads what earlier processes logged, and starts this one's part of the log.
     ///
     /// The mark names the log's files, so a server that is started on the wrong bucket leaves them alone.
-    pub(crate) async fn open_write_ahead_log(self: &Arc<Self>) -> Result<(), StorageError> {
-        let (mut mark_writer, old_mark) = MarkWriter::open(&self.store, &self.identity.id).await?;
+    pub(crate) async fn open_write_ahead_log(
+        self: &Arc<Self>,
+        mut mark_writer: MarkWriter,
+    ) -> Result<(), StorageError> {
+        let old_mark = mark_writer.old_mark.clone();
         let (node, log_id) = (
             self.clone(),
             old_mark

@@ -34,8 +34,10 @@ impl Fixture {
         node.create_tenant(&tenant).await.unwrap();
         let creation = execute_sql(node, &tenant, "CREATE TABLE item (body)");
         creation.await.unwrap();
-        sleep(Duration::from_secs(15)).await;
+        sleep(Duration::from_secs(14)).await;
         let status = node.get_tenant_status(&tenant).await.unwrap();
+        // Faults begin at 15 s, before the pings that every server sends each second.
+        sleep(Duration::from_secs(1)).await;
         Self {
             network,
             nodes,

@@ -30,6 +30,14 @@ impl Cluster {
         sleep(SETTLING_TIME).await;
     }
 
+    /// Like `crash_servers`, but calls to the servers fail at once.
+    fn kill_servers(&self, indexes: &[usize]) {
+        self.crash_servers(indexes);
+        for &index in indexes {
+            (self.network.nodes.lock()).remove(&self.processes[index].address);
+        }
+    }
+
     fn stall_server(&self, index: usize, duration: Duration) {
         let address = self.processes[index].address.clone();
         (self.network.stall_ends.lock()).insert(address, Instant::now() + duration);
@@ -268,4 +276,67 @@ async fn tenant_gets_a_witness_while_it_is_being_moved() {
         let status = source.get_tenant_status(tenant).await.unwrap();
         assert!(status.witness.is_some(), "{status:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_group_is_replaced_soon_after_its_members_restart() {
+    for roles in [&[0][..], &[1], &[0, 1], &[0, 2], &[1, 2]] {
+        // The restarts fall in each second between two heartbeats.
+        for delay_s in 0..3 {
+            let mut cluster = Cluster::start(3, Durability::Replicated).await;
+            let group = cluster.get_group(0).await;
+            sleep(Duration::from_secs(delay_s)).await;
+            let indexes = Vec::from_iter(roles.iter().map(|role| group[*role]));
+            cluster.kill_servers(&indexes);
+            let old_epoch = cluster.read_log_state().await.position.epoch;
+            for &index in &indexes {
+                cluster.start_server(index, None).await;
+            }
+            sleep(Duration::from_secs(4)).await;
+            let epoch = cluster.read_log_state().await.position.epoch;
+            assert!(epoch > old_epoch, "roles {roles:?}, delay_s {delay_s}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_revokes_dead_members_without_waiting_for_their_promises() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    cluster.kill_servers(&[owner, standby]);
+    let started_at = Instant::now();
+    cluster.insert_rows(witness, 1).await;
+    // The members' leases take 2,013 ms to end, and the wait for promises would add 100 ms.
+    let wait = started_at.elapsed();
+    assert!(wait < Duration::from_millis(2100), "{wait:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_owner_does_not_report_its_old_status() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    cluster.isolate_server(owner);
+    cluster.insert_rows(standby, 1).await;
+    let expected = cluster.get_status(standby).await;
+    let actual = cluster.get_status(owner).await;
+    assert_eq!((actual.epoch, actual.txid), (expected.epoch, expected.txid));
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_group_is_replaced_if_its_owner_dies_just_after_its_takeover() {
+    let mut cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    let old_epoch = cluster.read_log_state().await.position.epoch;
+    cluster.kill_servers(&[owner]);
+    cluster.start_server(owner, None).await;
+    while cluster.read_log_state().await.position.epoch == old_epoch {
+        sleep(Duration::from_millis(10)).await;
+    }
+    sleep(Duration::from_millis(300)).await;
+    let state = cluster.read_log_state().await;
+    assert!(state.may_have_unshipped_tail());
+    assert_eq!(state.ownership.unwrap().owner.id, standby.to_string());
+    cluster.kill_servers(&[standby]);
+    sleep(SETTLING_TIME).await;
+    assert!(cluster.read_log_state().await.position.epoch > state.position.epoch);
 }

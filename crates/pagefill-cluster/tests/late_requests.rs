@@ -1,7 +1,6 @@
 //! A request that is delivered late, abandoned or retried changes nothing unexpectedly. Time is virtual.
 
 #[path = "support/crashes.rs"]
-#[allow(dead_code, reason = "no server restarts here")]
 mod crashes;
 #[path = "support/streams.rs"]
 mod streams;
@@ -10,7 +9,7 @@ mod support;
 
 use std::time::Duration;
 
-use crashes::{Cluster, SETTLING_TIME};
+use crashes::{Cluster, SETTLING_TIME, STALL_DURATION};
 use futures::future::join_all;
 use pagefill_cluster::{ErrorKind, Operation, RequestError, Restoration};
 use pagefill_format::{Durability, Txid};
@@ -353,6 +352,25 @@ async fn standby_does_not_show_a_commit_absent_that_its_owner_is_still_uploading
 }
 
 #[tokio::test(start_paused = true)]
+async fn standby_does_not_show_a_write_absent_that_its_partitioned_owner_applies() {
+    for durability in [Durability::Bucket, Durability::Replicated] {
+        let scenario = Scenario::start(durability).await;
+        let cluster = &scenario.cluster;
+        let [owner, standby, _] = cluster.get_group(scenario.owner).await;
+        sleep(SECOND).await;
+        // The owner returns before the standby's seal is stored.
+        cluster.set_put_delay(standby, 8 * SECOND);
+        let address = cluster.processes[owner].address.clone();
+        (cluster.network.stall_ends.lock()).insert(address, Instant::now() + SECOND / 2);
+        let write = timeout(SECOND / 5, cluster.execute(owner, INSERT));
+        assert!(write.await.is_err());
+        let first_count = cluster.count_rows(standby).await.unwrap();
+        sleep(4 * SETTLING_TIME).await;
+        assert_eq!(cluster.count_rows(owner).await.unwrap(), first_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn deposed_owner_does_not_show_a_write_absent_that_is_in_its_successors_seal() {
     let scenario = Scenario::start(Durability::Bucket).await;
     let cluster = &scenario.cluster;
@@ -370,4 +388,83 @@ async fn deposed_owner_does_not_show_a_write_absent_that_is_in_its_successors_se
     let first_count = cluster.count_rows(owner).await.unwrap();
     sleep(SETTLING_TIME).await;
     assert_eq!(cluster.count_rows(owner).await.unwrap(), first_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_does_not_show_a_write_absent_that_only_its_owners_log_holds() {
+    let Scenario {
+        mut cluster, owner, ..
+    } = Scenario::start(Durability::Replicated).await;
+    let group @ [_, standby, _] = cluster.get_group(owner).await;
+    sleep(SECOND).await;
+    cluster.isolate_server(owner);
+    let write = timeout(SECOND / 5, cluster.execute(owner, INSERT));
+    assert!(write.await.is_err());
+    cluster.crash_servers(&[owner]);
+    let first_count = cluster.count_rows(standby).await.unwrap();
+    cluster.crash_servers(&group);
+    for index in group {
+        let wal_directory = cluster.get_wal_directory(index);
+        cluster.start_server(index, Some(&wal_directory)).await;
+    }
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.count_rows(standby).await.unwrap(), first_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_needs_no_seal_if_the_owner_was_idle_or_there_is_none() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, router) = (&scenario.cluster, scenario.router);
+    let (node, unowned_tenant) = (cluster.get_node(router), "unowned".parse().unwrap());
+    node.create_tenant(&unowned_tenant).await.unwrap();
+    sleep(SECOND).await;
+    (0..4).for_each(|index| cluster.set_put_delay(index, STALL_DURATION));
+    (support::execute_sql(node, &unowned_tenant, "SELECT 1").await).unwrap();
+    cluster.crash_servers(&[scenario.owner]);
+    assert_eq!(cluster.count_rows(router).await.unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_that_waits_for_a_group_change_ends_with_its_lease() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, owner) = (&scenario.cluster, scenario.owner);
+    // The group's seal begins while the deletion requests its sweep.
+    scenario.set_owner_put_delay(SECOND / 2);
+    let deletion = cluster.get_node(owner).delete_tenant(&cluster.tenant);
+    let change_group = async {
+        sleep(SECOND / 10).await;
+        scenario.set_owner_put_delay(4 * SECOND);
+        let operation = Operation::SetDurability(Durability::Replicated);
+        scenario.run_operation(owner, operation).await
+    };
+    let commands = timeout(SECOND, async { tokio::join!(deletion, change_group) });
+    assert!(commands.await.is_err());
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), 1);
+    scenario.set_owner_put_delay(Duration::ZERO);
+    sleep(4 * SETTLING_TIME).await;
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_does_not_show_the_state_before_its_partitioned_owners_deletion_or_restore() {
+    for is_deletion in [true, false] {
+        let scenario = Scenario::start(Durability::Bucket).await;
+        let cluster = &scenario.cluster;
+        let [owner, standby, _] = cluster.get_group(scenario.owner).await;
+        sleep(SECOND).await;
+        cluster.set_put_delay(standby, 8 * SECOND);
+        let address = cluster.processes[owner].address.clone();
+        (cluster.network.stall_ends.lock()).insert(address, Instant::now() + SECOND / 2);
+        let command = async {
+            match is_deletion {
+                true => cluster.get_node(owner).delete_tenant(&cluster.tenant).await,
+                false => scenario.restore(owner, scenario.empty_txid).await.map(drop),
+            }
+        };
+        assert!(timeout(SECOND / 20, command).await.is_err());
+        let count_rows = async || (cluster.count_rows(standby).await).map_err(|error| error.kind);
+        let first_result = count_rows().await;
+        sleep(4 * SETTLING_TIME).await;
+        assert_eq!(count_rows().await, first_result);
+    }
 }

@@ -211,3 +211,50 @@ async fn standby_does_not_seal_the_slot_of_a_lost_record() {
         assert_eq!(cluster.list_keys(lost_key.as_ref()).await, []);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn outsider_does_not_seal_the_slot_of_a_lost_record() {
+    for durability in [Durability::Bucket, Durability::Replicated] {
+        let mut cluster = Cluster::start(4, durability).await;
+        let group = cluster.get_group(0).await;
+        let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+        let old_keys = cluster.list_keys("/app/log/").await;
+        cluster.isolate_server(outsider);
+        for _ in 0..3 {
+            cluster.insert_rows(group[0], 1).await;
+            sleep(3 * SETTLING_TIME).await;
+        }
+        cluster.crash_servers(&group);
+        let keys = cluster.list_keys("/app/log/").await;
+        let lost_key = keys.iter().find(|key| !old_keys.contains(key)).unwrap();
+        cluster.network.bucket.delete(lost_key).await.unwrap();
+        for index in group {
+            cluster.restart_server(index).await;
+        }
+        let write = cluster.execute(outsider, "INSERT INTO item VALUES (1)");
+        let error = write.await.unwrap_err();
+        assert!(error.message.contains(lost_key.as_ref()), "{error}");
+        assert_eq!(cluster.list_keys(lost_key.as_ref()).await, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn process_that_was_slow_to_start_does_not_replace_the_mark_of_a_later_one() {
+    let mut cluster = Cluster::start(3, Durability::Replicated).await;
+    cluster.crash_servers(&[0]);
+    let (network, directory) = (cluster.network.clone(), tempfile::tempdir().unwrap());
+    network.silent_ids.lock().insert("slow".into());
+    let start_slow_process =
+        network.start_process(directory.path(), "0", "slow", Default::default());
+    let start_later_process = async {
+        // The slow process has written its member record, and waits 1 s for the crashed one.
+        sleep(Duration::from_millis(500)).await;
+        let slow_store = network.stores.lock()["slow"].clone();
+        slow_store.config_mut(|config| config.wait_put_per_call = 2 * SETTLING_TIME);
+        cluster.restart_server(0).await;
+        slow_store.config_mut(|config| config.wait_put_per_call = Duration::ZERO);
+    };
+    let (result, ()) = tokio::join!(biased; start_slow_process, start_later_process);
+    let error = result.err().expect("the slow process must not start");
+    assert!(error.to_string().contains("wal/0"), "{error}");
+}

@@ -64,6 +64,17 @@ impl GroupFence {
         self.targets.len().div_ceil(2)
     }
 
+    /// Returns whether the promises and the calls in flight can make a quorum.
+    fn expects_quorum(&self) -> bool {
+        let may_promise = |target: &&Target| {
+            matches!(
+                target.contact,
+                Contact::Calling { .. } | Contact::Promised { .. }
+            )
+        };
+        self.targets.iter().filter(may_promise).count() >= self.get_quorum_count()
+    }
+
     fn count_fenced_members<P>(&self, step: &mut Step<P>) -> usize {
         let mut is_fenced = |target: &Target, is_lease_unused: bool| {
             matches!(target.revocation, Revocation::EffectiveAt(time) if step.is_due(time))
@@ -153,7 +164,11 @@ impl Fence {
                 Some(Reply::Donated(_)) => Contact::Donated,
                 _ => Contact::DueAt(now + RETRY_DELAY),
             };
-            Some((group.epoch, target.id))
+            let member = target.id;
+            if !group.expects_quorum() {
+                group.revoke_at = group.revoke_at.min(now);
+            }
+            Some((group.epoch, member))
         })
     }
 

@@ -1,12 +1,12 @@
 """An owner that is already partitioned from both peers commits a write, which lands after a read showed it absent.
 
 Promise (docs/guarantees.md): a read that begins after `OUTCOME_UNKNOWN`, or after the server that had the request
-has died, settles the write. The only documented gap needs an owner that stalls within 100 ms of its commit.
+has died, settles the write.
 
 The owner and a router are partitioned from the other servers. 0.3 s later the router gets an INSERT, and is killed
 0.3 s after that. The standby answers a read, and the partition heals. No process is paused.
 With `--unknown`, the tenant is replicated and no process is killed: PUTs fail, the owner alone is partitioned, and
-the read begins 3 s after the client has got `OUTCOME_UNKNOWN`, which is 18 s after the commit.
+the read begins 3 s after the client has got `OUTCOME_UNKNOWN`, or `UNAVAILABLE` for a write that must then be absent.
 With `--control`, the partition begins 0.3 s after the INSERT, so that the peers have the commit.
 """
 
@@ -56,10 +56,10 @@ def run_scenario(cluster, is_control):
     if not is_unknown:
         router.stop_process()
     writer.join()
-    assert is_control or outcomes == ["OUTCOME_UNKNOWN" if is_unknown else "TRANSPORT"], outcomes
+    assert is_control or outcomes[0] in (("OUTCOME_UNKNOWN", "UNAVAILABLE") if is_unknown else ("TRANSPORT",)), outcomes
     time.sleep(3 if is_unknown else 0)
     try:
-        [(first_count,)] = cluster.execute_sql("shop", COUNT, via=standby)
+        [(first_count,)] = [(0,)] if outcomes == ["UNAVAILABLE"] else cluster.execute_sql("shop", COUNT, via=standby)
     except RequestError as error:
         return f"the read failed with {error.code}, and so showed nothing"
     cluster.heal_links()
@@ -67,7 +67,7 @@ def run_scenario(cluster, is_control):
     cluster.set_store_faults()
     time.sleep(5)
     [(final_count,)] = wait_until(lambda: cluster.execute_sql("shop", COUNT, via=standby), "a read")
-    summary = f"after {outcomes[0] or 'success'}, a read found {first_count} rows, and a later one {final_count}"
+    summary = f"after {outcomes[0] or 'success'}, expected {first_count} rows, and a later read found {final_count}"
     if first_count != final_count:
         raise BugFound(summary)
     return summary

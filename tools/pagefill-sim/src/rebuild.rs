@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     attribution::{Cause, begin_fault},
@@ -41,7 +41,17 @@ impl Cluster {
     /// rebuild, and two more after `MAX_REBUILD_TIME`. No commit may be lost, and no operator acts.
     pub async fn run_group_rebuild(self: &Arc<Self>) -> Result<()> {
         let (tenant, ..) = self.settle_tenant().await?;
-        let members: Option<Vec<_>> = self.find_members(&tenant.name).await.into_iter().collect();
+        // After a planned move, the status names the standby only once it has loaded.
+        let wait_for_members = async {
+            loop {
+                let members = self.find_members(&tenant.name).await;
+                if let Some(members) = members.into_iter().collect::<Option<Vec<_>>>() {
+                    return members;
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let members = timeout(Duration::from_secs(1), wait_for_members).await;
         let mut members = members.context("a replicated tenant has no group of three")?;
         fastrand::shuffle(&mut members);
         let losses = members[..choose(&[1, 2])].iter().map(async |&host_index| {

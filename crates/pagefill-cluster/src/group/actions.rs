@@ -143,6 +143,14 @@ impl GroupDriver {
             }
             Action::Call {
                 token,
+                request: GroupRequest::Query { epoch, .. },
+                ..
+            } if state.may_lack_commit(epoch) => {
+                let reply = Some(GroupReply::Refused);
+                node.spawn(async move { driver.handle_event(Event::Reply { token, reply }) });
+            }
+            Action::Call {
+                token,
                 member,
                 request,
             } => {

@@ -37,6 +37,7 @@ impl Node {
         let current_epoch = match self.request_owner(tenant, None, false).await {
             Ok(()) => Ok(self
                 .get_route(tenant)
+                .inspect(|route| self.record_replicated_role(tenant, route))
                 .map_or(epoch, |route| route.position.epoch)),
             // A deletion is a seal too, but a missing manifest proves none.
             Err(error) if error.kind == ErrorKind::TenantNotFound => {
@@ -124,7 +125,7 @@ impl Node {
                     if !role.has_unstored_entries {
                         sleep(node.draw_spread_delay()).await;
                     }
-                    if node.get_driver(&tenant).get_status().epoch == role.epoch {
+                    if node.get_driver(&tenant).get_status().epoch <= role.epoch {
                         node.request_successor(&tenant, role.epoch).await;
                         sleep(RETRY_DELAY).await;
                     }

@@ -50,29 +50,33 @@ impl Mark {
 }
 
 /// Replaces a server's mark by compare-and-swap, so that no delayed write moves it backwards.
-pub(super) struct MarkWriter {
+pub(crate) struct MarkWriter {
     store: Store,
     key: String,
+    /// The mark that this process read at its start.
+    pub(super) old_mark: Option<Mark>,
     version: Option<Version>,
     has_written: bool,
 }
 
 impl MarkWriter {
-    /// Also returns the current mark of `node_id`.
-    pub async fn open(store: &Store, node_id: &str) -> Result<(Self, Option<Mark>), StorageError> {
+    /// Reads the mark of `node_id`. The caller has not registered yet, so the mark is not that of a
+    /// process which has taken this one for dead.
+    pub async fn open(store: &Store, node_id: &str) -> Result<Self, StorageError> {
         let key = format!("wal/{node_id}");
-        let (mark, version) = read_object(store, &key, Priority::Commit).await?.unzip();
-        let writer = Self {
+        let (old_mark, version) = read_object(store, &key, Priority::Commit).await?.unzip();
+        Ok(Self {
             store: store.clone(),
             key,
+            old_mark,
             version,
             has_written: false,
-        };
-        Ok((writer, mark))
+        })
     }
 
-    /// Does nothing if a later process of this server has replaced the mark.
-    pub async fn write_mark(&mut self, mark: &Mark) -> Result<(), StorageError> {
+    /// Does nothing if a later process of this server has replaced this one's mark. The first write
+    /// fails if the mark is of neither this process nor that of `old_mark`.
+    pub(super) async fn write_mark(&mut self, mark: &Mark) -> Result<(), StorageError> {
         let (store, key) = (&self.store, &self.key);
         loop {
             let replace =
@@ -82,18 +86,19 @@ impl MarkWriter {
                 return Ok(());
             }
             let current = read_object::<Mark>(store, key, Priority::Commit).await?;
-            let is_foreign =
-                |(other, _): &(Mark, _)| other.position.incarnation != mark.position.incarnation;
+            let foreign_incarnation = (current.as_ref())
+                .map(|(other, _)| other.position.incarnation)
+                .filter(|incarnation| *incarnation != mark.position.incarnation);
             // An earlier process's delayed write can win only against this one's first.
-            if self.has_written && current.as_ref().is_some_and(is_foreign) {
+            if self.has_written && foreign_incarnation.is_some() {
                 return Ok(());
             }
-            if current
-                .as_ref()
-                .is_some_and(|(other, _)| other.log_id != mark.log_id)
-            {
-                let cause = "it was reported absent at this server's start, and names a write-ahead log that \
-                             was therefore not read; start the server again".to_owned();
+            let old_incarnation = (self.old_mark.as_ref()).map(|old| old.position.incarnation);
+            if foreign_incarnation.is_some() && foreign_incarnation != old_incarnation {
+                let cause =
+                    "another process with this --node-id has written it, and this one did not \
+                             find that mark at its start; start the server again"
+                        .to_owned();
                 return Err(StoreError::Rejected {
                     key: key.clone(),
                     cause,
@@ -162,7 +167,7 @@ mod tests {
     #[tokio::test]
     async fn mark_that_was_absent_at_the_start_is_not_replaced_by_that_of_a_new_log() {
         let store = Store::new_in_memory();
-        let (mut writer, _) = MarkWriter::open(&store, "a").await.unwrap();
+        let mut writer = MarkWriter::open(&store, "a").await.unwrap();
         (store
             .put("wal/a", create_mark(1, 50).encode(), Priority::Commit)
             .await)
@@ -172,7 +177,7 @@ mod tests {
             ..create_mark(2, 1)
         };
         writer.write_mark(&new_mark).await.unwrap_err();
-        let (_, mark) = MarkWriter::open(&store, "a").await.unwrap();
+        let mark = MarkWriter::open(&store, "a").await.unwrap().old_mark;
         assert_eq!(mark.unwrap().log_id, 7);
     }
 
@@ -180,14 +185,14 @@ mod tests {
     async fn earlier_process_does_not_replace_the_mark_of_a_later_one() {
         let store = Store::new_in_memory();
         let open_mark = async || MarkWriter::open(&store, "a").await.unwrap();
-        let (mut earlier, _) = open_mark().await;
+        let mut earlier = open_mark().await;
         earlier.write_mark(&create_mark(1, 1)).await.unwrap();
-        let (mut later, _) = open_mark().await;
+        let mut later = open_mark().await;
         earlier.write_mark(&create_mark(1, 2)).await.unwrap();
         later.write_mark(&create_mark(2, 3)).await.unwrap();
         earlier.write_mark(&create_mark(1, 4)).await.unwrap();
         assert_eq!(
-            open_mark().await.1.unwrap().position,
+            open_mark().await.old_mark.unwrap().position,
             create_mark(2, 3).position
         );
     }
