@@ -134,18 +134,53 @@ async fn only_two_merges_that_use_the_disk_run_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn read_whose_snapshot_has_expired_names_the_page_memory() {
+async fn read_outlasts_commits_that_exceed_the_page_memory() {
     let (node, tenant, _directory) = start_small_server().await;
     let (mut reader, mut writer) = (Stream::new(&node, &tenant), Stream::new(&node, &tenant));
     // It is larger than SQLite's cache, and than half of the page memory.
+    let insert = ["INSERT INTO item VALUES (zeroblob(3000000))"];
+    writer.execute(&insert).await.unwrap();
+    // It fails unless the table has exactly that row.
+    let query = "SELECT json(iif(count(*) = 1 AND body = zeroblob(3000000), 1, '{')) FROM item";
+    reader.execute(&["BEGIN", query]).await.unwrap();
+    for sql in [
+        "UPDATE item SET body = randomblob(3000000)",
+        insert[0],
+        "DELETE FROM item",
+        "VACUUM",
+    ] {
+        writer.execute(&[sql]).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        reader.execute(&[query]).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_whose_snapshot_has_expired_names_the_page_memory() {
+    let (node, tenant, _directory) = start_small_server().await;
+    let (mut reader, mut writer) = (Stream::new(&node, &tenant), Stream::new(&node, &tenant));
+    // It is larger than SQLite's cache.
     let insert = ["INSERT INTO item VALUES (zeroblob(3000000))"];
     writer.execute(&insert).await.unwrap();
     reader
         .execute(&["BEGIN", "SELECT count(*) FROM item"])
         .await
         .unwrap();
-    writer.execute(&insert).await.unwrap();
-    sleep(Duration::from_secs(1)).await;
+    let use_stream = async {
+        loop {
+            reader.execute(&["SELECT 1"]).await.unwrap();
+            sleep(Duration::from_millis(1500)).await;
+        }
+    };
+    // This checkpoint expires the readers after a timeout.
+    writer
+        .execute(&["INSERT INTO item VALUES (1)"])
+        .await
+        .unwrap();
+    tokio::select! {
+        result = node.run_operation(&tenant, Operation::Checkpoint) => result.unwrap(),
+        never = use_stream => never,
+    };
     let error = reader
         .execute(&["SELECT instr(body, 'x') FROM item"])
         .await

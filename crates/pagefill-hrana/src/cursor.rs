@@ -5,10 +5,9 @@ use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
 use bytesize::ByteSize;
-use pagefill_scratch::SpooledFile;
+use pagefill_scratch::{SpooledFile, TemporarySpace};
 
 use crate::statement::RowSink;
-use crate::temporary_file::TemporarySpace;
 use crate::{Col, CommitState, CursorChunk, CursorEntry, Error, LostResult, Value};
 
 /// A chunk ends with the line that contains this offset. A result that fits uses no file.

@@ -50,6 +50,7 @@ pub use expected_transaction::{Boundary, ExpectedTransaction};
 pub use intent::{Intent, classify_requests, may_read_after_commit};
 pub use limits::Limits;
 pub use math::register_math_functions;
+pub use pagefill_scratch::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
 pub use protocol::*;
 pub use sandbox::Access;
 pub use schema_cache::SchemaSource;
@@ -57,7 +58,5 @@ pub use session::Session;
 pub use statement::RowCounts;
 pub use stored_sql::StoredSql;
 pub use stream_effects::StreamEffects;
-pub use temporary_file::{
-    TemporaryFile, TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit,
-};
+pub use temporary_file::TemporaryFile;
 pub use value::Value;

@@ -5,7 +5,9 @@
 //! [`VerifiedFile`], unless its format has checksums of its own.
 
 mod spooled_file;
+mod temporary_space;
 mod verified_file;
 
 pub use spooled_file::SpooledFile;
+pub use temporary_space::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
 pub use verified_file::{FileReader, VerifiedFile};

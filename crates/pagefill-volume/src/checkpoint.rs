@@ -94,6 +94,20 @@ impl Volume {
         result.or_else(|error| self.prepare_file().and(Err(error)))
     }
 
+    /// Like `checkpoint`, but passes the readers if their changes take too much memory. They expire
+    /// only if their pages cannot be saved.
+    pub(crate) fn checkpoint_within_budget(&self) -> Result<(), VolumeError> {
+        if !self.must_pass_readers() {
+            return self.checkpoint(false);
+        }
+        let saved = self.save_replaced_pages().inspect_err(|error| {
+            tracing::warn!(tenant = %self.get_tenant(), %error, "long reads expire, as their pages cannot be saved");
+        });
+        let result = self.checkpoint(saved.is_err());
+        self.free_replaced_pages();
+        result
+    }
+
     /// Moves the base to the newest durable state without the file, whose lock a stalled write may hold.
     pub(crate) fn skip_checkpoints(&self) {
         let Some(checkpoint) = self.state.write().begin_checkpoint(true) else {

@@ -48,8 +48,7 @@ impl Volume {
             self.checkpoint_due.notified().await;
             while !self.state.read().checkpoints.is_empty() {
                 sleep(CHECKPOINT_INTERVAL).await;
-                let write =
-                    self.run_write(|volume| volume.checkpoint(volume.must_expire_readers()));
+                let write = self.run_write(Self::checkpoint_within_budget);
                 tokio::select! { biased; _ = write => {}, () = skip_stalled_checkpoints() => {} }
             }
         }

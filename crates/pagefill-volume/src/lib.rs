@@ -1,8 +1,8 @@
 //! A tenant's database on one server: a sparse file that is live while it has holes.
 //!
 //! The file reflects one durable txid, the *base*. Later commits are page versions in memory until
-//! they are durable and no reader needs the base. An absent page is fetched from the layers of the
-//! base, so a backup page can never replace a newer write.
+//! they are durable and no reader needs the base, or what it needs has been copied. An absent page is
+//! fetched from the layers of the base, so a backup page can never replace a newer write.
 
 mod arrival;
 mod checkpoint;
@@ -22,6 +22,7 @@ mod limits;
 mod local_file;
 mod memory;
 mod peer;
+mod replaced_pages;
 mod scan;
 mod snapshot;
 mod staging;

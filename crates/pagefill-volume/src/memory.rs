@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Staged pages | 1/8 | Large reads wait for their volume's flush |
 //! | Staged pages | 1/4 | The oldest are dropped. The bucket has them |
-//! | Changes | 1/2 | Checkpoints expire the snapshots that hold them back |
+//! | Changes | 1/2 | Checkpoints copy the pages of the snapshots that hold them back, or else expire them |
 //! | Changes | 3/4 | Writes wait and are then refused, and a stalled checkpoint is skipped |
 //! | Log tails | 1/4 | Writes wait for a compaction |
 //! | Log tails | 1/2 | Writes are refused |
@@ -193,7 +193,7 @@ impl Volume {
         (self.state.read().staged.charge).is_cause_of_excess(max_bytes)
     }
 
-    pub(crate) fn must_expire_readers(&self) -> bool {
+    pub(crate) fn must_pass_readers(&self) -> bool {
         let max_bytes = self.limits.memory.budget_bytes / 2;
         (self.state.read().change_charge).is_cause_of_excess(max_bytes)
     }

@@ -138,12 +138,21 @@ impl Snapshot {
         let mut has_failed = false;
         loop {
             let state = self.volume.state.read();
-            let version = self
+            let mut version = self
                 .volume
                 .read_local_page(state, page_number, self.txid, page)?;
             let state = self.volume.state.read();
             self.check_validity(&state)?;
-            if version.is_some() || !state.present.contains(page_number) {
+            let (is_present, is_behind) = (
+                state.present.contains(page_number),
+                self.txid < state.saved_txid,
+            );
+            drop(state);
+            // A checkpoint saves a page before it writes it, so this must follow the read of the file.
+            if is_behind && self.read_replaced_page(page_number, page)? {
+                version = Some(Txid::ZERO);
+            }
+            if version.is_some() || !is_present {
                 return Ok(version.map(|txid| {
                     if page_number == 1 {
                         self.header_txid
@@ -152,7 +161,6 @@ impl Snapshot {
                     }
                 }));
             }
-            drop(state);
             if self.volume.closing.is_cancelled() {
                 return Err(VolumeError::Closed);
             }
@@ -167,6 +175,22 @@ impl Snapshot {
             (self.volume.state.write().present).remove_range(damaged_pages);
             self.volume.pages_lost.notify_one();
         }
+    }
+
+    /// Returns false, and leaves `page` alone, unless a checkpoint has saved this snapshot's version.
+    fn read_replaced_page(
+        &self,
+        page_number: PageNumber,
+        page: &mut [u8],
+    ) -> Result<bool, VolumeError> {
+        let result = (self.volume.replaced_pages.lock()).read_page(page_number, self.txid, page);
+        // The versions of an expired snapshot may have been freed.
+        self.check_validity(&self.volume.state.read())?;
+        result.map_err(|error| {
+            let tenant = self.volume.get_tenant();
+            tracing::warn!(%tenant, page_number, %error, "cannot read a long reader's page in TMPDIR");
+            VolumeError::SnapshotExpired
+        })
     }
 
     /// Makes `pages` the next transaction, visible to later snapshots but not yet durable.
@@ -232,6 +256,15 @@ impl Drop for Snapshot {
             .filter(|reader_count| *reader_count > 1)
         {
             readers.insert(self.txid, reader_count - 1);
+        }
+        drop(readers);
+        let frees_pages = self.txid < state.saved_txid
+            && state
+                .find_oldest_reader()
+                .is_none_or(|txid| txid > self.txid);
+        drop(state);
+        if frees_pages {
+            self.volume.free_replaced_pages();
         }
     }
 }

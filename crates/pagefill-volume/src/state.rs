@@ -87,6 +87,8 @@ pub(crate) struct State {
     /// The number of snapshots at each txid.
     pub readers: Mutex<BTreeMap<Txid, usize>>,
     pub min_readable_txid: Txid,
+    /// Snapshots before this txid find the pages that it has replaced in `Volume::replaced_pages`.
+    pub saved_txid: Txid,
     /// Increases when an owner is deposed or the base is reset, which expires every snapshot.
     pub generation: u64,
 }
@@ -108,6 +110,7 @@ impl State {
             allocation_txid: Txid::ZERO,
             readers: Mutex::default(),
             min_readable_txid: Txid::ZERO,
+            saved_txid: Txid::ZERO,
             generation: 0,
         }
     }
@@ -206,15 +209,22 @@ impl State {
         self.generation += 1;
     }
 
+    /// Returns the lowest txid of a snapshot that no checkpoint has expired.
+    pub fn find_oldest_reader(&self) -> Option<Txid> {
+        let readers = self.readers.lock();
+        (readers.range(self.min_readable_txid..).next()).map(|(txid, _)| *txid)
+    }
+
     /// Chooses the newest durable state that readers allow, or with `expires_readers` the newest
-    /// of all. Older snapshots expire.
+    /// of all. Older snapshots expire, unless their pages are saved.
     pub fn begin_checkpoint(&mut self, expires_readers: bool) -> Option<Checkpoint> {
-        let readers = self.readers.get_mut().range(self.min_readable_txid..);
-        let oldest_reader = readers.map(|(txid, _)| *txid).next();
-        let max_txid = (oldest_reader.filter(|_| !expires_readers)).unwrap_or(Txid::MAX);
+        let oldest_reader = self.find_oldest_reader().filter(|_| !expires_readers);
+        let max_txid = oldest_reader.map_or(Txid::MAX, |txid| txid.max(self.saved_txid));
         let index = (self.checkpoints.iter()).rposition(|target| target.mark.txid <= max_txid)?;
         let target = &self.checkpoints[index];
-        self.min_readable_txid = target.mark.txid;
+        if target.mark.txid > self.saved_txid {
+            self.min_readable_txid = target.mark.txid;
+        }
         let changes = self.changes.iter().cloned();
         Some(Checkpoint {
             index,

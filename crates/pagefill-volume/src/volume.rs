@@ -23,6 +23,7 @@ use crate::{
     fetch::PendingReads,
     hot_set::HotSet,
     local_file::{COMPLETE_NAME, LocalFile, Presence},
+    replaced_pages::ReplacedPages,
     state::{DurableState, State, drop_changed_pages},
 };
 
@@ -39,6 +40,8 @@ pub struct Volume {
     /// Held by whatever changes the file, from the choice of pages until they are marked present.
     pub(crate) file_lock: Mutex<()>,
     pub(crate) sync_lock: Mutex<()>,
+    /// Never locked while `state` is.
+    pub(crate) replaced_pages: Mutex<ReplacedPages>,
     pub(crate) pending_reads: PendingReads,
     pub(crate) recent_parts: RecentParts,
     pub(crate) hot_set: Mutex<HotSet>,
@@ -121,6 +124,7 @@ impl Volume {
             state: State::new(base, present, &limits.memory).into(),
             file_lock: Mutex::default(),
             sync_lock: Mutex::default(),
+            replaced_pages: Mutex::default(),
             pending_reads: PendingReads::default(),
             recent_parts: RecentParts::default(),
             hot_set: Mutex::default(),

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefill_volume::{BackgroundLimits, ResourceBudget};
+use pagefill_volume::{BackgroundLimits, ResourceBudget, Snapshot, VolumeError};
 
 use crate::{faulty_disk::*, server::*, support::*};
 
@@ -204,4 +204,107 @@ async fn full_disk_evicts_cold_pages_of_the_largest_volume() {
     assert!(hot_read.unwrap().is_some() && small.volume.is_complete());
     large.check_reads(&large_owner).await;
     large.check_filled_file(&large_owner).await;
+}
+
+/// Applies the owner's commits, and waits until their checkpoint has passed any reader that it must.
+async fn follow_within_budget(server: &Server) {
+    server.log.catch_up(4, PRIORITY).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert!(server.volume.get_change_bytes() <= MEMORY_BYTES / 2);
+}
+
+fn check_snapshot(snapshot: &Snapshot, owner: &Owner) {
+    for (page_number, expected) in (1..).zip(&owner.states[&snapshot.txid].0) {
+        let mut page = vec![0; expected.len()];
+        assert!(
+            snapshot
+                .read_page(page_number, &mut page)
+                .unwrap()
+                .is_some()
+        );
+        assert!(
+            page == *expected,
+            "page {page_number} differs at txid {}",
+            snapshot.txid
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_readers_outlast_commits_that_exceed_the_budget() {
+    for seed in list_seeds(3) {
+        eprintln!("PAGEFILL_TEST_SEED={seed}");
+        fastrand::seed(seed);
+        let (mut owner, limits) = (create_owner(1000).await, limit_memory());
+        let server = Server::start_with_limits(&owner, &limits).await;
+        server.check_filled_file(&owner).await;
+        let mut snapshots = vec![server.volume.begin_snapshot()];
+        for _ in 0..60 {
+            // The database grows and shrinks.
+            let pages = owner.get_pages();
+            let page_count = fastrand::u32(100..=pages.count_pages() + 100);
+            let write = pages.generate_write(fastrand::usize(1..150), page_count);
+            owner.commit(&write, 1).await;
+            follow_within_budget(&server).await;
+            snapshots
+                .iter()
+                .for_each(|snapshot| check_snapshot(snapshot, &owner));
+            match fastrand::u8(..4) {
+                0 => snapshots.push(server.volume.begin_snapshot()),
+                1 if snapshots.len() > 2 => {
+                    _ = snapshots.remove(fastrand::usize(..snapshots.len()))
+                }
+                _ => {}
+            }
+        }
+        server.check_filled_file(&owner).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_on_another_thread_sees_its_snapshot_during_checkpoints() {
+    let (mut owner, limits) = (create_owner(1000).await, limit_memory());
+    let server = Server::start_with_limits(&owner, &limits).await;
+    server.check_filled_file(&owner).await;
+    for _ in 0..20 {
+        let (snapshot, expected) = (server.volume.begin_snapshot(), owner.get_pages().clone());
+        let (stop_sender, stop) = std::sync::mpsc::channel::<()>();
+        let reader = std::thread::spawn(move || {
+            let mut page = vec![0; 512];
+            while stop.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+                let page_number = fastrand::u32(1..=snapshot.page_count);
+                assert!(
+                    snapshot
+                        .read_page(page_number, &mut page)
+                        .unwrap()
+                        .is_some()
+                );
+                assert!(
+                    page == expected.0[page_number as usize - 1],
+                    "page {page_number} differs"
+                );
+            }
+        });
+        for _ in 0..4 {
+            commit_pages(&mut owner, 200).await;
+            follow_within_budget(&server).await;
+        }
+        drop(stop_sender);
+        reader.join().unwrap();
+    }
+    assert_eq!(server.volume.count_missing_pages(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_expires_if_a_replaced_page_is_not_local() {
+    let (mut owner, limits) = (create_owner(5000).await, limit_memory());
+    let server = Server::start_with_limits(&owner, &limits).await;
+    let snapshot = server.volume.begin_snapshot();
+    for _ in 0..4 {
+        commit_pages(&mut owner, 100).await;
+        follow_within_budget(&server).await;
+    }
+    let result = server.read_page(&snapshot, 1).await;
+    assert!(matches!(result, Err(VolumeError::SnapshotExpired)));
+    server.check_reads(&owner).await;
 }
