@@ -27,6 +27,10 @@ const LEASE_EXPIRY_DELAY: Duration = Duration::from_secs(3);
 const TAKEOVER_TIME: Duration = Duration::from_millis(2700);
 /// The manual's times are those of servers whose threads are not descheduled for 200 ms.
 const MAX_WAIT_WITH_THREAD_DELAYS: Duration = Duration::from_secs(30);
+/// Each host completes at least this many transactions, all within `MAX_CHECK_DURATION`. That ends
+/// before the failure does, so no transaction passes by outlasting it.
+const MIN_TRANSACTION_COUNT: usize = 3;
+const MAX_CHECK_DURATION: Duration = Duration::from_secs(30);
 
 /// Returns how long a request may wait when one server has `fault`.
 fn get_max_cutoff_wait(fault: StoreFault) -> Duration {
@@ -65,6 +69,7 @@ impl Cluster {
             format!("{failure} on hosts {failed_indexes:?}, style {style:?}, is_write {is_write}");
         record_event("single failure", format_args!("{description}"));
         let end = get_time() + Duration::from_secs(15);
+        let deadline = Instant::now() + MAX_CHECK_DURATION;
         let host_indexes = (0..self.hosts.len()).filter(|index| !failed_indexes.contains(index));
         // Interactive writes hold the lock in turn, and one attempt of each may be rolled back.
         let max_wait = match style {
@@ -73,12 +78,12 @@ impl Cluster {
         };
         let check_host = async |host_index| {
             let server = self.find_server(host_index).context("a server is down")?;
-            while get_time() < end {
+            for _ in (0..).take_while(|index| *index < MIN_TRANSACTION_COUNT || get_time() < end) {
                 let started_at = Instant::now();
                 let transaction = retry_transaction(&server, tenant, is_write, style);
-                let result = timeout_at(started_at + max_wait, transaction).await;
+                let result = timeout_at(deadline.min(started_at + max_wait), transaction).await;
                 result.ok().with_context(|| {
-                    format!("slow recovery: no answer through host {host_index} in {max_wait:?}; {description}")
+                    format!("slow recovery: no answer through host {host_index} in {max_wait:?}, or within {MAX_CHECK_DURATION:?} of the first request; {description}")
                 })?;
                 let wait_ms = started_at.elapsed().as_millis() as u64;
                 record_maximum(&format!("wait ms after {failure}"), wait_ms);

@@ -50,6 +50,10 @@ pub fn record_maximum(kind: &str, value: u64) {
     });
 }
 
+pub fn has_recorded(kind: &str) -> bool {
+    SUMMARY.with_borrow(|summary| summary.counts.contains_key(kind))
+}
+
 pub fn take_summary() -> Summary {
     SUMMARY.take()
 }

@@ -26,7 +26,7 @@ use crate::{
     cluster::Server,
     process::get_time,
     random::{choose, draw_chance},
-    trace::record_event,
+    trace::{has_recorded, record_event},
     transaction::{Style, Transaction},
 };
 
@@ -113,6 +113,9 @@ impl Tenant {
             "TENANT_NOT_FOUND" if self.is_possibly_absent() => {}
             "SQLITE_FULL" | "CURSOR_FAILED" if !uses_temporary_file => {
                 panic!("unexpected error of a request without a temporary file: {failure:?}")
+            }
+            "SQLITE_FULL" if !has_recorded("disk write failed") => {
+                panic!("unexpected error while no disk has been full: {failure:?}")
             }
             code => check_error(code, started_at, failure),
         }

@@ -121,20 +121,27 @@ async fn node_id_of_a_live_server_is_refused_and_a_replaced_server_exits() {
     assert_eq!(count_rows(&client, "app", "t").await, 1);
 }
 
+const VERSION_1_RUNNING: &str = r#"servers {"a"} are running an earlier release"#;
+const VERSION_1_SILENT: &str = r#"delete the objects ["nodes/a,1,"#;
+
 #[tokio::test]
 async fn server_of_version_1_is_refused_while_it_runs() {
-    let expected = r#"servers {"a"} are running an earlier release"#;
-    check_refusal_of_version_1(Duration::ZERO, expected).await;
+    check_refusal_of_version_1(Duration::ZERO, &[VERSION_1_RUNNING]).await;
 }
 
 #[tokio::test]
 async fn server_of_version_1_is_refused_while_its_store_is_slow() {
-    check_refusal_of_version_1(Duration::from_secs(5), "an earlier release").await;
+    // The server misses the probe of 4 s, unless the new one is itself delayed.
+    check_refusal_of_version_1(
+        Duration::from_secs(5),
+        &[VERSION_1_SILENT, VERSION_1_RUNNING],
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn server_of_version_1_is_refused_while_it_is_frozen() {
-    check_refusal_of_version_1(Duration::MAX, r#"delete the objects ["nodes/a,1,"#).await;
+    check_refusal_of_version_1(Duration::MAX, &[VERSION_1_SILENT]).await;
 }
 
 #[tokio::test]
@@ -176,7 +183,7 @@ async fn register_version_1(
     key
 }
 
-async fn check_refusal_of_version_1(store_delay: Duration, expected_error: &str) {
+async fn check_refusal_of_version_1(store_delay: Duration, expected_errors: &[&str]) {
     let fixture = Fixture::new().await;
     let store = connect_store(&fixture.location);
     // All that a server of version 1, with node id "a" and incarnation 1, does while it is idle.
@@ -197,7 +204,10 @@ async fn check_refusal_of_version_1(store_delay: Duration, expected_error: &str)
         result = server.start() => result.unwrap_err().to_string(),
         never = poll_revocations => never,
     };
-    assert!(error.contains(expected_error), "{error}");
+    assert!(
+        expected_errors.iter().any(|text| error.contains(text)),
+        "{error}"
+    );
     assert_eq!(list_keys(&store, "nodes/").await, [record_key]);
     assert_eq!(list_keys(&store, "cluster/").await, [""; 0]);
 
