@@ -8,7 +8,7 @@ use rusqlite::functions::FunctionFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::lexer::StatementKind;
+use crate::lexer::{StatementKind, classify_statement};
 use crate::statement::Executor;
 
 /// The results of `last_insert_rowid()`, `changes()` and `total_changes()`; zero on a new stream.
@@ -139,6 +139,16 @@ impl Executor {
         (self.counter_offsets.lock()).set_counters(&self.connection, counters);
         self.row_counts.set(row_counts);
         result.and_then(|()| run(self))
+    }
+
+    /// Records that `sql` has started and then failed with `error`. SQLite then sets the count of a row
+    /// write, unless it did not compile again after a schema change.
+    pub fn record_failed_run(&self, sql: &str, error: &Error) {
+        if classify_statement(sql) == StatementKind::RowWrite
+            && (error.code != "SQLITE_ERROR" || self.connection.prepare(sql).is_ok())
+        {
+            self.counter_offsets.lock().has_row_write = true;
+        }
     }
 
     /// Replaces one temporary row `count` times, since only a write sets the connection's count.

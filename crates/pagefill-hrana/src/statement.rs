@@ -179,12 +179,15 @@ impl Executor {
             (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         }
         let result = self.run_guarded(|| {
+            let replaces_like = matches!(kind, StatementKind::Pragma { name, kind: PragmaKind::Setting }
+                if name.eq_ignore_ascii_case("case_sensitive_like"));
+            if replaces_like {
+                self.close_blob_handles()?;
+            }
             let result =
                 self.run_on_current_schema(&rewrite_statement(sql, kind), kind, stmt, sink);
             // SQLite applies this pragma while it prepares it, so also if the statement fails.
-            if matches!(kind, StatementKind::Pragma { name, kind: PragmaKind::Setting }
-                if name.eq_ignore_ascii_case("case_sensitive_like"))
-            {
+            if replaces_like {
                 self.replace_built_in_like()?;
             }
             result
@@ -196,11 +199,8 @@ impl Executor {
             // This sets a flag, and fails only for an unknown option.
             _ = (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true);
         }
-        let has_run = result
-            .as_ref()
-            .err()
-            .is_none_or(|error| error.code == "SQLITE_CONSTRAINT");
-        self.counter_offsets.lock().has_row_write |= has_run && kind == StatementKind::RowWrite;
+        self.counter_offsets.lock().has_row_write |=
+            result.is_ok() && kind == StatementKind::RowWrite;
         (self.finish_activity(result, kind.is_write())).map_err(|error| {
             (lost_violation.filter(|_| error.code == "SQLITE_CONSTRAINT")).unwrap_or(error)
         })?;
@@ -353,7 +353,13 @@ impl Executor {
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<(), Error> {
         let (mut returned_row_count, change_count) = (0, self.connection.total_changes());
+        let run_count = statement.get_status(StatementStatus::Run);
         let result = self.step_rows(statement, sql, stmt, sink, &mut returned_row_count);
+        if let Err(error) = &result
+            && statement.get_status(StatementStatus::Run) != run_count
+        {
+            self.record_failed_run(sql, error);
+        }
         // A scan takes no step to reach its first row.
         let step_count = statement.reset_status(StatementStatus::FullscanStep) as u32;
         let scanned_row_count = u64::from(step_count) + u64::from(step_count > 0);

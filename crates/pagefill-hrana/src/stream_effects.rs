@@ -56,6 +56,9 @@ impl StreamEffects {
 
 /// Matches `CREATE TEMP ...`, and `CREATE ... temp.name`.
 pub(crate) fn creates_temporary_object(statement: &str) -> bool {
+    if !starts_with_keywords(statement, &["CREATE"]) {
+        return false;
+    }
     let tokens = split_tokens(statement)
         .take(MAX_PREFIX_TOKEN_COUNT)
         .take_while(|token| !is_any_keyword(token, &["AS"]));

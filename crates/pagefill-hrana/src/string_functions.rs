@@ -136,6 +136,16 @@ impl Executor {
         Ok(())
     }
 
+    /// Must precede `PRAGMA case_sensitive_like`. While any statement is active, that replaces no
+    /// function but still changes what the query planner assumes. An R-Tree keeps a blob handle, which
+    /// is such a statement, from a write until the next savepoint.
+    pub fn close_blob_handles(&self) -> rusqlite::Result<()> {
+        match self.connection.is_busy() {
+            true => (self.connection).execute_batch("SAVEPOINT pagefill; RELEASE pagefill"),
+            false => Ok(()),
+        }
+    }
+
     /// Replaces the built-in LIKE again, which `PRAGMA case_sensitive_like` has restored.
     pub fn replace_built_in_like(&self) -> rusqlite::Result<()> {
         let (connection, sandbox) = (&self.connection, Arc::as_ptr(&self.sandbox));

@@ -330,6 +330,36 @@ fn counters_on_pooled_connections_match_those_of_one_connection() {
 }
 
 #[test]
+fn failed_write_resets_the_change_count_only_if_it_has_run() {
+    let database = Database::new();
+    let mut first = database.open_session();
+    run_script(&mut first, "CREATE TABLE u (a); UPDATE t SET name = 'c'");
+    let cached_sql = "DELETE FROM u";
+    for (sql, expected) in [
+        ("UPDATE t SET name = json('{')", "0"),
+        ("UPDATE t SET id = 'text'", "0"),
+        ("UPDATE t SET name = missing", "2"),
+        ("UPDATE t SET name = ?", "2"),
+        // It starts, and then does not compile on the new schema.
+        (cached_sql, "2"),
+    ] {
+        // The connection's own count is 0, which the failure does not change.
+        let mut second = database.open_session();
+        run_script(&mut second, cached_sql);
+        second.set_counters(first.get_counters());
+        if sql == cached_sql {
+            run_script(&mut first, "DROP TABLE u");
+        }
+        run_sql(&mut second, sql).expect_err(sql);
+        assert_eq!(
+            query_text(&mut second, "SELECT changes()"),
+            expected,
+            "{sql}"
+        );
+    }
+}
+
+#[test]
 fn statement_sees_the_schema_change_of_another_connection() {
     let database = Database::new();
     let mut session = database.open_session();

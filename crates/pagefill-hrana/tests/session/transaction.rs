@@ -129,6 +129,7 @@ fn only_state_that_no_statement_uses_counts_as_discarded() {
             false,
         ),
         ("CREATE TABLE u AS SELECT temp.a FROM t AS temp", false),
+        ("DROP TABLE IF EXISTS temp.u", false),
     ] {
         let state = find_discarded_state(&[StreamRequest::Sequence(script.into())]);
         assert_eq!(state.is_some(), is_discarded, "{script}");

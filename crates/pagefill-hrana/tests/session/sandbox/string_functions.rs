@@ -388,3 +388,28 @@ fn patch_of_narrow_objects_does_not_reach_the_timeout() {
     let sql = "SELECT json_patch(target, patch) = patch FROM documents";
     assert_eq!(query_text(&mut session, sql), "1");
 }
+
+#[test]
+fn case_sensitive_like_applies_after_a_write_to_an_rtree() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    run_script(
+        &mut session,
+        "CREATE TEMP TABLE words (word TEXT PRIMARY KEY); INSERT INTO words VALUES ('abc'), ('ABC');
+         CREATE VIRTUAL TABLE temp.boxes USING rtree (id, low, high); BEGIN",
+    );
+    for (setting, expected) in [("ON", "1"), ("OFF", "2")] {
+        run_script(&mut session, "INSERT INTO boxes VALUES (NULL, 1, 2)");
+        run_script(
+            &mut session,
+            &format!("PRAGMA case_sensitive_like = {setting}"),
+        );
+        // The second cannot use the index.
+        for column in ["word", "+word"] {
+            let sql = format!("SELECT count(*) FROM words WHERE {column} LIKE 'ab%'");
+            assert_eq!(query_text(&mut session, &sql), expected, "{sql}");
+        }
+    }
+    run_script(&mut session, "ROLLBACK");
+    assert_eq!(query_text(&mut session, "SELECT count(*) FROM boxes"), "0");
+}
