@@ -6,7 +6,7 @@ use futures::{StreamExt, future::join_all, stream};
 use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
 use pagefill_storage::{
     CompactionGoal, Log, StorageError, TenantBucket, create_empty_tenant, finish_deletion,
-    list_registered_tenants,
+    list_existing_tenants,
 };
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout};
@@ -142,7 +142,7 @@ impl Node {
                 .map(|member| self.peers.call_live(member, Request::ListOwnedTenants)),
         );
         let (registered, replies) =
-            tokio::join!(biased; list_registered_tenants(&self.store), replies);
+            tokio::join!(biased; list_existing_tenants(&self.store), replies);
         let mut statuses: Vec<_> = registered?
             .into_iter()
             .map(TenantStatus::new_unopened)

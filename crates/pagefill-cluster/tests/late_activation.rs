@@ -91,3 +91,17 @@ async fn reads_do_not_starve_a_creator_whose_store_is_slow() {
     }
     creation.await.unwrap().unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn list_omits_and_settles_an_unfinished_creation() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let reader = cluster.get_node(1);
+    let _creation = start_activation(&cluster, &"shop".parse().unwrap()).await;
+    cluster.crash_servers(&[0]);
+    for _ in 0..2 {
+        let statuses = reader.list_tenants().await.unwrap();
+        let names = Vec::from_iter(statuses.iter().map(|status| status.name.as_str()));
+        assert_eq!(names, ["app"]);
+        sleep(PUT_DELAY).await;
+    }
+}
