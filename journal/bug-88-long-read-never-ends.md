@@ -1,19 +1,28 @@
-# A long read was repeated until an error blamed the routing
+# A long read failed under heavy writes, with an error that blamed the routing
 
 **Found by** a model-run check of leads from reading the code.
 
-**Cases:** `tests/cases/leads/long_read_never_ends_under_writes.py`.
+**Cases:** `tests/cases/leads/long_read_never_ends_under_writes.py`. With `--complete` it accepts no error.
 
 **Symptom.** Under heavy writes a dump failed with "no server took a request", and a read transaction with "idleness or a change of server".
 
-**Cause.** A snapshot expires once the commits since its start fill half of `--page-memory`. The owner reported that as if it had stepped down, so the router repeated the read until its deadline.
+**Cause.** A snapshot expired once the commits since its start filled half of `--page-memory`. The owner reported that as if it had stepped down, so the router repeated the read until its deadline.
 
-**Fix.** The owner tells the two apart. It repeats a new stream's request for 10 s, since one large commit can expire a short read, and then fails it with the cause. The read still does not complete. That would take either merging the versions between readers or stopping the writers, and a read-only token must not be able to stop them.
+**First fix.** The owner tells the two apart. It repeats a new stream's request for 10 s, since one large commit can expire a short read, and then fails it with the cause. The read still did not complete. The case had accepted only a dump, and was changed to accept that error too.
 
-The case said that an error which names the cause is right, and accepted only a dump. It now requires each response to be one of the two.
+**Fix.** Before a checkpoint passes a reader, `replaced_pages.rs` copies the versions that the reader needs to a verified temporary file. All readers of a tenant share it, and each version is copied once. Stopping the writers instead would give that power to a read-only token. Merging versions in memory would still bound a read by the page memory.
 
-**Tests:** `read_whose_snapshot_has_expired_names_the_page_memory` in `crates/pagefill-cluster/tests/backpressure.rs`.
+**Limits.** The readers still expire, with the cause, if the file exceeds `--max-temporary-size` or cannot be written, if a replaced page is not local, or if the database shrinks by over 64 MiB between two checkpoints. So they do at the `checkpoint` command's timeout, on a stalled disk, and when a missing page's layer has been collected.
 
-**Cost.** None.
+**Tests:** in pagefill-volume's `resources`, `overlapping_readers_outlast_commits_that_exceed_the_budget`, `reader_on_another_thread_sees_its_snapshot_during_checkpoints` and `reader_expires_if_a_replaced_page_is_not_local`. In pagefill-cluster's `backpressure`, `read_outlasts_commits_that_exceed_the_page_memory`. `read_whose_snapshot_has_expired_names_the_page_memory` there now expires its reader by the `checkpoint` command, and has the same assertions.
 
-**Still open.** With `--complete`, the case requires the dump, and is an expected failure.
+**Cost.** A checkpoint that passes readers also reads and writes each version that they need. The file counts toward the tenant's temporary space, and its index is in memory.
+
+One client updated 40 MB in a loop for 30 s, beside four read transactions of 1.5 to 7.5 s, with 256 MiB of page memory. Each row is one run on a busy machine:
+
+| Build | Read transactions | Updates | Median update |
+|---|---|---|---|
+| `e451a5a`, release profile | 76 expired | 92 | 0.22 s |
+| Fixed, dev profile | 28 completed, with unchanged results and `quick_check` | 93 | 0.23 s |
+| The same, with `--max-temporary-size 64MB` | 73 expired | 86 | 0.25 s |
+| The same, without readers | | 91 | 0.24 s |
