@@ -9,9 +9,14 @@
 - **Fix:** `write_messages` holds responses in a list of its own, and decides for each: one after which its
   stream is in a transaction is sent, and any other is held. Each task of the client so stops after its
   COMMIT. If a transaction stays silent, the held responses are released, as it may be waiting for one.
-- **Not fixed:** held responses that exceed one read of the client's socket reach it in parts. A task that
+  The largest held response is sent first, so that it ends in the same read as the others and the closure. With one
+  task that reads 1 MB and nine that read one value (`--one-large`), three runs of three restarts had 12, 17 and 19
+  failures without that order, and four runs had 0, 0, 0 and 1 with it: a read can still end just before the closure.
+- **Not fixed:** held responses after the first that exceed one read of the client's socket reach it in parts. A task that
   sends again between two parts fails with the same error, unrun. Hrana has no message that stops a
   client without failing its pending requests, and WebSocket messages cannot be interleaved.
+  Sending them earlier only brings each task's next large request. The client moves to a new connection by itself
+  when the old one is 60 s old, but waiting for that exceeds `--shutdown-timeout`.
   The case shows this with `--large`, as an expected failure.
 - **Tests:** `sql::tests::websocket_shutdown`.
 - **Cost:** up to 32 MiB of held responses for each WebSocket during a shutdown.

@@ -15,6 +15,7 @@
   | Success, and `is_autocommit: false` | `commit()` raises. But a write before it commits by itself, and `commit()` then raises nothing, so half of the transaction is stored. An `INSERT ... RETURNING` there is byte for byte that of a new connection, so no server can refuse it |
   | The same with a relative `base_url`, which the client does keep | `commit()`, `rollback()` and a `SELECT` all fail with `client requires absolute-form URIs`. The connection is unusable, and the error hides the cause |
 
+- **Not a bug:** writes that precede the SAVEPOINT in the script have committed when it fails, as in any script that fails midway.
 - **Rejected:** an absolute `base_url` could carry the stream's identity. Behind a proxy the server does not know its
   public URL, and a wrong guess sends the token to another address or without TLS. Committing the script at the close
   would store writes that the program then rolls back.

@@ -91,6 +91,7 @@ async fn create_owner_job(
         .is_some_and(|connection| connection.session.is_in_transaction())
         && workload.intent != Intent::ReadOnly
         && !matches!(workload.requests.last(), Some(StreamRequest::Close))
+        && workload.requests != [StreamRequest::ReadSpool]
     {
         drop(owner.stream_gate.read().await);
         transaction_start = Some(owner.streams.create_transaction_start());

@@ -187,8 +187,10 @@ impl Streams {
         transaction_timeout: Duration,
         transaction_start: Option<Arc<TransactionStart>>,
     ) {
-        let mut transaction_start =
-            transaction_start.filter(|_| connection.session.is_in_transaction());
+        // A cursor that has committed cannot run again, so a handover waits for it as for a transaction.
+        let is_unfinished =
+            connection.session.is_in_transaction() || connection.session.has_spool();
+        let mut transaction_start = transaction_start.filter(|_| is_unfinished);
         if let Some(start) = &mut transaction_start {
             let begin_time = connection.session.get_transaction_begin_time();
             // The request has ended one transaction and begun another. That passes no gate, so once

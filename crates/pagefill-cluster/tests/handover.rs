@@ -13,6 +13,8 @@ use std::time::Duration;
 use crashes::Cluster;
 use pagefill_cluster::ErrorKind;
 use pagefill_format::Durability;
+use pagefill_hrana::{Access, CursorChunk, PipelineRequest, StreamRequest};
+use serde_json::{Value, json};
 use streams::Stream;
 use tokio::time::{Instant, sleep};
 
@@ -179,4 +181,48 @@ async fn lost_request_of_a_transaction_has_an_unknown_outcome_only_if_it_may_com
         let error = stream.execute(statements).await.unwrap_err();
         assert_eq!(error.kind, expected, "{statements:?}: {error}");
     }
+}
+
+/// The cursor's write waits for a transaction that ends after the gate for new ones has closed.
+#[tokio::test(start_paused = true)]
+async fn cursor_that_has_committed_is_read_to_its_end_before_the_handover() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let [owner, _, witness] = cluster.get_group(0).await;
+    let (node, owner_id) = (cluster.get_node(witness), owner.to_string());
+    let mut stream = Stream::new(node, &cluster.tenant);
+    stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+    let commit = async {
+        sleep(48 * INTERVAL).await;
+        stream.execute(&["COMMIT"]).await.unwrap();
+    };
+    let read_cursor = async {
+        let sql = "INSERT INTO item VALUES (1), (2), (3) RETURNING zeroblob(1000000)";
+        let batch = serde_json::from_value(json!({"steps": [{"stmt": {"sql": sql}}]})).unwrap();
+        let (mut baton, mut request) = (None, StreamRequest::SpoolBatch { batch });
+        for chunk_count in 1.. {
+            let requests = vec![std::mem::replace(&mut request, StreamRequest::ReadSpool)];
+            let body = node.execute(
+                &cluster.tenant,
+                PipelineRequest { baton, requests },
+                Access::ReadWrite,
+            );
+            let response: Value = serde_json::from_slice(&body.await.unwrap()).unwrap();
+            let chunk = response["results"][0]["response"].clone();
+            if serde_json::from_value::<CursorChunk>(chunk)
+                .unwrap()
+                .is_last
+            {
+                return assert!(chunk_count > 1);
+            }
+            baton = response["baton"].as_str().map(str::to_owned);
+            sleep(3 * INTERVAL).await;
+        }
+    };
+    let wait_for_lock = async {
+        sleep(10 * INTERVAL).await;
+        read_cursor.await
+    };
+    let (drain, ..) = tokio::join!(node.drain_node(&owner_id), commit, wait_for_lock);
+    drain.unwrap();
+    assert_eq!(cluster.count_rows(witness).await.unwrap(), 3);
 }

@@ -174,6 +174,11 @@ impl Session {
         self.executor.is_in_transaction()
     }
 
+    /// Returns whether the results of a cursor or a dump are still to be read.
+    pub fn has_spool(&self) -> bool {
+        self.spool.is_some()
+    }
+
     /// Returns when the open transaction began, which tells it from the session's earlier ones.
     pub fn get_transaction_begin_time(&self) -> std::time::Instant {
         self.executor.transaction.started_at
@@ -185,7 +190,7 @@ impl Session {
         !self.is_closed
             && (self.is_in_transaction()
                 || !self.stored_sql.is_empty()
-                || self.spool.is_some()
+                || self.has_spool()
                 || self.executor.sandbox.lock().is_connection_modified
                 || self
                     .executor

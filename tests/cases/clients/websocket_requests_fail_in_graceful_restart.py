@@ -3,6 +3,7 @@
 Ten workers read 20 kB rows through nginx while one server after another gets SIGTERM and starts again. The server
 must hold its responses until it closes the socket, but its write buffer releases them. `--control` reads 20 bytes.
 `--transactions` runs short write transactions in place of the reads, and `--large` reads 1 MB.
+With `--one-large`, one worker reads 1 MB and the others one value, all without pauses.
 """
 
 import json
@@ -19,10 +20,12 @@ import { createClient } from "@libsql/client";
 
 const client = createClient({ url: process.env.URL, authToken: process.env.TOKEN });
 const counts = {};
+const hasOneReader = process.env.HAS_ONE_READER === "True";
 let isStopping = false;
 process.on("SIGTERM", () => (isStopping = true));
 
-async function runOperation() {
+async function runOperation(index) {
+  if (hasOneReader && index > 0) return client.execute("SELECT 1");
   if (process.env.USES_TRANSACTIONS !== "True") return client.execute("SELECT body FROM documents WHERE id = 1");
   const transaction = await client.transaction("write");
   try {
@@ -33,11 +36,11 @@ async function runOperation() {
   }
 }
 
-async function runWorker() {
+async function runWorker(_, index) {
   while (!isStopping) {
-    const outcome = await runOperation().then(() => "ok", (error) => error.message);
+    const outcome = await runOperation(index).then(() => "ok", (error) => error.message);
     counts[outcome] = (counts[outcome] ?? 0) + 1;
-    await new Promise((resolve) => setTimeout(resolve, 20));
+    if (!hasOneReader) await new Promise((resolve) => setTimeout(resolve, 20));
   }
 }
 await Promise.all(Array.from({ length: 10 }, runWorker));
@@ -49,12 +52,14 @@ client.close();
 def check_rolling_restart(cluster: Cluster, is_control: bool) -> str:
     servers = start_cluster(cluster)
     token = create_tenant(cluster, "acme")
-    row_size = 20 if is_control else 1_000_000 if "--large" in sys.argv else 20_000
+    has_one_reader = "--one-large" in sys.argv
+    row_size = 20 if is_control else 1_000_000 if has_one_reader or "--large" in sys.argv else 20_000
     insert = f"INSERT INTO documents VALUES (1, printf('%.*c', {row_size}, 'x'))"
     cluster.execute_sql("acme", "CREATE TABLE documents (id INTEGER PRIMARY KEY, body TEXT)", insert, token=token)
     variables = {
         "URL": f"ws://{start_nginx(cluster)}/t/acme/",
         "TOKEN": token,
+        "HAS_ONE_READER": str(has_one_reader),
         "USES_TRANSACTIONS": str("--transactions" in sys.argv and not is_control),
     }
     client = cluster.start_process("client", build_node_command(cluster, CLIENT_SOURCE), variables)

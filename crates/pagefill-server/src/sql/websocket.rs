@@ -215,7 +215,10 @@ impl Connection {
                         break;
                     }
                     // A silent transaction may be waiting for a response of another stream.
-                    if self.socket.flow.has_idle_transaction() && drain.waits_for_transactions() {
+                    if self.socket.flow.has_idle_transaction()
+                        && drain.waits_for_transactions()
+                        && drain.may_release_responses()
+                    {
                         _ = self.outgoing.send(Outgoing::ReleaseHeld).await;
                     }
                     continue;

@@ -7,25 +7,31 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// A client that has sent nothing for this long has no request on its way.
 pub(super) const QUIET_INTERVAL: Duration = Duration::from_millis(250);
-/// Open transactions get their responses for this long, so that they can end.
+/// Open transactions get their responses for this long after the start of the drain, and after that
+/// of the latest transaction, so that they can end.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(5);
-/// A client that never stops sending is closed after this long.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(7);
+/// Bounds that wait, as in a handover: a transaction may first be queued for 8 s for the write lock.
+const MAX_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(18);
+/// A client that never stops sending is closed this long after the wait for transactions.
+const SENDER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Drain {
     started_at: OnceLock<Instant>,
     /// Each stream with an open transaction or an unfinished cursor holds a strong reference.
     transactions: Arc<()>,
+    latest_transaction_start: Mutex<Option<Instant>>,
 }
 
 impl Drain {
     /// A transaction counts as open until the result is dropped.
     pub fn track_transaction(&self) -> Arc<()> {
+        *self.latest_transaction_start.lock() = Some(Instant::now());
         self.transactions.clone()
     }
 
@@ -39,18 +45,32 @@ impl Drain {
 
     /// Returns whether to hold a response, after which its stream may have a transaction open.
     pub fn holds_response(&self, is_in_transaction: bool) -> bool {
-        self.is_started() && (!is_in_transaction || self.has_lasted(TRANSACTION_TIMEOUT))
+        self.is_started() && (!is_in_transaction || self.is_overdue(Duration::ZERO))
     }
 
     pub fn waits_for_transactions(&self) -> bool {
-        Arc::strong_count(&self.transactions) > 1 && !self.has_lasted(TRANSACTION_TIMEOUT)
+        Arc::strong_count(&self.transactions) > 1 && !self.is_overdue(Duration::ZERO)
+    }
+
+    /// Returns whether held responses may be sent before the closure. Their tasks can then begin
+    /// further transactions, so this must end for the last of those to get its time.
+    pub fn may_release_responses(&self) -> bool {
+        (self.started_at.get()).is_some_and(|start| start.elapsed() <= TRANSACTION_TIMEOUT)
     }
 
     pub fn is_timed_out(&self) -> bool {
-        self.has_lasted(DRAIN_TIMEOUT)
+        self.is_overdue(SENDER_TIMEOUT)
     }
 
-    fn has_lasted(&self, duration: Duration) -> bool {
-        (self.started_at.get()).is_some_and(|started_at| started_at.elapsed() > duration)
+    /// Returns whether the wait for transactions has ended more than `delay` ago.
+    fn is_overdue(&self, delay: Duration) -> bool {
+        self.started_at.get().is_some_and(|&started_at| {
+            let latest_start = (self.latest_transaction_start.lock())
+                .unwrap_or(started_at)
+                .max(started_at);
+            let deadline =
+                (latest_start + TRANSACTION_TIMEOUT).min(started_at + MAX_TRANSACTION_TIMEOUT);
+            Instant::now() > deadline + delay
+        })
     }
 }

@@ -1,5 +1,6 @@
 //! The messages that a WebSocket sends, and the responses that it holds back during a drain.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use axum::extract::ws::Message;
@@ -85,7 +86,7 @@ pub(super) async fn write_messages(
     mut outgoing: mpsc::Receiver<Outgoing>,
     drain: &Drain,
 ) -> Result<(), ()> {
-    let (mut held_responses, mut held_bytes) = (Vec::new(), 0);
+    let (mut held_responses, mut held_bytes) = (Vec::<(String, _)>::new(), 0);
     loop {
         let ping = Some(Outgoing::Control(Message::Ping(Default::default())));
         let item = timeout(PING_INTERVAL, outgoing.recv())
@@ -108,6 +109,8 @@ pub(super) async fn write_messages(
                 }
             }
             Some(Outgoing::ReleaseHeld) | None => {
+                // A task that gets its response in an earlier read than the closure can send again.
+                held_responses.sort_by_key(|(text, _)| Reverse(text.len()));
                 for (text, _reservation) in held_responses.drain(..) {
                     write_message(sink, text.into(), !is_closed).await?;
                 }

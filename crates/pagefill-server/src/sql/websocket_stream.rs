@@ -394,7 +394,9 @@ impl StreamTask {
 
     fn set_autocommit(&mut self, is_autocommit: bool) {
         self.may_be_in_transaction = !is_autocommit;
-        self.transaction = (!is_autocommit).then(|| self.socket.drain.track_transaction());
+        let (transaction, drain) = (self.transaction.take(), &self.socket.drain);
+        self.transaction =
+            (!is_autocommit).then(|| transaction.unwrap_or_else(|| drain.track_transaction()));
     }
 
     /// Keeps an idle stream from expiring, unless it is in a transaction. Ignores errors: if the

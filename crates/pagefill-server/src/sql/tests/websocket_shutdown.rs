@@ -1,6 +1,10 @@
 //! Clients that send their next request whenever a response arrives, while the server shuts down.
 
+use tokio::time::sleep;
+
+use super::websocket_failures::create_execute;
 use super::*;
+use crate::sql::websocket_drain::Drain;
 
 /// Runs `statements` in a loop on each of several streams, each of which starts at another one.
 /// Returns the index of the statement that each stream was answered last.
@@ -53,4 +57,50 @@ async fn large_responses_are_held_until_the_closure() {
 async fn each_stream_stops_after_its_commit() {
     let last_indexes = run_until_closed(&["BEGIN", "SELECT 1", "COMMIT"]).await;
     assert_eq!(last_indexes, [2; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_that_begins_during_the_drain_gets_five_seconds() {
+    let (drain, second) = (Drain::default(), Duration::from_secs(1));
+    drain.start();
+    sleep(4 * second).await;
+    let _transaction = drain.track_transaction();
+    sleep(4 * second).await;
+    assert!(drain.waits_for_transactions() && !drain.is_timed_out());
+    assert!(!drain.holds_response(true) && drain.holds_response(false));
+    sleep(2 * second).await;
+    assert!(!drain.waits_for_transactions() && drain.holds_response(true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_ends_although_transactions_keep_beginning() {
+    let drain = Drain::default();
+    drain.start();
+    for _ in 0..21 {
+        let _transaction = drain.track_transaction();
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert!(drain.is_timed_out());
+}
+
+#[tokio::test]
+async fn largest_held_response_is_sent_first() {
+    let server = Server::start(Authenticator::disabled());
+    let (mut client, _) = server.connect(None).await;
+    for stream_id in [1, 2] {
+        client.open_stream(stream_id).await;
+    }
+    server.state.shutdown.cancel();
+    // The server closes only after the pong, which the client sends when it next reads.
+    let MaybeTlsStream::Plain(socket) = client.0.get_ref() else {
+        panic!("the test server has no TLS");
+    };
+    socket.peek(&mut [0]).await.unwrap();
+    for (stream_id, sql) in [(1, "SELECT 1"), (2, "SELECT hex(zeroblob(70000))")] {
+        client.send_message(create_execute(stream_id, sql)).await;
+        (server.wait_until(|backend| backend.sessions.lock().len() == stream_id as usize)).await;
+    }
+    assert_eq!(client.receive_message().await["request_id"], 2);
+    assert_eq!(client.receive_message().await["request_id"], 1);
+    assert_eq!(client.receive_message().await["type"], "hello_error");
 }
