@@ -13,3 +13,5 @@
 **Tests:** `slow_bucket_lacks_at_most_four_mebibytes_of_acknowledged_commits` in `crates/pagefill-cluster/tests/backpressure.rs`.
 
 **Cost.** A replicated tenant writes at most 4 MiB of pages for each round trip to the store, and a busy one sends twice as many records.
+
+**The count.** It included every version of a page, although a record holds only the last one of each entry. So one request of 2,000 commits to the same row waited for the bucket. It now counts a page once in each entry; the test is `page_that_one_entry_changes_many_times_counts_once_toward_the_lag` in `crates/pagefill-cluster/tests/group_commit.rs`. A page still counts again in each later entry. Counting it once in all would let a tenant that overwrites its rows run 60 s ahead of a slow bucket.

@@ -49,12 +49,31 @@ struct Batch {
     last_request_bytes: Range<u64>,
 }
 
+impl Batch {
+    fn merge_changes(&self) -> Option<PageSet> {
+        let mut page_set = PageSet::new(self.changes.first()?.txid);
+        for change in &self.changes {
+            page_set.add_pages(change.txid, change.page_count, change.pages.iter().cloned());
+        }
+        Some(page_set)
+    }
+
+    /// Returns the size of the responses and of `page_set`, the result of `merge_changes`.
+    fn count_record_bytes(&self, page_set: Option<&PageSet>) -> u64 {
+        let pages = page_set.into_iter().flat_map(|set| set.pages.values());
+        let responses = self.receipts.iter().flat_map(|receipt| &receipt.response);
+        pages.chain(responses).map(Bytes::len).sum::<usize>() as u64
+    }
+}
+
 struct UnstoredEntry {
     txid: Txid,
     /// When it was formed, plus the time allowed for its upload.
     sent_at: Instant,
     /// The size of this entry and all earlier ones.
     total_bytes: u64,
+    /// The same with only the last version of each page in an entry, which is what the bucket gets.
+    total_record_bytes: u64,
 }
 
 pub(crate) struct CommitQueue {
@@ -71,6 +90,7 @@ pub(crate) struct CommitQueue {
     unstored: VecDeque<UnstoredEntry>,
     /// The size and the last txid of the entries before `unstored`.
     stored_bytes: u64,
+    stored_record_bytes: u64,
     stored_txid: Txid,
     is_replicated: bool,
 }
@@ -85,6 +105,7 @@ impl CommitQueue {
             uploaded_at: None,
             unstored: VecDeque::new(),
             stored_bytes: 0,
+            stored_record_bytes: 0,
             stored_txid: Txid::ZERO,
             is_replicated: false,
         }
@@ -94,6 +115,7 @@ impl CommitQueue {
         let is_stored = |entry: &mut UnstoredEntry| entry.txid <= state.txid;
         while let Some(entry) = self.unstored.pop_front_if(is_stored) {
             (self.stored_bytes, self.stored_txid) = (entry.total_bytes, entry.txid);
+            self.stored_record_bytes = entry.total_record_bytes;
             self.is_in_outage = false;
         }
         self.is_replicated = (state.ownership.as_ref()).is_some_and(|group| group.is_replicated);
@@ -118,7 +140,9 @@ impl CommitQueue {
         let index = self.unstored.partition_point(|entry| entry.txid < txid);
         let entry =
             (self.unstored.get(index)).filter(|_| self.is_replicated && txid > self.stored_txid);
-        entry.map_or(0, |entry| entry.total_bytes - self.stored_bytes)
+        entry.map_or(0, |entry| {
+            entry.total_record_bytes - self.stored_record_bytes
+        })
     }
 
     /// Returns whether the bucket lacks over `MAX_UNSTORED_BYTES` of the first `total_bytes`.
@@ -215,11 +239,9 @@ impl Owner {
         node: &Node,
         replica: &Replica,
         batch: &Batch,
+        page_set: Option<PageSet>,
     ) -> Option<(LayerImage, bool)> {
-        let mut page_set = PageSet::new(batch.changes.first()?.txid);
-        for change in &batch.changes {
-            page_set.add_pages(change.txid, change.page_count, change.pages.iter().cloned());
-        }
+        let page_set = page_set?;
         let (page_size, epoch) = (
             replica.volume.page_size,
             self.get_epoch().max(self.first_epoch),
@@ -316,7 +338,7 @@ impl Owner {
         replica: Arc<Replica>,
         mut txid: Txid,
     ) {
-        let (mut total_bytes, mut flushed_bytes) = (0, 0);
+        let (mut total_bytes, mut total_record_bytes, mut flushed_bytes) = (0, 0, 0);
         loop {
             let Some(batch) = self.commits.lock().batch.take() else {
                 self.commit_due.notified().await;
@@ -332,14 +354,20 @@ impl Owner {
             let byte_count = batch.last_request_bytes.end.saturating_sub(total_bytes);
             let formed_at = Instant::now();
             total_bytes += byte_count;
+            let page_set = batch.merge_changes();
+            total_record_bytes += batch.count_record_bytes(page_set.as_ref());
             if !changes.is_empty() {
                 self.commits.lock().unstored.push_back(UnstoredEntry {
                     txid,
                     sent_at: formed_at + get_upload_allowance(byte_count),
                     total_bytes,
+                    total_record_bytes,
                 });
             }
-            let (layer, is_resident) = self.encode_layer(&node, &replica, &batch).await.unzip();
+            let (layer, is_resident) = self
+                .encode_layer(&node, &replica, &batch, page_set)
+                .await
+                .unzip();
             let entry = Entry {
                 txid,
                 byte_count,
@@ -355,9 +383,9 @@ impl Owner {
             (replica.driver)
                 .handle_event_if(Event::Submit(entry), || !self.stepped_down.is_cancelled());
             // Half of the allowed lag, so that commits go on while the record is on its way.
-            flushed_bytes = flushed_bytes.max(self.commits.lock().stored_bytes);
-            if total_bytes - flushed_bytes >= MAX_BUCKET_LAG_BYTES / 2 {
-                flushed_bytes = total_bytes;
+            flushed_bytes = flushed_bytes.max(self.commits.lock().stored_record_bytes);
+            if total_record_bytes - flushed_bytes >= MAX_BUCKET_LAG_BYTES / 2 {
+                flushed_bytes = total_record_bytes;
                 replica.driver.handle_event(Event::Flush);
             }
             self.pace_entries(formed_at).await;

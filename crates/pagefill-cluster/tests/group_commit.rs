@@ -1,11 +1,18 @@
 //! The pacing of a busy tenant's entries. Time is virtual.
 
+#[path = "support/crashes.rs"]
+#[allow(dead_code, reason = "no server crashes here")]
+mod crashes;
+#[path = "support/streams.rs"]
+mod streams;
 mod support;
 
 use std::time::Duration;
 
+use crashes::Cluster;
 use pagefill_cluster::Operation;
 use pagefill_format::{Durability, TenantName};
+use streams::Stream;
 use support::{execute_sql, start_cluster};
 use tokio::{
     task::JoinSet,
@@ -63,4 +70,19 @@ async fn replicated_tenant_that_lacks_a_peer_commits_as_fast_as_a_bucket_tenant(
             "{durability:?}: {latencies:?}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn page_that_one_entry_changes_many_times_counts_once_toward_the_lag() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    cluster.insert_rows(owner, 1).await;
+    cluster.set_put_delay(owner, Duration::from_secs(5));
+    // These commits write over 8 MB of page versions, of which the record holds only the last.
+    let updates = ["UPDATE item SET body = body + 1"; 2000];
+    let mut stream = Stream::new(cluster.get_node(owner), &cluster.tenant);
+    let started_at = Instant::now();
+    stream.execute(&updates).await.unwrap();
+    let duration = started_at.elapsed();
+    assert!(duration < Duration::from_secs(1), "{duration:?}");
 }
