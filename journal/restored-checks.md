@@ -26,7 +26,7 @@ within 3 s. It still has no WebSockets, tokens, `copy` or cutover, and does not 
 unknown outcome.
 
 With one batch in 40 at 1.5 MB, a server of three `replicated` tenants kept 677 MB for 60 s after the
-faults, against a bound of 512 MiB. That was not diagnosed.
+faults, against a bound of 512 MiB. That is bug 185.
 
 ## Second reading of changed tests
 

@@ -9,7 +9,7 @@ use tokio::{runtime::Handle, sync::oneshot, task::JoinHandle};
 /// Receives the bytes done so far and the bytes in all.
 pub type Progress<'a> = &'a (dyn Fn(u64, u64) + Send + Sync);
 
-/// Replaces the runtime's blocking threads, whose scheduling a seeded simulation cannot replay.
+/// Runs blocking work in place of the runtime, as for a seeded simulation that must replay its scheduling.
 pub trait BlockingExecutor: Sync {
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> JoinHandle<()>;
     /// Suspends the calling work until `future` is ready.
@@ -25,17 +25,16 @@ pub fn install_blocking_executor(executor: &'static dyn BlockingExecutor) {
 
 /// Runs CPU or disk work off the asynchronous worker threads.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if let Some(executor) = EXECUTOR.get() {
-        let (sender, receiver) = oneshot::channel();
-        _ = executor
-            .spawn(Box::new(move || drop(sender.send(work()))))
-            .await;
-        return receiver.await.expect("the executor finishes all work");
-    }
-    match tokio::task::spawn_blocking(work)
-        .await
-        .map_err(|error| error.try_into_panic())
-    {
+    let result = match EXECUTOR.get() {
+        Some(executor) => {
+            let (sender, receiver) = oneshot::channel();
+            let task = executor.spawn(Box::new(move || drop(sender.send(work()))));
+            let result = task.await;
+            (receiver.await).map_err(|_| result.expect_err("the executor finishes all work"))
+        }
+        None => tokio::task::spawn_blocking(work).await,
+    };
+    match result.map_err(|error| error.try_into_panic()) {
         Ok(output) => output,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and will drop this future.

@@ -1,6 +1,7 @@
 //! The `pagefill` command.
 
 mod admin_client;
+mod allocator;
 mod backup;
 mod copy;
 mod demo;
@@ -30,9 +31,6 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::process::ProcessOptions;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -150,6 +148,7 @@ fn hide_variable_values(command: clap::Command) -> clap::Command {
 fn main() -> ExitCode {
     // SAFETY: no other thread exists yet.
     unsafe { pagefill_sqlite::install_allocator() }.expect("SQLite is not initialized yet");
+    pagefill_storage::install_blocking_executor(&allocator::CollectingExecutor);
     let matches = hide_variable_values(Cli::command()).get_matches();
     let Cli { command, process } =
         Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use pagefill_faults::{audit, liveness::Usage};
 use pagefill_s3sim::{Fault, FaultKind};
+use pagefill_testkit::wait_until;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::scenario::*;
@@ -202,6 +203,46 @@ async fn open_after_40000_commits_takes_few_requests() -> Result<()> {
         "the first query took {request_count} requests"
     );
     audit::audit_tenant(&scenario.deployment, TENANT).await?;
+    scenario.deployment.directory.disable_cleanup(false);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn threads_of_a_burst_release_the_memory_of_large_commits() -> Result<()> {
+    const MAX_MEMORY_MIB: u64 = 400;
+    let mut scenario = Scenario::start(build_options(1, "1"), &build_item_table(1)).await?;
+    let (server, client) = (&scenario.deployment.servers[0], scenario.build_client());
+    let tenants = Vec::from_iter((0..10).map(|index| format!("writer-{index}")));
+    for tenant in &tenants {
+        server.admin().create_tenant(tenant).await?;
+        let sql = "CREATE TABLE item(id INTEGER PRIMARY KEY, body)";
+        client.execute(tenant, sql).await?;
+    }
+    // Each of these starts a thread, unless it is refused.
+    let count_rows = format!("{} SELECT count(*) FROM series", build_series(1_000_000));
+    let burst = tenants.iter().cycle().take(150);
+    join_all(burst.map(|tenant| client.execute(tenant, count_rows.as_str()))).await;
+    let replace_rows = async |commit_count: usize, byte_count: usize| {
+        let sql = format!("REPLACE INTO item VALUES (1, randomblob({byte_count}))");
+        for _ in 0..commit_count {
+            try_join_all((tenants.iter()).map(|tenant| client.execute(tenant, sql.as_str())))
+                .await?;
+        }
+        anyhow::Ok(())
+    };
+    replace_rows(80, 1_500_000).await?;
+    wait_until(
+        "the memory is released",
+        Duration::from_secs(45),
+        || async {
+            // This load keeps every thread from its idle timeout.
+            replace_rows(5, 100).await?;
+            let memory_mib = Usage::measure(server)?.anonymous_bytes >> 20;
+            println!("the server has {memory_mib} MiB");
+            Ok((memory_mib <= MAX_MEMORY_MIB).then_some(()))
+        },
+    )
+    .await?;
     scenario.deployment.directory.disable_cleanup(false);
     Ok(())
 }
