@@ -87,6 +87,16 @@ async fn accepted_loss_of_two_servers_keeps_the_commits_of_the_third() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn loss_is_accepted_by_a_server_whose_replica_is_about_to_be_closed_as_idle() {
+    let (mut cluster, [.., witness], outsider) = crash_group().await;
+    cluster.assert_tail_is_missing(outsider).await;
+    sleep(2 * SETTLING_TIME).await;
+    cluster.accept_data_loss(outsider).await.unwrap();
+    cluster.restart_server(witness).await;
+    assert_eq!(cluster.count_rows(witness).await.unwrap(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn record_of_a_dead_process_does_not_hide_the_log_of_the_running_one() {
     let (mut cluster, [owner, standby, witness], outsider) = crash_group().await;
     let (pattern, mut stale_keys) = (format!("/{witness},"), Vec::new());

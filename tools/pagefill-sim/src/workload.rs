@@ -121,13 +121,17 @@ impl Tenant {
         }
     }
 
-    async fn execute_statement(&self, server: &Server, sql: &str) -> Result<Rows, Failure> {
-        let (stmt, started_at) = (Stmt::new(sql, vec![]), get_time());
+    async fn send_statement(&self, server: &Server, sql: &str) -> Result<Rows, Failure> {
+        let stmt = Stmt::new(sql, vec![]);
         let mut stream = Stream::new(server, &self.name);
         let results = stream.send_pipeline(vec![StreamRequest::Execute { stmt }], true);
         let result = results.await.and_then(collect_rows);
-        result
-            .map(|rows| rows.concat())
+        result.map(|rows| rows.concat())
+    }
+
+    async fn execute_statement(&self, server: &Server, sql: &str) -> Result<Rows, Failure> {
+        let started_at = get_time();
+        (self.send_statement(server, sql).await)
             .inspect_err(|failure| self.check_failure(failure, started_at, sql == "VACUUM"))
     }
 
@@ -143,19 +147,22 @@ impl Tenant {
         Ok(())
     }
 
-    /// Returns whether a read ends in the error that asks an operator to accept a loss.
+    /// Returns whether a read ends in the error that asks an operator to accept a loss. Every
+    /// member has lost its log, which explains that error however long ago it happened.
     pub async fn is_tail_missing(&self, server: &Server) -> bool {
         for _ in 0..MAX_READ_ATTEMPT_COUNT {
+            let started_at = get_time();
             match self
-                .execute_statement(server, "SELECT 1 FROM writes LIMIT 1")
+                .send_statement(server, "SELECT 1 FROM writes LIMIT 1")
                 .await
             {
                 Ok(_) => return false,
                 Err(Failure::Request(error)) if error.message.contains("accept-data-loss") => {
                     return true;
                 }
-                Err(_) => sleep(Duration::from_secs(1)).await,
+                Err(failure) => self.check_failure(&failure, started_at, false),
             }
+            sleep(Duration::from_secs(1)).await;
         }
         false
     }

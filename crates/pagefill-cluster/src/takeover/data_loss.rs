@@ -10,7 +10,7 @@ use pagefill_format::{Epoch, NodeIdentity, TenantName};
 use pagefill_protocol::{Event, MemberId};
 use pagefill_storage::StorageError;
 use pagefill_store::Priority;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::TakeoverCause;
 use crate::{
@@ -62,7 +62,19 @@ impl Node {
         let replica = self.open_replica(tenant, Priority::Urgent).await?;
         replica.probe_log().await?;
         if expected_epoch.is_none_or(|epoch| epoch == replica.log.get_position().epoch) {
-            self.learn_route(tenant, self.acquire_with_loss(&replica).await?);
+            // Closing the replica as idle would end the takeover, and forget the operator's consent.
+            let keep_replica_open = async {
+                loop {
+                    replica.follower.lock().last_use = Instant::now();
+                    sleep(Duration::from_secs(1)).await;
+                }
+            };
+            let route = tokio::select! {
+                biased;
+                never = keep_replica_open => never,
+                route = self.acquire_with_loss(&replica) => route?,
+            };
+            self.learn_route(tenant, route);
         }
         self.request_owner(tenant, None, false).await
     }
