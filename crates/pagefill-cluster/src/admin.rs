@@ -423,12 +423,15 @@ impl Node {
             .write_final_seal(&replica, Seal::new(Successor::Deleted), None, Some(lease))
             .await;
         if let Reply::Done = reply {
-            // The tenant is gone. A sweep, or the next creation of its name, finishes what fails here.
-            if let Err(error) = finish_deletion(&bucket).await {
-                tracing::warn!(%tenant, %error, "cannot write a deleted tenant's tombstone yet");
-            }
+            // The tombstone unlists the tenant and revokes its tokens, so success needs it.
+            let tombstone = finish_deletion(&bucket).await;
             self.close_replica(&replica, false).await;
-            self.spawn(self.clone().sweep_tenant(tenant.clone()));
+            self.spawn(self.clone().complete_deletion(tenant.clone()));
+            if let Err(error) = tombstone {
+                return Err(ErrorKind::OutcomeUnknown.with_message(format!(
+                    "tenant {tenant} is deleted, but its manifest does not record that yet: {error}"
+                )));
+            }
         }
         Ok(reply)
     }

@@ -5,7 +5,7 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 use futures::{StreamExt, stream};
 use pagefill_format::TenantName;
 use pagefill_storage::{
-    StorageError, TenantBucket, collect_closed_tenant, list_deleted_tenants,
+    StorageError, TenantBucket, collect_closed_tenant, finish_deletion, list_deleted_tenants,
     list_registered_tenants, repair_listings, sweep_deleted_tenant,
 };
 use tokio::time::{sleep, timeout};
@@ -17,6 +17,7 @@ const MAX_COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 /// A live owner compacts an idle tail well within this time.
 const ABANDONED_TAIL_AGE: Duration = Duration::from_secs(300);
+const TOMBSTONE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const SWEEP_CONCURRENCY: usize = 16;
 
 fn report_failure(tenant: &TenantName, error: &impl Display) {
@@ -64,12 +65,25 @@ impl Node {
     }
 
     /// Deletes what a deleted tenant no longer retains, and logs a failure.
-    pub(crate) async fn sweep_tenant(self: Arc<Self>, tenant: TenantName) {
+    async fn sweep_tenant(self: Arc<Self>, tenant: TenantName) {
         match sweep_deleted_tenant(&TenantBucket::new(&self.store, &tenant)).await {
             // The name was created again, or another sweep has taken over.
             Ok(()) | Err(StorageError::Superseded(_)) => {}
             Err(error) => report_failure(&tenant, &error),
         }
+    }
+
+    /// Writes the tombstone of a deleted tenant once the store takes it, and sweeps the tenant.
+    pub(crate) async fn complete_deletion(self: Arc<Self>, tenant: TenantName) {
+        let bucket = TenantBucket::new(&self.store, &tenant);
+        let retry = async {
+            while finish_deletion(&bucket).await.is_err() {
+                sleep(TOMBSTONE_RETRY_DELAY).await;
+            }
+        };
+        // After that, the periodic sweep writes it.
+        _ = timeout(MAX_SWEEP_INTERVAL, retry).await;
+        self.sweep_tenant(tenant).await;
     }
 
     /// Returns those of `tenants` for which this server ranks first.

@@ -3,12 +3,16 @@
 use std::str::FromStr;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use jiff::Timestamp;
 use jiff::fmt::rfc2822;
 
 /// Larger Unix times are in milliseconds: this is the year 5138 in seconds and 1973 in milliseconds.
 const MAX_UNIX_SECONDS: i64 = 100_000_000_000;
+/// The zone names that have an offset in RFC 2822. Its parsers read any other name as UTC.
+const RFC_2822_ZONE_NAMES: [&str; 12] = [
+    "UT", "UTC", "GMT", "Z", "EST", "EDT", "CST", "CDT", "MST", "MDT", "PST", "PDT",
+];
 
 /// A point in time. An age counts back from the store's clock, which also labels the commits.
 #[derive(Clone, Copy, Debug)]
@@ -38,10 +42,23 @@ impl FromStr for TimeArgument {
     }
 }
 
+/// Fails if `text`, a valid RFC 2822 time, has a zone name without a defined offset.
+fn check_zone_name(text: &str) -> Result<()> {
+    let without_comment = text.split_once('(').map_or(text, |(time, _)| time);
+    let zone = (without_comment.split_whitespace().next_back()).unwrap_or_default();
+    let is_defined = |name: &&str| name.eq_ignore_ascii_case(zone);
+    ensure!(
+        zone.starts_with(['+', '-']) || RFC_2822_ZONE_NAMES.iter().any(is_defined),
+        "the time zone {zone:?} has no defined offset; use a numeric one, as in \"07 Jan 2027 14:05 +0100\""
+    );
+    Ok(())
+}
+
 /// Parses ISO 8601 or RFC 2822 with an offset, or Unix time.
 fn parse_timestamp(text: &str) -> Result<Timestamp> {
     let text = text.trim();
     if let Ok(time) = rfc2822::parse(text) {
+        check_zone_name(text)?;
         return Ok(time.timestamp());
     }
     let normalized = text
@@ -88,6 +105,9 @@ mod tests {
             "2027-01-07 13:05:00 +0000 UTC",
             "2027-01-07 13:05:00+00",
             "Thu, 07 Jan 2027 13:05:00 GMT",
+            "Thu, 07 Jan 2027 13:05:00 UTC",
+            "Thu, 07 Jan 2027 08:05:00 est",
+            "Thu, 07 Jan 2027 14:05:00 +0100 (CET)",
             "1799327100",
             "@1799327100.0",
             "1799327100000",
@@ -112,6 +132,9 @@ mod tests {
             ("2027-01-07 13:05:00", "time zone"),
             ("2027-01-07", "time zone"),
             ("20270107", "time zone"),
+            ("Thu, 07 Jan 2027 14:05:00 CET", "time zone \"CET\""),
+            ("07 Jan 2027 03:05 hst (Hawaii)", "time zone \"hst\""),
+            ("Thu, 07 Jan 2027 14:05:00 A", "time zone \"A\""),
             ("yesterday", "expected a form"),
             ("NaN", "expected a form"),
         ] {

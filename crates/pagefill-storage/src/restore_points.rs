@@ -2,12 +2,12 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use pagefill_format::{DeletedTenant, Txid};
+use pagefill_format::{DeletedTenant, Manifest, TenantLifecycle, Txid};
 use pagefill_store::Priority;
 
 use crate::{
-    Layer, RestoreTarget, StorageError, TenantBucket, history::History, replay::Replay,
-    restore::retry_collected,
+    Layer, RestoreTarget, StorageError, TenantBucket, finish_deletion, history::History,
+    replay::Replay, restore::retry_collected,
 };
 
 /// The state after one transaction, or after a group that was committed together.
@@ -119,7 +119,16 @@ pub async fn list_restore_points(
         retry_collected(list_active),
         bucket.read_manifest(Priority::Commit),
     );
-    let deleted_tenants = manifest?.map_or_else(Vec::new, |manifest| manifest.deleted_tenants);
+    let mut manifest = manifest?;
+    // A deletion enters `deleted_tenants` with its tombstone, which its server may not have written.
+    let is_active = |manifest: &Manifest| manifest.lifecycle == TenantLifecycle::Active;
+    if matches!(listing, Err(StorageError::TenantNotFound(_)))
+        && manifest.as_ref().is_some_and(is_active)
+    {
+        finish_deletion(bucket).await?;
+        manifest = bucket.read_manifest(Priority::Commit).await?;
+    }
+    let deleted_tenants = manifest.map_or_else(Vec::new, |manifest| manifest.deleted_tenants);
     let listing = match listing {
         Err(StorageError::TenantNotFound(_)) if !deleted_tenants.is_empty() => Default::default(),
         result => result?,

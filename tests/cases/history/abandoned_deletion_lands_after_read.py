@@ -13,7 +13,7 @@ import socket
 import sys
 import time
 
-from harness import BugFound, RequestError, run_case, wait_until
+from harness import BugFound, RequestError, run_case
 
 PUT_DELAY_S = 8
 
@@ -47,7 +47,7 @@ def run_scenario(cluster, is_control):
     connection.close()
     abandoned_at = time.monotonic()
     time.sleep(2.2)
-    read_rows = lambda: cluster.execute_sql("shop", "SELECT * FROM payments", via=owner)  # noqa: E731
+    read_rows = lambda: cluster.execute_sql("shop", "SELECT * FROM payments", via=owner)
     first_read = get_outcome(read_rows)
     first_read_s = time.monotonic() - abandoned_at
     time.sleep(PUT_DELAY_S)

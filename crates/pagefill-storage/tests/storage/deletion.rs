@@ -10,7 +10,8 @@ use pagefill_format::{LogRecord, Manifest, Txid, envelope::Envelope};
 use pagefill_storage::{
     CompactionGoal, RestoreTarget::Latest, StorageError, TenantBucket, collect_closed_tenant,
     create_empty_tenant, fork_tenant, list_all_names, list_deleted_tenants,
-    list_registered_tenants, purge_deleted_tenants, repair_listings, sweep_deleted_tenant,
+    list_registered_tenants, list_restore_points, purge_deleted_tenants, repair_listings,
+    sweep_deleted_tenant,
 };
 use pagefill_store::{Store, Tuning};
 use tokio::time::{sleep, timeout};
@@ -110,6 +111,14 @@ async fn tenant_can_be_replaced_by_a_fork_of_its_own_fork() {
     replacement.collect_garbage().await;
     replacement.check_backup().await;
     replacement.verify().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_points_list_a_tenant_whose_tombstone_is_missing() {
+    let deleted = Owner::create(Duration::ZERO).await;
+    deleted.seal_deleted().await;
+    let listing = list_restore_points(&deleted.log.bucket, Latest, 1).await;
+    assert_eq!(listing.unwrap().deleted_tenants.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

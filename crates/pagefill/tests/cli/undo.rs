@@ -2,7 +2,8 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use pagefill_testkit::{Cluster, HranaClient};
+use pagefill_s3sim::{Fault, FaultKind};
+use pagefill_testkit::{Cluster, HranaClient, wait_until};
 
 use crate::fixture::{
     Fixture, TIMEOUT, build_admin_command, create_database, expect_failure, expect_json,
@@ -137,4 +138,21 @@ async fn deleted_tenant_is_undeleted_until_it_is_purged() {
     expect_failure(build(&["purge", "acme"]), "--yes").await;
     expect_success(build(&["purge", "acme", "--yes"])).await;
     expect_failure(build(&["undelete", "acme"]), "no deleted tenant").await;
+}
+
+#[tokio::test]
+async fn deletion_without_a_tombstone_is_not_acknowledged_and_is_completed_later() {
+    let (fixture, cluster) = start_with_tenant("bucket").await;
+    let admin = cluster.servers[0].admin();
+    let fault = Fault::new(FaultKind::AccessDenied).with_method("PUT");
+    (fixture.store).set_faults(vec![fault.with_key_contains("acme/manifest")]);
+    let error = format!("{:#}", admin.delete_tenant("acme").await.unwrap_err());
+    assert!(error.contains("OUTCOME_UNKNOWN"), "{error}");
+
+    fixture.store.set_faults(Vec::new());
+    let check_listing = || async {
+        let tenants = admin.list_tenants().await?;
+        Ok((tenants == serde_json::json!([])).then_some(()))
+    };
+    (wait_until("the tenant is unlisted", TIMEOUT, check_listing).await).unwrap();
 }
