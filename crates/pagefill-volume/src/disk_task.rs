@@ -10,7 +10,8 @@ use crate::{Volume, VolumeError};
 pub(crate) const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
-/// A checkpoint that writes nothing for this long is skipped if the volume is over its memory budget.
+/// A checkpoint that writes nothing for this long is skipped if the volume is over its memory budget,
+/// or a read needs a newer base.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Volume {
@@ -25,6 +26,19 @@ impl Volume {
 
     fn restore_disk_reserve(&self) {
         (self.limits).restore_disk_reserve(self.file.get_parent_directory());
+    }
+
+    /// Checkpoints the newest durable state and expires older readers, even if the disk fails or stalls.
+    pub(crate) async fn move_base_to_durable_state(self: &Arc<Self>) {
+        let volume = self.clone();
+        let wait_for_stall = async {
+            while (timeout(CHECKPOINT_TIMEOUT, self.write_progress.notified()).await).is_ok() {}
+        };
+        tokio::select! {
+            biased;
+            _ = run_blocking(move || volume.checkpoint(true)) => {}
+            () = wait_for_stall => self.skip_checkpoints(),
+        }
     }
 
     async fn run_checkpoints(self: &Arc<Self>) {

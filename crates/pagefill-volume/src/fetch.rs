@@ -319,9 +319,7 @@ impl Volume {
         }) {
             return Err(error);
         }
-        let volume = self.clone();
-        // The base moves even if the disk fails.
-        _ = run_blocking(move || volume.checkpoint(true)).await;
+        self.move_base_to_durable_state().await;
         Ok(())
     }
 }

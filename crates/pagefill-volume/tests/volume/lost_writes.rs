@@ -149,6 +149,24 @@ async fn stalled_rename_blocks_no_read() {
 }
 
 #[tokio::test]
+async fn stalled_write_blocks_no_miss_of_a_collected_layer() {
+    let mut owner = create_owner(1000).await;
+    let server = Server::start_follower(&owner, &Disk::new()).await;
+    let fault = inject_fault(&server.directory, DiskFault::Stall);
+    owner.commit_small_writes(1).await;
+    server.log.catch_up(4, PRIORITY).await.unwrap();
+    timeout(TIMEOUT, fault.wait_for_stalled_call())
+        .await
+        .unwrap();
+    owner.rewrite_backup().await;
+    timeout(TIMEOUT, server.check_reads(&owner))
+        .await
+        .expect("a miss has waited for the disk");
+    drop(fault);
+    server.check_filled_file(&owner).await;
+}
+
+#[tokio::test]
 async fn stalled_write_blocks_no_peer_and_no_later_volume_of_the_directory() {
     let (mut owner, limits) = (create_owner(1000).await, Arc::default());
     let mut server = start_filled_follower(&owner, &limits).await;
