@@ -1,12 +1,22 @@
 //! Takes a client's request to a server that can answer it, through any failure on the way.
 
-use std::{future::ready, time::Duration};
+use std::{
+    future::ready,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream::FuturesUnordered};
+use futures::{
+    FutureExt, Stream, StreamExt,
+    channel::oneshot,
+    future::{BoxFuture, maybe_done},
+    stream::FuturesUnordered,
+};
 use pagefill_format::{Epoch, NodeIdentity, Ownership, TenantName};
 use pagefill_hrana::{Intent, PipelineRequest};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     CallError, ErrorKind, Grant, Node, RequestError,
@@ -14,6 +24,7 @@ use crate::{
     message::{Attempt, Pipeline, Reply, Request, Retry, Route, TenantRequest},
     peers::FAILURE_TIMEOUT,
     placement::rank_members,
+    request_handlers::LOST_RESPONSE_MESSAGE,
     request_lease::LeaseGrantor,
     request_log::log_rerouted_request,
     streams::Baton,
@@ -28,10 +39,15 @@ const ROUTING_TIMEOUT: Duration = Duration::from_secs(15);
 /// The limit with the time that was spent on former owners.
 const MAX_ROUTING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// How long a write that is known to be applied waits for the response to its abandoned attempt.
+const LATE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PREFETCH_REQUEST_BYTES: usize = 256 << 10;
 
 /// A call's result, its peer and the time at which it was sent.
 type FinishedCall = (Result<Reply, CallError>, NodeIdentity, Instant);
+
+/// The call of an attempt that a retry has replaced. Resolves to its `Reply::Response`, if any.
+type AbandonedCall<'a> = BoxFuture<'a, Option<Reply>>;
 
 /// Paces the rounds of one request, and ends them at a deadline.
 struct Rounds {
@@ -309,9 +325,12 @@ impl Node {
         loop {
             self.peers.wait_for_suspicion(owner).await;
             _ = self.request_owner(tenant, prefetch, true).await;
-            if self
-                .get_route(tenant)
-                .is_some_and(|newer| newer.supersedes(Some(route)))
+            // A retry would go straight to the same process, which still has the first attempt.
+            let is_same_receiver = |newer: &Route| {
+                newer.get_owner() == Some(owner) && self.peers.get_silence(owner) < FAILURE_TIMEOUT
+            };
+            if (self.get_route(tenant))
+                .is_some_and(|newer| newer.supersedes(Some(route)) && !is_same_receiver(&newer))
             {
                 return;
             }
@@ -351,7 +370,7 @@ impl Node {
         create_request: impl Fn(Attempt) -> TenantRequest,
     ) -> Result<Reply, RequestError> {
         let grantor = LeaseGrantor::new(&self.peers);
-        let result = (self.send_attempts(tenant, None, &grantor, create_request)).await;
+        let result = (self.send_attempts(tenant, None, &grantor, create_request, None)).await;
         grantor.wait_for_expiry().await;
         result
     }
@@ -359,13 +378,14 @@ impl Node {
     /// Delivers a request to the owner so that it takes effect at most once.
     ///
     /// Once an attempt may have been delivered, the next goes to the same epoch or a later one, whose
-    /// owner finds out whether it was applied.
-    async fn send_attempts(
-        &self,
+    /// owner finds out whether it was applied. `abandoned_call` gets the first call that a retry replaces.
+    async fn send_attempts<'a>(
+        &'a self,
         tenant: &TenantName,
         prefetch: Option<&TrackedSql<'_>>,
-        grantor: &LeaseGrantor,
+        grantor: &'a LeaseGrantor,
         create_request: impl Fn(Attempt) -> TenantRequest,
+        mut abandoned_call: Option<oneshot::Sender<AbandonedCall<'a>>>,
     ) -> Result<Reply, RequestError> {
         let (request_id, mut retry) = (grantor.request_id, None::<Retry>);
         let mut min_epoch = Epoch::ZERO;
@@ -400,11 +420,17 @@ impl Node {
                 continue;
             };
             let call = async {
+                let peer = receiver.clone();
+                let mut call = Box::pin(async move { grantor.call(&peer, request).await });
                 tokio::select! {
                     biased;
-                    reply = grantor.call(&receiver, request) => reply,
-                    () = self.wait_for_successor(tenant, &receiver, &route, prefetch) => Err(CallError::Lost),
+                    reply = &mut call => return reply,
+                    () = self.wait_for_successor(tenant, &receiver, &route, prefetch) => {}
                 }
+                if let Some(sender) = abandoned_call.take() {
+                    _ = sender.send(self.wait_for_late_response(receiver.clone(), call).boxed());
+                }
+                Err(CallError::Lost)
             };
             let reply = match prefetch {
                 Some(sql) => match sql.check_crash_limit().await {
@@ -451,6 +477,56 @@ impl Node {
         }
     }
 
+    /// Returns the response to `call`, unless `peer` stays silent for `FAILURE_TIMEOUT`.
+    async fn wait_for_late_response(
+        &self,
+        peer: NodeIdentity,
+        call: impl Future<Output = Result<Reply, CallError>>,
+    ) -> Option<Reply> {
+        tokio::select! {
+            biased;
+            reply = call => reply.ok().filter(|reply| matches!(reply, Reply::Response { .. })),
+            () = self.peers.wait_for_silence(&peer, FAILURE_TIMEOUT) => None,
+        }
+    }
+
+    /// Like `send_attempts`, but the first abandoned call stays open. No retry can replay a response
+    /// that is too large for a receipt, whereas an owner that was only slow still sends it.
+    async fn send_pipeline(
+        &self,
+        tenant: &TenantName,
+        sql: &TrackedSql<'_>,
+        grantor: &LeaseGrantor,
+        pipeline: &Pipeline,
+    ) -> Result<Reply, RequestError> {
+        let is_first_retry = AtomicBool::new(false);
+        let create_request = |attempt: Attempt| {
+            let attempt_count = attempt.retry.map(|retry| retry.attempt_count);
+            is_first_retry.store(attempt_count == Some(1), Relaxed);
+            let pipeline = pipeline.clone();
+            TenantRequest::Execute { pipeline, attempt }
+        };
+        let (sender, abandoned_call) = oneshot::channel::<AbandonedCall>();
+        let attempts = self.send_attempts(tenant, Some(sql), grantor, create_request, Some(sender));
+        let mut attempts = pin!(attempts);
+        let mut late_response = pin!(maybe_done(async { abandoned_call.await.ok()?.await }));
+        let result = tokio::select! {
+            biased;
+            result = &mut attempts => result,
+            () = &mut late_response => attempts.await,
+        };
+        match result {
+            // After any other error or more attempts, one other than the first may have committed.
+            Err(error)
+                if error.message == LOST_RESPONSE_MESSAGE && is_first_retry.load(Relaxed) =>
+            {
+                _ = timeout(LATE_RESPONSE_TIMEOUT, &mut late_response).await;
+                late_response.take_output().flatten().ok_or(error)
+            }
+            result => result,
+        }
+    }
+
     /// Executes a pipeline on whichever server can, and returns the JSON encoding of its response.
     pub async fn execute(
         &self,
@@ -480,12 +556,8 @@ impl Node {
         if stream_epoch > self.get_route(tenant).map(|route| route.position.epoch) {
             self.request_owner(tenant, None, false).await?;
         }
-        let create_request = |attempt| TenantRequest::Execute {
-            pipeline: pipeline.clone(),
-            attempt,
-        };
-        let (grantor, prefetch) = (LeaseGrantor::new(&self.peers), Some(&sql));
-        let mut result = (self.send_attempts(tenant, prefetch, &grantor, create_request)).await;
+        let grantor = LeaseGrantor::new(&self.peers);
+        let mut result = (self.send_pipeline(tenant, &sql, &grantor, &pipeline)).await;
         // After any other result, the owner's request table or a new epoch excludes a late attempt.
         if let Err(error) = &mut result
             && error.kind == ErrorKind::OutcomeUnknown

@@ -41,6 +41,16 @@ impl Fixture {
         &self.nodes[id.parse::<usize>().unwrap()]
     }
 
+    fn find_router_id(&self, excluded_ids: &[String]) -> String {
+        let mut ids = (1..self.nodes.len()).map(|index| index.to_string());
+        ids.find(|id| !excluded_ids.contains(id)).unwrap()
+    }
+
+    fn delay_replies(&self, sender_id: &str, receiver_id: &str, delay: Duration) {
+        let ids = [sender_id, receiver_id].map(str::to_owned);
+        self.network.reply_delays.lock().insert(ids, delay);
+    }
+
     /// Returns the servers, other than `excluded_ids`, that have never routed a request.
     fn list_new_routers(&self, excluded_ids: &[String]) -> Vec<&Node> {
         let ids = (1..self.nodes.len()).map(|index| index.to_string());
@@ -404,4 +414,90 @@ async fn read_that_leaves_state_counts_toward_the_limit_on_streams() {
         let expected = (stream_count == 256).then_some(ErrorKind::Overloaded);
         assert_eq!(result.err().map(|error| error.kind), expected);
     }
+}
+
+/// Commits a write whose response is too large for a receipt, and which the owner's replies take
+/// `reply_delay` to deliver. Meanwhile `change` starts a new epoch. Returns the write's result.
+async fn write_during_change(
+    reply_delay: Duration,
+    change: impl AsyncFnOnce(&Node, &TenantName, &str),
+) -> Result<String, ErrorKind> {
+    const SQL: &str = "INSERT INTO item VALUES (1) RETURNING hex(zeroblob(10000))";
+    let fixture = Fixture::start().await;
+    let ids = fixture.get_owner_and_standby().await;
+    let router_id = fixture.find_router_id(&ids);
+    let (router, tenant) = (fixture.get_node(&router_id), &fixture.tenant);
+    let first_write = execute_sql(router, tenant, "DELETE FROM item");
+    first_write.await.unwrap();
+    fixture.delay_replies(&ids[0], &router_id, reply_delay);
+    let started_at = Instant::now();
+    let write = async {
+        let result = execute_sql(router, tenant, SQL).await;
+        let delay = started_at.elapsed();
+        assert!(delay < Duration::from_secs(4), "{delay:?}");
+        result.map_err(|error| error.kind)
+    };
+    let (result, ()) = tokio::join!(write, async {
+        sleep(Duration::from_millis(20)).await;
+        change(fixture.get_node(&ids[0]), tenant, &ids[0]).await;
+    });
+    let count = execute_sql(router, tenant, "SELECT count(*) + 100 FROM item").await;
+    assert!(count.unwrap().contains("\"101\""));
+    result
+}
+
+const SHORT_REPLY_DELAY: Duration = Duration::from_millis(200);
+
+async fn drain_owner(owner: &Node, _: &TenantName, owner_id: &str) {
+    owner.drain_node(owner_id).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_response_of_a_slow_owner_survives_a_level_change() {
+    let result = write_during_change(SHORT_REPLY_DELAY, async |owner, tenant, _| {
+        let operation = Operation::SetDurability(Durability::Replicated);
+        owner.run_operation(tenant, operation).await.unwrap();
+    });
+    assert!(result.await.unwrap().contains(&"00".repeat(10000)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_response_of_a_slow_owner_survives_a_handover() {
+    let result = write_during_change(SHORT_REPLY_DELAY, drain_owner).await;
+    assert!(result.unwrap().contains(&"00".repeat(10000)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_the_large_response_of_a_silent_owner_is_bounded() {
+    let result = write_during_change(Duration::from_secs(60), drain_owner).await;
+    assert_eq!(result, Err(ErrorKind::OutcomeUnknown));
+}
+
+/// The first attempt changes nothing. A retry commits, and loses its response to a second handover.
+#[tokio::test(start_paused = true)]
+async fn late_response_of_one_attempt_never_hides_the_commit_of_another() {
+    const SQL: &str = "UPDATE item SET body = 'changed' RETURNING hex(zeroblob(10000))";
+    let fixture = Fixture::start().await;
+    let ids = fixture.get_owner_and_standby().await;
+    let (router_id, tenant) = (fixture.find_router_id(&ids), &fixture.tenant);
+    let [owner, standby, router] = [&ids[0], &ids[1], &router_id].map(|id| fixture.get_node(id));
+    let first_write = execute_sql(router, tenant, "DELETE FROM item");
+    first_write.await.unwrap();
+    fixture.delay_replies(&ids[0], &router_id, SHORT_REPLY_DELAY);
+    fixture.delay_replies(&ids[1], &router_id, Duration::from_secs(60));
+    let change_owner_twice = async {
+        sleep(Duration::from_millis(1)).await;
+        let insert = execute_sql(owner, tenant, "INSERT INTO item VALUES (1)");
+        insert.await.unwrap();
+        let select = || execute_sql(standby, tenant, "SELECT body FROM item");
+        tokio::join!(drain_owner(owner, tenant, &ids[0]), async {
+            while !select().await.unwrap().contains("changed") {
+                sleep(Duration::from_millis(10)).await;
+            }
+            drain_owner(standby, tenant, &ids[1]).await;
+        });
+    };
+    let run = async { tokio::join!(execute_sql(router, tenant, SQL), change_owner_twice).0 };
+    let result = timeout(Duration::from_secs(30), run).await.unwrap();
+    assert_eq!(result.unwrap_err().kind, ErrorKind::OutcomeUnknown);
 }

@@ -43,6 +43,8 @@ pub struct Network {
     pub stall_ends: Mutex<BTreeMap<String, Instant>>,
     /// Calls on the control lane take this long, as after a lost packet.
     pub control_delay: Mutex<Duration>,
+    /// The replies of one server to another, keyed by their ids in that order, arrive this late.
+    pub reply_delays: Mutex<BTreeMap<[String; 2], Duration>>,
     /// The data lane's replies to these servers are held, and are lost once the id is removed.
     pub held_reply_ids: watch::Sender<BTreeSet<String>>,
     /// A server that receives a message with this text ends: it is removed from `nodes`.
@@ -99,6 +101,11 @@ impl Transport for NodeTransport {
             return Err(CallError::Lost);
         }
         let reply = node.handle_message(message).await;
+        let ids = [address.to_owned(), self.id.clone()];
+        let reply_delay = network.reply_delays.lock().get(&ids).copied();
+        if let Some(delay) = reply_delay {
+            tokio::time::sleep(delay).await;
+        }
         let mut held_ids = network.held_reply_ids.subscribe();
         if lane == Lane::Data && held_ids.borrow().contains(&self.id) {
             _ = held_ids.wait_for(|ids| !ids.contains(&self.id)).await;
