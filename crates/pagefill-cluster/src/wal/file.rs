@@ -126,6 +126,8 @@ pub(super) struct LogFiles {
     /// That file, its end, and the length at which it is replaced. `None` after an error.
     active: Option<(File, u64, u64)>,
     is_reserved: bool,
+    /// False until this process has synced the file at `active_index`, which the previous one may not have.
+    is_active_synced: bool,
 }
 
 impl LogFiles {
@@ -180,6 +182,7 @@ impl LogFiles {
             active_index,
             active: None,
             is_reserved: false,
+            is_active_synced: false,
         };
         let batches = batches.into_values().map(|(_, batch)| batch);
         (files, is_intact.then(|| batches.collect()))
@@ -283,7 +286,12 @@ impl LogFiles {
                     batch.sequence
                 );
                 let (index, max_length) = (1 - self.active_index, self.file_bytes.max(4 * length));
-                let [first_file, second_file] = self.open_files()?;
+                let files = self.open_files()?;
+                if !self.is_active_synced {
+                    files[self.active_index].sync_data()?;
+                    self.is_active_synced = true;
+                }
+                let [first_file, second_file] = files;
                 let file = if index == 0 { first_file } else { second_file };
                 // A backlog has grown the file, and its batches are all superseded.
                 if file.metadata()?.len() > 2 * max_length {
@@ -385,6 +393,24 @@ mod tests {
             read_sequences(directory.path(), LOG_ID),
             Some(vec![5, 6, 7, 8])
         );
+    }
+
+    #[test]
+    fn older_snapshot_is_not_overwritten_before_the_recovered_one_is_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        write_batches_until_crash(directory.path(), 9);
+        let mut files = open_log(directory.path());
+        let (index, older_path) = (
+            files.active_index,
+            files.paths[1 - files.active_index].clone(),
+        );
+        let older_contents = fs::read(&older_path).unwrap();
+        // A sync of this device fails with EINVAL.
+        files.paths[index] = "/dev/null".into();
+        files.file_ids[index] = read_file(&files.paths[index]).unwrap().0;
+        let result = write_empty_batch(&mut files);
+        assert!(fs::read(&older_path).unwrap() == older_contents);
+        assert_eq!(result.unwrap_err().kind(), io::ErrorKind::InvalidInput);
     }
 
     #[test]
