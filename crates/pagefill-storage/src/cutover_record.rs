@@ -58,16 +58,24 @@ impl IncrementalImport {
     }
 }
 
+/// Ensures that the import with `reservation` activates no tenant from now on. Returns whether the
+/// tenant exists.
+pub async fn undo_activation(
+    bucket: &TenantBucket,
+    reservation: (Epoch, u64),
+) -> Result<bool, StorageError> {
+    IncrementalImport::cancel_activation(bucket, reservation).await?;
+    // This also finds the tenant after an undeletion, which changes its first epoch.
+    Ok(!finish_deletion(bucket).await?)
+}
+
 /// Ensures that no import activates a tenant from `cutover_id` from now on. Returns the tenants of
 /// earlier claims that exist.
 pub async fn undo_cutover(store: &Store, cutover_id: u64) -> Result<Vec<TenantName>, StorageError> {
     let record = update_record(store, cutover_id, |record| record.is_undone = true).await?;
     let mut existing_tenants = Vec::new();
     for (tenant, reservation) in record.claims {
-        let bucket = TenantBucket::new(store, &tenant);
-        IncrementalImport::cancel_activation(&bucket, reservation).await?;
-        // This also finds the tenant after an undeletion, which changes its first epoch.
-        if !finish_deletion(&bucket).await? {
+        if undo_activation(&TenantBucket::new(store, &tenant), reservation).await? {
             existing_tenants.push(tenant);
         }
     }

@@ -46,7 +46,7 @@ pub use copy::{BucketCopy, CopyError, CopyReport, end_copy};
 pub use creation::{
     create_empty_tenant, import_database, import_temporary_database, is_store_in_use,
 };
-pub use cutover_record::undo_cutover;
+pub use cutover_record::{undo_activation, undo_cutover};
 pub use deletion::{Purge, finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;
 pub use fork::fork_tenant;

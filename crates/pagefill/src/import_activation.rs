@@ -10,7 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use pagefill_format::{Epoch, TenantName};
-use pagefill_storage::{BackupReport, IncrementalImport, LayerStack, StorageError, TenantBucket};
+use pagefill_storage::{
+    BackupReport, IncrementalImport, LayerStack, StorageError, TenantBucket, undo_activation,
+};
 use pagefill_store::{Store, StoreOptions, Tuning, remove_userinfo};
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +29,10 @@ pub struct Activation {
 }
 
 impl Activation {
-    /// Ensures that the store never applies the activation from now on. Returns whether the tenant exists.
-    pub async fn cancel(&self) -> Result<bool> {
+    async fn use_bucket(
+        &self,
+        operation: impl AsyncFnOnce(&TenantBucket) -> Result<bool, StorageError>,
+    ) -> Result<bool> {
         let options = StoreOptions {
             store: self.store.clone(),
             store_endpoint: self.store_endpoint.clone(),
@@ -36,9 +40,22 @@ impl Activation {
             ..StoreOptions::default()
         };
         let bucket = TenantBucket::new(&Store::connect(&options, Tuning::default())?, &self.tenant);
-        let cancel = IncrementalImport::cancel_activation(&bucket, self.reservation);
-        let result = tokio::time::timeout(CANCELLATION_TIMEOUT, cancel).await;
+        let result = tokio::time::timeout(CANCELLATION_TIMEOUT, operation(&bucket)).await;
         Ok(result.with_context(|| format!("{} has not answered", self.store))??)
+    }
+
+    /// Ensures that the store never applies the activation from now on. Returns whether it has
+    /// created the present tenant.
+    async fn cancel(&self) -> Result<bool> {
+        self.use_bucket(async |bucket| {
+            IncrementalImport::cancel_activation(bucket, self.reservation).await
+        })
+        .await
+    }
+
+    /// Like `cancel`, but returns whether any tenant has the name.
+    pub async fn cancel_for_undo(&self) -> Result<bool> {
+        (self.use_bucket(async |bucket| undo_activation(bucket, self.reservation).await)).await
     }
 }
 

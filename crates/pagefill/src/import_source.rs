@@ -70,7 +70,11 @@ impl StableImage {
                 }
             }
         }
-        match begin_read_transaction(&source_path) {
+        let result = begin_read_transaction(&source_path);
+        if let Ok(connection) = &result {
+            check_not_fenced(connection)?;
+        }
+        match result {
             Ok(connection) if is_copy_forced || has_contents(&source_path, "-wal") => {
                 copy_snapshot(&connection).map(Self::Copy)
             }
@@ -93,18 +97,11 @@ impl StableImage {
         }
     }
 
-    /// Fails if the image is corrupt, needs an extension, or refuses writes.
+    /// Fails if the image is corrupt, or needs an extension.
     pub fn check(&mut self) -> Result<()> {
-        let check = |connection: &Connection| {
-            ensure!(
-                !is_fenced(connection)?,
-                "`pagefill cutover` has made it refuse writes; import it with --cutover, or run `pagefill cutover --undo`"
-            );
-            check_database(connection)
-        };
         match self {
-            Self::Original { connection, .. } => check(connection),
-            Self::Copy(copy) => copy.use_connection(|connection| check(&connection)),
+            Self::Original { connection, .. } => check_database(connection),
+            Self::Copy(copy) => copy.use_connection(|connection| check_database(&connection)),
         }
     }
 
@@ -122,6 +119,15 @@ impl StableImage {
             }
         })
     }
+}
+
+/// A copy of a fenced database is read-only too, so this must precede any write to one.
+fn check_not_fenced(connection: &Connection) -> Result<()> {
+    ensure!(
+        !is_fenced(connection)?,
+        "`pagefill cutover` has made it refuse writes; import it with --cutover, or run `pagefill cutover --undo`"
+    );
+    Ok(())
 }
 
 /// Returns whether a log and index that this process created would stop the writes of the file's
@@ -224,7 +230,10 @@ fn recover_copy(source_path: &Path) -> Result<TemporaryDatabase> {
         versions == get_versions(),
         "the database changed while it was being copied; try again"
     );
-    copy.use_connection(|copy| anyhow::Ok(copy.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?))?;
+    copy.use_connection(|copy| {
+        check_not_fenced(&copy)?;
+        anyhow::Ok(copy.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+    })?;
     Ok(copy)
 }
 

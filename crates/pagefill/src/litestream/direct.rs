@@ -62,7 +62,8 @@ pub async fn import_with_cutover(
         // However this process ends, `cutover --undo` first settles what the source lists.
         change_source(add_activation).await?;
         let result = activator.activate_tenant(&import, &stack).await;
-        if !matches!(result, Err(StorageError::CreationUnknown { .. }))
+        // The entry stays after a success, so that the undo refuses while the tenant exists.
+        if !matches!(result, Ok(_) | Err(StorageError::CreationUnknown { .. }))
             && let Err(error) = change_source(remove_activation).await
         {
             tracing::warn!(%tenant, %error, "cannot record the import's end in its source");

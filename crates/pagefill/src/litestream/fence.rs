@@ -17,7 +17,7 @@ use crate::import_check::{query_texts, quote_identifier};
 
 /// The name of the marker table, and the prefix of the names of the fence's other objects.
 const MARKER_NAME: &str = "_pagefill_cutover";
-/// It lists the activations that a store may still apply, and outlives a repeated cutover.
+/// It lists the activations that a store has applied or may still apply, and outlives a repeated cutover.
 const ACTIVATIONS_NAME: &str = "_pagefill_cutover_activations";
 /// It lists the ids of the cutovers that a follower may act on, and outlives a repeated cutover.
 const CUTOVER_IDS_NAME: &str = "_pagefill_cutover_ids";

@@ -1,6 +1,6 @@
 //! `pagefill cutover --undo`: cancels the imports of a fenced database, and then removes its fence.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
@@ -54,11 +54,13 @@ async fn cancel_imports(imports: &PendingImports, options: &StoreOptions) -> Res
     let mut tenants = Vec::new();
     for text in &imports.activations {
         let activation: Activation = serde_json::from_str(text)?;
-        let is_active = activation.cancel().await.with_context(|| {
+        let has_tenant = activation.cancel_for_undo().await.with_context(|| {
             let tenant = &activation.tenant;
-            format!("an interrupted import may yet create tenant {tenant}; {STORE_FAILURE_REMEDY}")
+            format!(
+                "an import has created or may yet create tenant {tenant}; {STORE_FAILURE_REMEDY}"
+            )
         })?;
-        tenants.extend(is_active.then_some(activation.tenant));
+        tenants.extend(has_tenant.then_some(activation.tenant));
     }
     tenants.extend(cancel_followers(&imports.cutover_ids, options).await?);
     if let Some(tenant) = tenants.first() {
@@ -69,7 +71,14 @@ async fn cancel_imports(imports: &PendingImports, options: &StoreOptions) -> Res
     Ok(())
 }
 
-/// Unless `is_forced`, no database accepts writes before the imports of all are cancelled.
+fn remove_fence(path: &Path, cancelled: &PendingImports) -> Result<()> {
+    // The last connection to close checkpoints the WAL.
+    let _connection = open_database(path).with_context(|| describe_failure(path))?;
+    fence::remove_fence(path, cancelled).with_context(|| describe_failure(path))
+}
+
+/// A cancellation cannot be reversed, so each database whose imports are cancelled accepts writes
+/// afterwards, even if the undo of another fails.
 pub async fn undo_all(paths: &[PathBuf], options: &StoreOptions, is_forced: bool) -> Result<()> {
     let cancel = async |path: &PathBuf| {
         let imports = fence::read_pending_imports(&open_database(path)?)?;
@@ -83,18 +92,25 @@ pub async fn undo_all(paths: &[PathBuf], options: &StoreOptions, is_forced: bool
     };
     let cancellations = stream::iter(paths).map(cancel);
     let results: Vec<_> = (cancellations.buffered(CANCELLATION_CONCURRENCY).collect()).await;
-    let mut cancelled = Vec::new();
+    let mut failed_count = 0;
     for (path, result) in std::iter::zip(paths, results) {
-        cancelled.push(result.with_context(|| format!("{} still refuses writes", path.display()))?);
+        let result = result.with_context(|| format!("{} still refuses writes", path.display()));
+        match result.and_then(|imports| remove_fence(path, &imports)) {
+            Ok(()) => print_line(format_args!(
+                "{} accepts writes now, on new connections; restart Litestream, and then the application.",
+                path.display()
+            ))?,
+            Err(error) if paths.len() == 1 => return Err(error),
+            Err(error) => {
+                eprintln!("error: {error:#}");
+                failed_count += 1;
+            }
+        }
     }
-    for (path, imports) in std::iter::zip(paths, cancelled) {
-        // The last connection to close checkpoints the WAL.
-        let _connection = open_database(path)?;
-        fence::remove_fence(path, &imports).with_context(|| describe_failure(path))?;
-        print_line(format_args!(
-            "{} accepts writes now, on new connections; restart Litestream, and then the application.",
-            path.display()
-        ))?;
-    }
+    let total_count = paths.len();
+    ensure!(
+        failed_count == 0,
+        "the undo failed for {failed_count} of {total_count} files"
+    );
     Ok(())
 }

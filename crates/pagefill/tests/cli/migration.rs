@@ -620,13 +620,8 @@ async fn undo_cancels_the_activation_of_a_killed_import() {
     let restored_path = restore_tenant(&fixture, "acme").await;
     assert_eq!(summarize_items(&restored_path), (10, 1, 1));
 
-    // The tenant of a finished import does not hinder an undo, and `--all` does not take it for done.
-    expect_success(build_command(&[
-        "cutover",
-        "--undo",
-        path.to_str().unwrap(),
-    ]))
-    .await;
+    // After a forced undo, `--all` does not take the tenant for done.
+    expect_success(build_undo(&fixture, &["--force"])).await;
     fs::create_dir(fixture.get_path("all")).unwrap();
     std::os::unix::fs::symlink(&path, fixture.get_path("all/acme.db")).unwrap();
     let import_all = fixture.build_store_command("import", &["--all", "all", "--cutover"]);
@@ -677,6 +672,66 @@ async fn undo_cancels_the_activation_of_a_follower() {
     fixture.store.set_faults(Vec::new());
     assert!(!follower.wait_for_exit().await);
     expect_no_tenant(&fixture).await;
+}
+
+fn accepts_writes(fixture: &Fixture, file_name: &str) -> bool {
+    let connection = Connection::open(fixture.get_path(file_name)).unwrap();
+    connection.execute_batch(INCREMENT).is_ok()
+}
+
+#[tokio::test]
+async fn undo_of_several_files_removes_each_fence_whose_import_it_has_cancelled() {
+    let fixture = Fixture::new().await;
+    for (tenant, name) in [("acme", "source.db"), ("b", "b.db"), ("c", "c.db")] {
+        let replica_name = format!("{tenant}-replica");
+        let mut writer = ReplicaWriter::new(&fixture, name, &replica_name);
+        run_cutover(&fixture, name, &mut writer).await;
+        if tenant != "b" {
+            expect_success(fixture.build_store_command("import", &[tenant, &replica_name])).await;
+        }
+    }
+    let mut undo = Command::from(build_undo(&fixture, &["b.db", "c.db"]));
+    let output = undo.output().await.unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let is_writable = ["source.db", "b.db", "c.db"].map(|name| accepts_writes(&fixture, name));
+    assert_eq!(is_writable, [false, true, false]);
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+    assert!(stdout.contains("b.db accepts writes now"), "{stdout}");
+    for expected in ["created tenant acme", "created tenant c", "2 of 3"] {
+        assert!(stderr.contains(expected), "{stderr}");
+    }
+}
+
+#[tokio::test]
+async fn undo_refuses_while_the_tenant_of_a_direct_import_exists() {
+    for follows_cutover in [true, false] {
+        let fixture = Fixture::new().await;
+        let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+        if follows_cutover {
+            run_cutover(&fixture, "source.db", &mut writer).await;
+        }
+        expect_success(fixture.build_store_command("import", &DIRECT_IMPORT)).await;
+        expect_failure(build_undo(&fixture, &[]), "has created tenant acme").await;
+        assert!(!accepts_writes(&fixture, "source.db"));
+    }
+}
+
+#[tokio::test]
+async fn plain_import_of_a_fenced_file_names_the_remedy() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let expect_refusal = async |arguments: &[&str]| {
+        let import = fixture.build_store_command("import", arguments);
+        expect_failure(import, "import it with --cutover").await
+    };
+    // This connection keeps the fence in the WAL.
+    let source = Connection::open(fixture.get_path("source.db")).unwrap();
+    source.execute_batch(INCREMENT).unwrap();
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    expect_refusal(&["acme", "source.db"]).await;
+    drop(source);
+    expect_refusal(&["acme", "source.db", "--copy"]).await;
 }
 
 #[tokio::test]
