@@ -14,6 +14,5 @@
   - It cannot read after an invalid frame, or while unanswered requests fill the window. It then pings every 100 ms,
     so that a closed socket fails a write. A close frame behind unread requests counts once it is read.
 - **Tests:** `sql::tests::websocket_disconnect`.
-- **Cost:** a client that closes its socket without awaiting a response can no longer count on the write. If the
-  disconnect falls while the owner's reply is on its way, the new baton is lost, and an open transaction ends at its
-  idle timeout, as over HTTP.
+- **Cost:** a client that closes its socket without awaiting a response can no longer count on the write. The fix caused
+  [bug 193](bug-193-killed-websocket-client-keeps-write-lock.md).

@@ -337,6 +337,7 @@ impl Node {
                 stream_id,
                 connection,
                 &outcome.body,
+                lease.cloned(),
                 timeout,
                 transaction_start,
             );

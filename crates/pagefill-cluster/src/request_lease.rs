@@ -341,7 +341,11 @@ impl LeaseGrantor {
             }
         };
         let result = response.and_then(Response::into_reply);
-        if !matches!(result, Ok(Reply::Interrupted) | Err(CallError::Lost)) {
+        if matches!(result, Ok(Reply::Response { .. })) {
+            // The owner's request table or its epoch excludes the earlier attempts. They share this
+            // one's lease, so cancelling them would end the stream that the response leaves open.
+            self.receivers.lock().clear();
+        } else if !matches!(result, Ok(Reply::Interrupted) | Err(CallError::Lost)) {
             // This call's entry equals that of any other call to `peer`.
             let mut receivers = self.receivers.lock();
             let index = receivers.iter().position(|receiver| receiver == peer);

@@ -15,7 +15,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{ErrorKind, RequestError, job::MAX_RECEIPT_RESPONSE_BYTES, wire::encode_message};
+use crate::{
+    ErrorKind, RequestError, job::MAX_RECEIPT_RESPONSE_BYTES, request_lease::RequestLease,
+    wire::encode_message,
+};
 
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_STREAM_COUNT: usize = 256;
@@ -86,6 +89,8 @@ struct Stream {
     transaction_start: Option<Arc<TransactionStart>>,
     /// The response that holds its baton, for a retry of that request.
     response: Option<Bytes>,
+    /// The lease of that request. Once it is cancelled, no client gets the baton.
+    lease: Option<Arc<RequestLease>>,
     expires_at: Instant,
 }
 
@@ -184,6 +189,7 @@ impl Streams {
         stream_id: RequestId,
         connection: Connection,
         response: &Bytes,
+        lease: Option<Arc<RequestLease>>,
         transaction_timeout: Duration,
         transaction_start: Option<Arc<TransactionStart>>,
     ) {
@@ -212,18 +218,21 @@ impl Streams {
             connection,
             transaction_start,
             response: (response.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| response.clone()),
+            lease,
             expires_at: Instant::now() + timeout,
         };
         self.suspended.lock().insert(stream_id, stream);
     }
 
-    /// Removes the streams that have been idle too long. Dropping them rolls back.
+    /// Removes the streams that have been idle too long, or whose baton is lost. Dropping them rolls back.
     pub fn take_expired(&self) -> Vec<Connection> {
         let now = Instant::now();
         self.suspended
             .lock()
             .extract_if(.., |_, stream| {
-                stream.expires_at <= now || self.is_expired_writer(stream)
+                stream.expires_at <= now
+                    || (stream.lease.as_ref()).is_some_and(|lease| lease.is_cancelled())
+                    || self.is_expired_writer(stream)
             })
             .map(|(_, stream)| stream.connection)
             .collect()

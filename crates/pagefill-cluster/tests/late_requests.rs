@@ -224,6 +224,31 @@ async fn transaction_whose_client_has_left_does_not_take_the_write_lock() {
 
 /// A group of two announces no commit, so only the bucket can show the write.
 #[tokio::test(start_paused = true)]
+async fn transaction_ends_if_its_client_leaves_while_the_reply_is_in_transit() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, mut stream) = (&scenario.cluster, scenario.open_stream(scenario.router));
+    stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+    let router_address = cluster.processes[scenario.router].address.clone();
+    (cluster.network.held_reply_ids).send_replace([router_address].into());
+    (timeout(SECOND / 10, stream.execute(&[INSERT])).await).unwrap_err();
+    let write = timeout(SECOND / 2, cluster.insert_rows(scenario.owner, 1));
+    write.await.expect("the write lock is still held");
+    assert_eq!(cluster.count_rows(scenario.owner).await.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_continues_after_a_retry_has_replayed_its_reply() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let mut stream = scenario.open_stream(scenario.router);
+    let request = stream.execute(&["BEGIN IMMEDIATE", INSERT]);
+    scenario.retry_after(request, async {}).await.unwrap();
+    sleep(SECOND).await;
+    stream.execute(&["COMMIT"]).await.unwrap();
+    let row_count = scenario.cluster.count_rows(scenario.owner).await;
+    assert_eq!(row_count.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn read_settles_the_write_of_a_lost_owner_whose_record_is_on_its_way() {
     let cluster = Cluster::start(2, Durability::Bucket).await;
     let owner: usize = cluster.get_status(0).await.owner.unwrap().parse().unwrap();
