@@ -140,6 +140,27 @@ async fn transaction_that_waits_out_a_long_handover_runs_on_the_successor() {
     assert_eq!(cluster.count_rows(witness).await.unwrap(), 5);
 }
 
+/// The read's call lasts 16 s and fails. By then the standby is a former owner too, and redirects it.
+#[tokio::test(start_paused = true)]
+async fn long_read_that_loses_its_owner_runs_on_the_successor() {
+    let cluster = Cluster::start(6, Durability::Bucket).await;
+    let group = cluster.get_group(0).await;
+    let router = (0..6).find(|index| !group.contains(index)).unwrap();
+    cluster.insert_rows(router, 1).await;
+    let held_ids = &cluster.network.held_reply_ids;
+    held_ids.send_replace([cluster.processes[router].address.clone()].into());
+    let replace_owner = async {
+        sleep(Duration::from_secs(16)).await;
+        for index in &group[..2] {
+            let (node, id) = (cluster.get_node(*index), index.to_string());
+            node.drain_node(&id).await.unwrap();
+        }
+        held_ids.send_replace([].into());
+    };
+    let (row_count, ()) = tokio::join!(cluster.count_rows(router), replace_owner);
+    assert_eq!(row_count.unwrap(), 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn transaction_that_begins_in_the_request_of_a_commit_gets_five_seconds() {
     let cluster = Cluster::start(4, Durability::Bucket).await;
