@@ -12,7 +12,7 @@ use std::{
 };
 
 use futures::TryStreamExt;
-use pagefill_format::{Epoch, TenantName};
+use pagefill_format::{Epoch, NodeIdentity, TenantName};
 use pagefill_protocol::{BUCKET_LEASE, Event, MemberId, Now, READ_LEASE};
 use pagefill_storage::{LeaseStart, Notice};
 use pagefill_store::{Priority, Store, StoreError};
@@ -71,12 +71,13 @@ impl BucketLease {
 }
 
 impl Node {
-    pub(crate) fn read_clock(&self) -> Now {
+    /// `members` are those of the tenant's groups. A peer's version is known once it has replied.
+    pub(crate) fn read_clock(&self, members: &[NodeIdentity]) -> Now {
         Now {
             // Read first, so that a pause in between cannot make an expired lease look live.
             time: self.started_at.elapsed(),
             has_bucket_lease: self.bucket_lease.is_live(),
-            may_have_old_peers: self.peers.is_any_version_below(3),
+            may_have_old_peers: (members.iter()).any(|member| self.peers.get_version(member) < 3),
         }
     }
 

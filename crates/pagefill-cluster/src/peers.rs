@@ -114,15 +114,9 @@ impl Peers {
     }
 
     /// Returns the highest protocol version that `peer` has not rejected.
-    fn get_version(&self, peer: &NodeIdentity) -> u32 {
+    pub fn get_version(&self, peer: &NodeIdentity) -> u32 {
         let lower_version = self.lower_versions.lock().get(&peer.incarnation).copied();
         lower_version.unwrap_or(self.versions.max)
-    }
-
-    /// Returns whether this server exchanges messages with some peer in a version below `version`.
-    pub fn is_any_version_below(&self, version: u32) -> bool {
-        self.versions.max < version
-            || (self.lower_versions.lock().values()).any(|lower| *lower < version)
     }
 
     pub fn may_support_leases(&self, peer: &NodeIdentity) -> bool {

@@ -274,8 +274,8 @@ async fn outage_just_after_the_upload_of_a_large_commit_does_not_stop_the_tenant
     assert!(response.contains("\"5000003\""), "{response}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn uploaded_commit_needs_its_record_while_a_peer_may_have_version_2() {
+/// Starts three servers, of which server 0 has only version 2, and a replicated tenant.
+async fn start_mixed_cluster() -> Cluster {
     let (directory, tenant) = (tempfile::tempdir().unwrap(), "app".parse().unwrap());
     let (network, mut processes) = (Arc::new(Network::default()), Vec::new());
     for address in ["0", "1", "2"].map(str::to_owned) {
@@ -297,6 +297,23 @@ async fn uploaded_commit_needs_its_record_while_a_peer_may_have_version_2() {
         directory,
     };
     cluster.create_tenant(Durability::Replicated).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploaded_commit_needs_no_record_once_the_peer_of_version_2_is_replaced() {
+    let mut cluster = start_mixed_cluster().await;
+    cluster.insert_rows(1, 1).await;
+    cluster.crash_servers(&[0]);
+    cluster.start_server(0, None).await;
+    sleep(3 * SETTLING_TIME).await;
+    let [owner, ..] = cluster.get_group(1).await;
+    commit_at_start_of_outage(&cluster, owner).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploaded_commit_needs_its_record_while_a_peer_may_have_version_2() {
+    let cluster = start_mixed_cluster().await;
     let [owner, ..] = cluster.get_group(0).await;
     assert_ne!(owner, 0);
     let result = commit_at_start_of_outage(&cluster, owner).await;

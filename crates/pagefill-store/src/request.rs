@@ -452,9 +452,11 @@ impl Request {
     /// An upload reports no progress, so it is late only if it takes twice as long as the latest
     /// one predicts, or the allowance for `uplink_bytes`, the bytes of all that share its link.
     fn get_upload_late_threshold(&self, uplink_bytes: u64) -> Duration {
+        // The margin spares a link at the minimum rate a hedge, which would delay the next upload too.
         let allowance = compute_transfer_allowance(uplink_bytes);
+        let allowance = allowance + (allowance / 4).min(self.get_timeout() / 2);
         let Some(last) = *self.client.last_upload.lock() else {
-            return allowance / 2;
+            return allowance;
         };
         let ratio = (self.size as f64 / last.size as f64)
             .max(uplink_bytes as f64 / last.uplink_bytes as f64);

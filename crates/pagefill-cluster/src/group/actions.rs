@@ -100,7 +100,7 @@ impl GroupDriver {
         };
         let replica = state.replica.upgrade();
         let mut is_damaged = false;
-        for action in state.machine.step(event, node.read_clock()) {
+        for action in state.machine.step(event, node.read_clock(&state.members)) {
             match (action, &replica) {
                 (Action::ApplyEntries(entries), Some(replica)) => {
                     is_damaged |= !apply_entries(replica, &entries)

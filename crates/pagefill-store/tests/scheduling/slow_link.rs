@@ -80,7 +80,7 @@ async fn transfers_fail_in_time_if_the_store_stalls_or_refuses() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn log_records_that_share_a_link_of_one_megabyte_a_second_do_not_time_out() {
+async fn log_records_that_share_a_link_of_one_megabyte_a_second_are_each_sent_once() {
     let (network, store) = create_store(1.0);
     for (record_bytes, record_count) in [(2 << 20, 1), (2 << 20, 8), (256 << 10, 40)] {
         network.lock().request_count = 0;
@@ -89,10 +89,7 @@ async fn log_records_that_share_a_link_of_one_megabyte_a_second_do_not_time_out(
             result.unwrap();
         }
         let request_count = network.lock().request_count;
-        assert!(
-            request_count <= 2 * record_count,
-            "{request_count} requests for {record_count} records"
-        );
+        assert_eq!(request_count, record_count);
     }
 }
 
