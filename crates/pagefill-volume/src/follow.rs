@@ -6,7 +6,10 @@ use pagefill_format::LayerId;
 use pagefill_storage::{Layer, LogHead, LogObserver};
 use parking_lot::RwLockWriteGuard;
 
-use crate::{Change, Volume, state::DurableState};
+use crate::{
+    Change, Volume,
+    state::{DurableState, count_resident_bytes},
+};
 
 /// Reads a commit from its log record. Returns `None` if the record does not hold the pages.
 fn decode_change(layer: &Layer) -> Option<Arc<Change>> {
@@ -49,10 +52,7 @@ impl Volume {
         };
         let target = DurableState::from(head);
         let tail = head.stack.get_layers_after(head.manifest.state.txid);
-        let tail_bytes = tail
-            .iter()
-            .map(|layer| layer.descriptor.length - layer.descriptor.trailer_offset)
-            .sum();
+        let tail_bytes = tail.iter().map(|layer| count_resident_bytes(layer)).sum();
         loop {
             let mut state = self.state.write();
             state.tail_charge.set_bytes(tail_bytes);
@@ -74,7 +74,7 @@ impl Volume {
                     for change in changes {
                         state.push_change(change);
                     }
-                    state.checkpoints.push_back(target);
+                    state.push_checkpoint_target(target);
                     self.checkpoint_due.notify_one();
                 }
                 None => {

@@ -10,7 +10,8 @@
 //! | Log tails | 1/2 | Writes are refused |
 //! | Uncommitted pages and changes | 1/2 | Only one large transaction grows. A larger one replaces it |
 //!
-//! A limit on changes or tails applies only to volumes that hold at least the mean.
+//! A limit on changes or tails applies only to volumes that hold at least the mean. A commit's layer
+//! counts toward the tails until it is compacted, and then toward the changes until its checkpoint.
 
 use std::sync::{
     Arc, Weak,

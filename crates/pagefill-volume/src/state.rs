@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use pagefill_format::{HistoryMark, LayerId, PageNumber, Txid};
-use pagefill_storage::{LayerStack, LogHead};
+use pagefill_storage::{Layer, LayerStack, LogHead};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
@@ -34,6 +34,13 @@ impl From<&LogHead> for DurableState {
             restored_txid: head.state.restored_txid,
         }
     }
+}
+
+/// A durable state that a checkpoint can move the base to.
+pub(crate) struct CheckpointTarget {
+    state: DurableState,
+    /// The memory of its layers that compaction has replaced in the next target.
+    replaced_layer_bytes: u64,
 }
 
 /// A move of the base that has begun. Valid snapshots find its pages in memory until it is finished.
@@ -72,9 +79,10 @@ pub(crate) struct State {
     /// Increases whenever the base moves.
     pub base_revision: u64,
     /// Durable states from the base on, oldest first, that a checkpoint can move the base to.
-    pub checkpoints: VecDeque<DurableState>,
+    pub checkpoints: VecDeque<CheckpointTarget>,
     /// Every change after the base, oldest first.
     pub changes: VecDeque<Arc<Change>>,
+    /// For `changes`, and for the replaced layers that `checkpoints` keep in memory.
     pub change_charge: Charge,
     /// For the layers of the log's tail, which stay in memory until they are compacted.
     pub tail_charge: Charge,
@@ -124,7 +132,7 @@ impl State {
     }
 
     pub fn get_durable_state(&self) -> &DurableState {
-        self.checkpoints.back().unwrap_or(&self.base)
+        (self.checkpoints.back()).map_or(&self.base, |target| &target.state)
     }
 
     pub fn get_durable_txid(&self) -> Txid {
@@ -179,6 +187,20 @@ impl State {
         self.changes.push_back(change);
     }
 
+    /// Makes `state` the newest durable state.
+    pub fn push_checkpoint_target(&mut self, state: DurableState) {
+        if let Some(previous) = self.checkpoints.back_mut() {
+            previous.replaced_layer_bytes =
+                count_replaced_bytes(&previous.state.stack, &state.stack);
+            let byte_count = self.change_charge.get_bytes() + previous.replaced_layer_bytes;
+            self.change_charge.set_bytes(byte_count);
+        }
+        self.checkpoints.push_back(CheckpointTarget {
+            state,
+            replaced_layer_bytes: 0,
+        });
+    }
+
     /// `is_retained` holds for one range of txids.
     fn retain_changes(&mut self, is_retained: impl Fn(Txid) -> bool) {
         let (retained, dropped): (VecDeque<_>, _) = self
@@ -196,7 +218,9 @@ impl State {
                 self.versions.remove(page_number);
             }
         }
-        let byte_count = self.changes.iter().map(|change| change.count_bytes()).sum();
+        let byte_count = (self.changes.iter().map(|change| change.count_bytes()))
+            .chain((self.checkpoints.iter()).map(|target| target.replaced_layer_bytes))
+            .sum();
         self.change_charge.set_bytes(byte_count);
         self.versions.shrink_to(2 * self.versions.len());
     }
@@ -220,8 +244,9 @@ impl State {
     pub fn begin_checkpoint(&mut self, expires_readers: bool) -> Option<Checkpoint> {
         let oldest_reader = self.find_oldest_reader().filter(|_| !expires_readers);
         let max_txid = oldest_reader.map_or(Txid::MAX, |txid| txid.max(self.saved_txid));
-        let index = (self.checkpoints.iter()).rposition(|target| target.mark.txid <= max_txid)?;
-        let target = &self.checkpoints[index];
+        let index =
+            (self.checkpoints.iter()).rposition(|target| target.state.mark.txid <= max_txid)?;
+        let target = &self.checkpoints[index].state;
         if target.mark.txid > self.saved_txid {
             self.min_readable_txid = target.mark.txid;
         }
@@ -246,7 +271,7 @@ impl State {
             return;
         }
         let target = self.checkpoints.drain(..=checkpoint.index).next_back();
-        self.base = target.expect("the range is not empty");
+        self.base = target.expect("the range is not empty").state;
         self.base_revision += 1;
         let txid = self.base.mark.txid;
         self.retain_changes(|change_txid| change_txid > txid);
@@ -282,14 +307,31 @@ impl State {
         } else {
             drop_changed_pages(&mut self.present, &target.stack, self.base.mark.txid);
         }
+        self.checkpoints.clear();
         self.retain_changes(|_| false);
         self.staged.truncate(0);
         self.base_revision += 1;
-        self.checkpoints.clear();
         self.base = target;
         (self.header_txid, self.allocation_txid) = (Txid::ZERO, Txid::ZERO);
         self.generation += 1;
     }
+}
+
+/// Returns the size of the layer's trailer, which is in memory and holds all pages of a small commit.
+pub(crate) fn count_resident_bytes(layer: &Layer) -> u64 {
+    layer.descriptor.length - layer.descriptor.trailer_offset
+}
+
+/// Returns the memory of the layers of `old` that are not in `new`.
+fn count_replaced_bytes(old: &LayerStack, new: &LayerStack) -> u64 {
+    let shared_count = (old.layers.iter().zip(&new.layers))
+        .take_while(|(old, new)| Arc::ptr_eq(old, new))
+        .count();
+    let new_layers = &new.layers[shared_count..];
+    (old.layers[shared_count..].iter())
+        .filter(|old| !new_layers.iter().any(|new| Arc::ptr_eq(old, new)))
+        .map(|layer| count_resident_bytes(layer))
+        .sum()
 }
 
 /// Keeps in `present` only the pages that both stacks read from the same layer.

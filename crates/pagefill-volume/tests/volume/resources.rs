@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use pagefill_storage::CompactionGoal;
 use pagefill_volume::{BackgroundLimits, ResourceBudget, Snapshot, VolumeError};
 
 use crate::{faulty_disk::*, server::*, support::*};
@@ -125,6 +126,40 @@ async fn follower_on_a_stalled_disk_returns_to_its_budget() {
     result.expect("the changes are still in memory");
     commit_pages(&mut owner, 100).await;
     server.log.catch_up(4, PRIORITY).await.unwrap();
+    drop(fault);
+    server.check_filled_file(&owner).await;
+}
+
+#[tokio::test]
+async fn compacted_commit_layers_that_a_stalled_disk_retains_count_toward_the_budget() {
+    let (mut owner, limits) = (create_owner(5000).await, limit_memory());
+    let server = Server::start_with_limits(&owner, &limits).await;
+    server.check_filled_file(&owner).await;
+    let fault = inject_fault(&server.directory, DiskFault::Stall);
+    let mut commit_layers = Vec::new();
+    // The decoded pages alone stay below the limit of three quarters.
+    while server.volume.get_change_bytes() < MEMORY_BYTES * 5 / 8 {
+        let mut write = (owner.get_pages()).generate_write(40, owner.get_pages().count_pages());
+        for (_, page) in (write.pages.iter_mut()).filter(|(page_number, _)| **page_number > 1) {
+            *page = page.iter().map(|_| fastrand::u8(..)).collect();
+        }
+        owner.commit(&write, 1).await;
+        server.log.catch_up(4, PRIORITY).await.unwrap();
+        let stack = server.log.lock_head().stack.clone();
+        commit_layers.push(Arc::downgrade(stack.layers.last().unwrap()));
+    }
+    fault.wait_for_stalled_call().await;
+    assert!(!server.volume.is_over_memory_budget());
+    owner.compact(CompactionGoal::Tail).await;
+    server.log.refresh_manifest(PRIORITY).await.unwrap();
+    let wait_for_release = async {
+        while commit_layers.iter().any(|layer| layer.strong_count() > 0) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(60), wait_for_release).await;
+    result.expect("the commit layers are still in memory");
+    assert_eq!(server.volume.get_change_bytes(), 0);
     drop(fault);
     server.check_filled_file(&owner).await;
 }
