@@ -333,7 +333,8 @@ impl Node {
             database_path: Some(volume.path),
             fill_paused: *owner.is_fill_paused.borrow(),
             fill_pages_per_second: fill.pages_per_second,
-            fill_error: volume.disk_error.or(fill.error),
+            fill_error: (volume.disk_error.or(fill.error))
+                .or_else(|| owner.describe_deferred_merge(self)),
             presence_map: volume.presence_map,
             ..TenantStatus::new_closed(replica.tenant.clone(), &replica.log.lock_head())
         }

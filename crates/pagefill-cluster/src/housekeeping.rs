@@ -163,12 +163,15 @@ impl Node {
             else {
                 continue;
             };
-            let (_directory, path) = (
+            let (directory_lock, path) = (
                 self.lock_directory(&tenant).await,
                 self.get_tenant_directory(&tenant),
             );
             if self.find_replica(&tenant).is_none() {
-                run_blocking(move || std::fs::remove_dir_all(path)).await?;
+                let finished = self.background_limits.delete_unused_directory(&path).await;
+                drop(directory_lock);
+                // Further deletions on a stalled disk would each hold a thread.
+                finished.cancelled().await;
             }
         }
         Ok(())
@@ -199,7 +202,7 @@ impl Node {
             }
             due_at = Instant::now() + CLEANUP_INTERVAL;
             if let Err(error) = self.delete_unused_directories().await {
-                tracing::warn!(%error, "cannot delete an unused tenant directory");
+                tracing::warn!(%error, "cannot list the tenant directories");
             }
         }
     }

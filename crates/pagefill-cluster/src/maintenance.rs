@@ -33,6 +33,21 @@ const IDLE_TAIL_TIMEOUT: Duration = Duration::from_secs(120);
 /// A larger merge needs one of the server's `large_compactions` permits, and any other that uses
 /// the disk one of its `small_compactions`.
 const MAX_SMALL_JOB_BYTES: u64 = 64 << 20;
+/// A due merge is planned again within this time, if it is still due.
+const DEFERRED_MERGE_LIFETIME: Duration = IDLE_POLL_INTERVAL.saturating_mul(2);
+
+/// A merge that could not start for lack of scratch space.
+#[derive(Clone, Copy)]
+pub(crate) struct DeferredMerge {
+    scratch_bytes: u64,
+    deferred_at: Instant,
+}
+
+impl DeferredMerge {
+    fn is_recent(&self) -> bool {
+        self.deferred_at.elapsed() < DEFERRED_MERGE_LIFETIME
+    }
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct FillState {
@@ -174,14 +189,40 @@ impl Owner {
         }
     }
 
-    fn check_scratch_space(node: &Node, job: &CompactionJob) -> Result<(), RequestError> {
-        match job.get_scratch_bytes() {
-            0 => Ok(()),
-            byte_count => Ok(BackgroundLimits::check_disk_space(
-                &node.get_scratch_directory(),
-                byte_count,
-            )?),
+    /// Fails if the disk has no room for the scratch file of `job`, and records that for the status.
+    fn check_scratch_space(
+        &self,
+        node: &Node,
+        replica: &Replica,
+        job: &CompactionJob,
+    ) -> Result<(), RequestError> {
+        let scratch_bytes = job.get_scratch_bytes();
+        if scratch_bytes == 0 {
+            return Ok(());
         }
+        let result =
+            BackgroundLimits::check_disk_space(&node.get_scratch_directory(), scratch_bytes);
+        if let Err(error) = &result {
+            metrics::counter!("pagefill_compaction_failures_total").increment(1);
+            let previous = self.deferred_merge.lock().replace(DeferredMerge {
+                scratch_bytes,
+                deferred_at: Instant::now(),
+            });
+            if !previous.is_some_and(|merge| merge.is_recent()) {
+                tracing::warn!(tenant = %replica.tenant, scratch_bytes, %error, "a merge lacks scratch space");
+            }
+        }
+        Ok(result?)
+    }
+
+    /// Returns the error of a recently deferred merge, unless the disk has room for it now.
+    pub fn describe_deferred_merge(&self, node: &Node) -> Option<String> {
+        let merge = (*self.deferred_merge.lock()).filter(DeferredMerge::is_recent)?;
+        let (directory, scratch_bytes) = (node.get_scratch_directory(), merge.scratch_bytes);
+        let error = BackgroundLimits::check_disk_space(&directory, scratch_bytes).err()?;
+        Some(format!(
+            "a merge needs {scratch_bytes} bytes of scratch space: {error}"
+        ))
     }
 
     async fn run_job(
@@ -195,7 +236,7 @@ impl Owner {
             1..=MAX_SMALL_JOB_BYTES => node.small_compactions.acquire().await.ok(),
             _ => node.large_compactions.acquire().await.ok(),
         };
-        Self::check_scratch_space(node, &job)?;
+        self.check_scratch_space(node, replica, &job)?;
         let result = job.run().await;
         if let Err(error) = &result {
             tracing::warn!(tenant = %replica.tenant, %error, "compaction failed");
@@ -233,16 +274,32 @@ impl Owner {
         Ok(())
     }
 
+    fn can_start_job(&self, node: &Node, replica: &Replica, job: &CompactionJob) -> bool {
+        (job.get_scratch_bytes() == 0 || !replica.volume.has_disk_error())
+            && self.check_scratch_space(node, replica, job).is_ok()
+    }
+
     fn plan_job(
         &self,
         node: &Node,
         replica: &Replica,
         goal: CompactionGoal,
     ) -> Option<CompactionJob> {
-        self.compactor
-            .plan(goal)
-            .filter(|job| job.get_scratch_bytes() == 0 || !replica.volume.has_disk_error())
-            .filter(|job| Self::check_scratch_space(node, job).is_ok())
+        (self.compactor.plan(goal)).filter(|job| self.can_start_job(node, replica, job))
+    }
+
+    /// Plans the largest due merge of layers that the disk allows.
+    fn plan_due_layers(&self, node: &Node, replica: &Replica) -> Option<CompactionJob> {
+        let job = self.compactor.plan(CompactionGoal::DueLayers)?;
+        if self.can_start_job(node, replica, &job) {
+            return Some(job);
+        }
+        drop(job);
+        let max_scratch_bytes = match replica.volume.has_disk_error() {
+            true => 0,
+            false => BackgroundLimits::measure_fill_space(&node.get_scratch_directory()),
+        };
+        (self.compactor).plan(CompactionGoal::DueLayersWithin { max_scratch_bytes })
     }
 
     /// The interval counts from the snapshot's time in the bucket, so no change of owner restarts it.
@@ -289,10 +346,7 @@ impl Owner {
             if replica.log.get_position() != last_commit.0 {
                 last_commit = (replica.log.get_position(), Instant::now());
             }
-            let plan = |goal| self.plan_job(node, replica, goal);
-            if let Some(job) =
-                plan(CompactionGoal::DueLayers).or_else(|| plan(CompactionGoal::DueChangeFiles))
-            {
+            if let Some(job) = self.plan_due_layers(node, replica) {
                 let (owner, node, replica) = (self.clone(), node.clone(), replica.clone());
                 self.spawn(async move { _ = owner.run_job(&node, &replica, job).await });
             }
@@ -302,7 +356,7 @@ impl Owner {
                 true => CompactionGoal::Tail,
                 false => CompactionGoal::DueTail,
             };
-            if let Some(job) = plan(tail_goal) {
+            if let Some(job) = self.plan_job(node, replica, tail_goal) {
                 _ = self.run_job(node, replica, job).await;
             }
             if self.compactor.is_idle() && last_commit.1.elapsed() > 3 * POLL_INTERVAL {

@@ -14,9 +14,16 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ErrorKind, Node, RequestError, commit::CommitQueue, commit_notice::NoticeState,
-    idempotency::RequestTable, job::WriterQueue, maintenance::FillState, replica::Replica,
-    replication::Replication, request_lease::RequestLease, streams::Streams,
+    ErrorKind, Node, RequestError,
+    commit::CommitQueue,
+    commit_notice::NoticeState,
+    idempotency::RequestTable,
+    job::WriterQueue,
+    maintenance::{DeferredMerge, FillState},
+    replica::Replica,
+    replication::Replication,
+    request_lease::RequestLease,
+    streams::Streams,
 };
 
 pub(crate) const DURABILITY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -65,6 +72,7 @@ pub(crate) struct Owner {
     pub compactor: Arc<Compactor>,
     /// Wakes an idle compactor. Other tenants' commits can make this one's tail too large.
     pub compaction_due: Notify,
+    pub deferred_merge: Mutex<Option<DeferredMerge>>,
     pub fill: Mutex<FillState>,
     pub is_fill_paused: watch::Sender<bool>,
     /// Set once the page indexes and interior pages are local.
@@ -111,6 +119,7 @@ impl Node {
                 replica.volume.clone(),
             ),
             compaction_due: Default::default(),
+            deferred_merge: Default::default(),
             fill: Default::default(),
             is_fill_paused: Default::default(),
             has_working_set: Default::default(),

@@ -43,8 +43,10 @@ pub(crate) const MIN_TAIL_LENGTH_HINT: u32 = SHORT_TAIL_RECORD_COUNT as u32 + 4;
 pub enum CompactionGoal {
     /// Whatever the size thresholds call for, apart from the tail.
     DueLayers,
-    /// The same, short of a snapshot.
-    DueChangeFiles,
+    /// The same, among the merges of change files that run in memory or need at most `max_scratch_bytes`.
+    DueLayersWithin {
+        max_scratch_bytes: u64,
+    },
     /// The tail, if it has reached a threshold.
     DueTail,
     /// The tail, whatever its length.
@@ -111,6 +113,20 @@ fn choose_due_layers(layers: &[Arc<Layer>], first_free: usize) -> Option<usize> 
         newer_page_count >= (TIER_RATIO * layers[*index].pages.len()).max(MIN_MERGED_PAGE_COUNT)
     };
     candidates.find(is_due).or(fallback)
+}
+
+/// Like `choose_due_layers`, among the merges of at most `max_page_count` pages.
+fn choose_due_layers_within(
+    layers: &[Arc<Layer>],
+    first_free: usize,
+    max_page_count: u64,
+) -> Option<usize> {
+    let first = (first_free.max(1)..layers.len())
+        .find(|index| count_pages(&layers[*index..]) <= max_page_count)?;
+    // The limit may be too low for a whole tier.
+    let is_overdue = layers.len() > MAX_LAYER_COUNT
+        && count_pages(&layers[first + 1..]) >= MIN_MERGED_PAGE_COUNT;
+    choose_due_layers(layers, first).or(is_overdue.then_some(first))
 }
 
 /// Extends a merge that starts at `first` over small older layers, down to `first_free`.
@@ -245,8 +261,10 @@ impl Compactor {
             CompactionGoal::DueLayers => {
                 choose_due_layers(&stack.layers[..tail_start], first_free)?
             }
-            CompactionGoal::DueChangeFiles => {
-                choose_due_layers(&stack.layers[..tail_start], first_free.max(1))?
+            CompactionGoal::DueLayersWithin { max_scratch_bytes } => {
+                let max_bytes = max_scratch_bytes.max(MAX_MEMORY_IMAGE_BYTES);
+                let max_page_count = max_bytes / stack.page_size.get() as u64;
+                choose_due_layers_within(&stack.layers[..tail_start], first_free, max_page_count)?
             }
             // The tenants of a lost rack all begin an epoch at once, so this merge reads nothing.
             CompactionGoal::DueTail if manifest.state.position.epoch != self.get_epoch() => {

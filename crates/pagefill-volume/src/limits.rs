@@ -4,9 +4,10 @@ use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
     sync::{Arc, Weak},
+    time::Duration,
 };
 
-use pagefill_storage::StorageError;
+use pagefill_storage::{StorageError, run_blocking};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -22,6 +23,8 @@ const WRITEBACK_COUNT: usize = 4;
 /// Threads for background writes, and as many for syncs. Queries need the rest of the blocking pool.
 const DISK_THREAD_COUNT: usize = 16;
 const MAX_RESERVED_DISK_BYTES: u64 = 1 << 30;
+/// A closure that waits this long for the disk goes on in the background.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ResourceBudget {
@@ -55,9 +58,9 @@ pub struct BackgroundLimits {
     /// Bytes of cold descents in flight.
     pub(crate) descent_bytes: Arc<Semaphore>,
     disk_eviction_lock: Mutex<()>,
-    /// For each directory, the closures that have outlasted their timeout. A token is cancelled
-    /// once its volume changes the directory no more.
-    stalled_closures: Mutex<BTreeMap<PathBuf, Vec<CancellationToken>>>,
+    /// For each directory, the closures and deletions that have begun. A token is cancelled
+    /// once its work changes the directory no more.
+    running_closures: Mutex<BTreeMap<PathBuf, Vec<CancellationToken>>>,
 }
 
 impl Default for BackgroundLimits {
@@ -89,7 +92,7 @@ impl BackgroundLimits {
             syncs: Semaphore::new(DISK_THREAD_COUNT),
             descent_bytes: Semaphore::new(MAX_DESCENT_BYTES_IN_FLIGHT).into(),
             disk_eviction_lock: Mutex::default(),
-            stalled_closures: Mutex::default(),
+            running_closures: Mutex::default(),
         }
     }
 
@@ -108,8 +111,42 @@ impl BackgroundLimits {
         volumes.push(Arc::downgrade(volume));
     }
 
-    pub(crate) fn add_stalled_closure(&self, directory: PathBuf, finished: CancellationToken) {
-        let mut closures = self.stalled_closures.lock();
+    /// Runs `work`, the last change to the files in `directory`, and waits up to `CLOSE_TIMEOUT`.
+    /// The token is cancelled when it ends. Until then, a later volume of `directory` uses no file.
+    pub(crate) async fn run_closure(
+        &self,
+        directory: &Path,
+        work: impl FnOnce() + Send + 'static,
+    ) -> CancellationToken {
+        let finished = CancellationToken::new();
+        self.add_running_closure(directory.into(), finished.clone());
+        let finished_guard = finished.clone().drop_guard();
+        let closure = tokio::spawn(run_blocking(move || {
+            let _finished = finished_guard;
+            work();
+        }));
+        if tokio::time::timeout(CLOSE_TIMEOUT, closure).await.is_err() {
+            let directory = directory.display();
+            tracing::warn!(%directory, "closing a volume on a stalled disk");
+        }
+        finished
+    }
+
+    /// Deletes `directory`, which no open volume uses. A volume may open it once this returns, even
+    /// if the disk has stalled. The token is cancelled when the deletion ends.
+    pub async fn delete_unused_directory(&self, directory: &Path) -> CancellationToken {
+        let path = directory.to_owned();
+        let delete = move || {
+            if let Err(error) = std::fs::remove_dir_all(&path) {
+                let directory = path.display();
+                tracing::warn!(%directory, %error, "cannot delete an unused tenant directory");
+            }
+        };
+        self.run_closure(directory, delete).await
+    }
+
+    fn add_running_closure(&self, directory: PathBuf, finished: CancellationToken) {
+        let mut closures = self.running_closures.lock();
         closures.retain(|_, tokens| {
             tokens.retain(|token| !token.is_cancelled());
             !tokens.is_empty()
@@ -117,8 +154,8 @@ impl BackgroundLimits {
         closures.entry(directory).or_default().push(finished);
     }
 
-    pub(crate) fn list_stalled_closures(&self, directory: &Path) -> Vec<CancellationToken> {
-        let closures = self.stalled_closures.lock();
+    pub(crate) fn list_running_closures(&self, directory: &Path) -> Vec<CancellationToken> {
+        let closures = self.running_closures.lock();
         let tokens = closures.get(directory).into_iter().flatten();
         tokens
             .filter(|token| !token.is_cancelled())

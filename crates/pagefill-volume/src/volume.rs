@@ -4,7 +4,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -28,8 +27,6 @@ use crate::{
 };
 
 const PRESENCE_MAP_LENGTH: u64 = 128;
-/// A closure that waits this long for the disk goes on in the background.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Lock order: the log head, `sync_lock`, `file_lock`, `state`.
 pub struct Volume {
@@ -88,7 +85,7 @@ impl Volume {
         log: Arc<Log>,
         limits: Arc<BackgroundLimits>,
     ) -> Result<Arc<Self>, VolumeError> {
-        let earlier_closures = limits.list_stalled_closures(&directory);
+        let earlier_closures = limits.list_running_closures(&directory);
         let presence = run_blocking({
             let (directory, is_released) = (directory.clone(), earlier_closures.is_empty());
             move || is_released.then(|| Presence::read(&directory)).flatten()
@@ -170,10 +167,7 @@ impl Volume {
         }
         let (volume, was_open) = (self.clone(), !self.closing.is_cancelled());
         self.closing.cancel();
-        let finished = CancellationToken::new();
-        let finished_guard = finished.clone().drop_guard();
-        let closure = tokio::spawn(run_blocking(move || {
-            let _finished = finished_guard;
+        let close_files = move || {
             let _locks = (volume.sync_lock.lock(), volume.file_lock.lock());
             volume.file.forbid_reopening();
             if was_open
@@ -183,11 +177,8 @@ impl Volume {
                 let directory = volume.file.directory.display();
                 tracing::warn!(%directory, %error, "cannot delete a volume");
             }
-        }));
-        if tokio::time::timeout(CLOSE_TIMEOUT, closure).await.is_err() {
-            tracing::warn!(tenant = %self.get_tenant(), "closing a volume on a stalled disk");
-            (self.limits).add_stalled_closure(self.file.directory.clone(), finished);
-        }
+        };
+        (self.limits.run_closure(&self.file.directory, close_files)).await;
     }
 
     /// Drops the commits that are not known to be durable, this server's and announced ones.

@@ -107,7 +107,9 @@ async fn run_schedule(seed: u64, initial: Pages) {
             40..58 => {
                 let goals = [
                     DueLayers,
-                    DueChangeFiles,
+                    DueLayersWithin {
+                        max_scratch_bytes: 0,
+                    },
                     DueTail,
                     Tail,
                     Tail,

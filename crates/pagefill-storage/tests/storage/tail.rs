@@ -100,3 +100,25 @@ async fn first_compaction_of_an_epoch_reads_no_layer() {
     owner.compact(CompactionGoal::DueTail).await;
     assert_eq!(owner.log.lock_head().count_tail_records(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn layers_merge_in_pairs_when_no_tier_fits_in_memory() {
+    let mut owner = create_owner_with_large_tail().await;
+    owner.compact(CompactionGoal::Tail).await;
+    let goal = CompactionGoal::DueLayersWithin {
+        max_scratch_bytes: 0,
+    };
+    for _ in 0..22 {
+        let pages = owner.get_pages();
+        let write = pages.generate_write(1, pages.count_pages() + 1400);
+        owner.commit(&write, 1).await;
+        owner.compact(CompactionGoal::Tail).await;
+        if let Some(job) = owner.compactor.plan(goal) {
+            assert_eq!(job.get_scratch_bytes(), 0);
+            job.run().await.unwrap();
+        }
+    }
+    // The first 3 layers, 16 single commits, and 3 pairs once there are more than 20 layers.
+    assert_eq!(owner.log.lock_head().stack.layers.len(), 22);
+    owner.check_backup().await;
+}

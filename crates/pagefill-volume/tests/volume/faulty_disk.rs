@@ -20,6 +20,8 @@ pub enum DiskFault {
     Stall,
     /// Renames wait until the fault ends.
     StallRename,
+    /// The removal of a directory's entries waits until the fault ends.
+    StallUnlink,
 }
 
 static FAULTS: Mutex<BTreeMap<PathBuf, DiskFault>> = Mutex::new(BTreeMap::new());
@@ -110,4 +112,13 @@ unsafe extern "C" fn rename(old_path: *const c_char, new_path: *const c_char) ->
         wait_for_path(Path::new(&*path), DiskFault::StallRename);
         libc::renameat(libc::AT_FDCWD, old_path, libc::AT_FDCWD, new_path)
     }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn unlinkat(directory: c_int, name: *const c_char, flags: c_int) -> c_int {
+    if let Ok(path) = std::fs::read_link(format!("/proc/self/fd/{directory}")) {
+        wait_for_path(&path, DiskFault::StallUnlink);
+    }
+    // SAFETY: the caller passes a C string, as the C function requires.
+    unsafe { libc::syscall(libc::SYS_unlinkat, directory, name, flags) as c_int }
 }
