@@ -62,6 +62,10 @@ Failed runs / runs of a whole suite, over all conditions. "After" is from `82ae4
 
 Ten of the `cli` failures and six of the others are the two deterministic regressions. One `cli` failure, of a frozen server that answered, I attribute to the stall injector. With no failure in 23 runs, the rate of `black_box` under these conditions is below 12% with 95% confidence, so the runs support the fixes and prove little more.
 
+## A witness that stalls at the owner's death
+
+`commit_in_doubt_holds_back_only_the_reads_that_depend_on_it` failed once at a load average of 70, and passed 31 other runs. A witness that does not promise within 100 ms is revoked. Since [bug 33](bug-33-unknown-outcome-lands-late.md)'s fix, a read then needs the successor's seal, and the test lets no log write through. On real processes, a witness paused for 60 ms let the read pass, and one paused for 200 ms gave the same error. The answer is now required in virtual time, by `lost_owners_commit_in_doubt_holds_back_only_the_reads_that_depend_on_it`, which fails if the owner allows no reads beside a commit in doubt. The test on real processes still refuses a wrong answer.
+
 ## What still depends on time
 
 - `startup_check_refuses_conditional_writes_that_are_not_atomic` needs 16 writes to arrive within 200 ms. With a stall every 0.7 s it once missed the first race and refused the store in the second, with another message. It passed 32 of 32 runs without stalls.

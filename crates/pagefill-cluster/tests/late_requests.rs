@@ -450,6 +450,38 @@ async fn read_needs_no_seal_if_the_owner_was_idle_or_there_is_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lost_owners_commit_in_doubt_holds_back_only_the_reads_that_depend_on_it() {
+    // The read precedes or follows the takeover that the write causes.
+    for read_delay in [Duration::ZERO, SECOND, 3 * SECOND] {
+        let cluster = Cluster::start(3, Durability::Bucket).await;
+        (cluster
+            .execute(0, "CREATE TABLE other AS SELECT 'present'")
+            .await)
+            .unwrap();
+        let [owner, standby, witness] = cluster.get_group(0).await;
+        sleep(SETTLING_TIME).await;
+        cluster
+            .execute(witness, "SELECT * FROM other")
+            .await
+            .unwrap();
+        (0..3).for_each(|index| cluster.set_put_delay(index, STALL_DURATION));
+        let read_tables = async {
+            sleep(SECOND).await;
+            cluster.crash_servers(&[owner]);
+            sleep(read_delay).await;
+            let response = cluster.execute(standby, "SELECT * FROM other").await;
+            assert!(response.unwrap().contains("present"));
+            let row_count = timeout(2 * SECOND, cluster.count_rows(standby)).await;
+            assert!(!matches!(row_count, Ok(Ok(1))));
+        };
+        tokio::select! {
+            result = cluster.execute(witness, INSERT) => panic!("the write ended: {result:?}"),
+            () = read_tables => {}
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletion_that_waits_for_a_group_change_ends_with_its_lease() {
     let scenario = Scenario::start(Durability::Bucket).await;
     let (cluster, owner) = (&scenario.cluster, scenario.owner);

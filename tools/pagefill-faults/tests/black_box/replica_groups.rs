@@ -354,14 +354,14 @@ async fn commit_in_doubt_holds_back_only_the_reads_that_depend_on_it() -> Result
     let client = HranaClient::new(&scenario.deployment.servers[witness].url(), TIMEOUT);
     let write = tokio::spawn(async move { client.execute(TENANT, INSERT).await });
     scenario.deployment.wait_until_rule_is_hit(&upload).await?;
-    for kills_owner in [false, true] {
-        if kills_owner {
-            scenario.deployment.kill_server(owner).await?;
-        }
-        scenario.execute("SELECT * FROM other").await?;
-        // The reference lacks the write, so only the state before it may be revealed.
-        scenario.attempt_read(SELECT).await?;
-    }
+    scenario.execute("SELECT * FROM other").await?;
+    // The reference lacks the write, so only the state before it may be revealed.
+    scenario.attempt_read(SELECT).await?;
+    scenario.deployment.kill_server(owner).await?;
+    // A witness that stalls for 100 ms now is revoked, and this read then needs the seal. The
+    // cluster crate's `late_requests.rs` requires the answer, in virtual time.
+    scenario.attempt_read("SELECT * FROM other").await?;
+    scenario.attempt_read(SELECT).await?;
     ensure!(
         !write.is_finished(),
         "the write ended without the bucket: {:?}",
