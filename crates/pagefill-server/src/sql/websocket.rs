@@ -199,7 +199,7 @@ impl Connection {
         drain: &Drain,
     ) -> Closure {
         let mut hello_timeout = std::pin::pin!(sleep(HELLO_TIMEOUT));
-        let mut has_seen_drain = false;
+        let (mut has_seen_drain, mut last_message_at) = (false, Instant::now());
         while !drain.is_timed_out() {
             let message = tokio::select! {
                 biased;
@@ -210,15 +210,17 @@ impl Connection {
                     continue;
                 }
                 message = read_message(source, &self.socket.disconnect) => message,
-                () = async { sleep(QUIET_INTERVAL).await }, if has_seen_drain => {
+                () = async { sleep(drain.get_quiet_interval()).await }, if has_seen_drain => {
                     if !drain.waits_for_transactions() && !self.socket.flow.has_unanswered_request() {
                         break;
                     }
                     // A silent transaction may be waiting for a response of another stream.
-                    if self.socket.flow.has_idle_transaction()
+                    if last_message_at.elapsed() >= QUIET_INTERVAL
+                        && self.socket.flow.has_idle_transaction()
                         && drain.waits_for_transactions()
                         && drain.may_release_responses()
                     {
+                        drain.record_release();
                         _ = self.outgoing.send(Outgoing::ReleaseHeld).await;
                     }
                     continue;
@@ -227,6 +229,7 @@ impl Connection {
                     return Closure::new(close_code::POLICY, "no hello message was received");
                 }
             };
+            last_message_at = Instant::now();
             let text = match message {
                 Some(Ok(Message::Text(text))) => text,
                 Some(Ok(Message::Ping(_))) => continue,

@@ -78,6 +78,7 @@ pub(super) async fn serve_stream(
         socket,
         grant: Access::ReadOnly.into(),
         grant_checked_at: None,
+        job_arrived_at: Instant::now(),
         cursor: None,
         unfinished_cursor: None,
         transaction: None,
@@ -119,6 +120,8 @@ struct StreamTask {
     grant: Grant,
     /// When the latest backend call began that has accepted `grant` for `cursor`.
     grant_checked_at: Option<Instant>,
+    /// Of the running job, or of the first in its pipeline.
+    job_arrived_at: Instant,
     cursor: Option<Cursor>,
     /// Makes a shutdown wait for the rest of `cursor`, as for a transaction.
     unfinished_cursor: Option<Arc<()>>,
@@ -179,6 +182,7 @@ impl StreamTask {
 
     async fn run_jobs(&mut self, mut jobs: VecDeque<Job>) {
         while let Some(mut job) = jobs.pop_front() {
+            self.job_arrived_at = job.arrived_at;
             if job.grant != self.grant {
                 (self.grant, self.grant_checked_at) = (job.grant, None);
             }
@@ -395,8 +399,8 @@ impl StreamTask {
     fn set_autocommit(&mut self, is_autocommit: bool) {
         self.may_be_in_transaction = !is_autocommit;
         let (transaction, drain) = (self.transaction.take(), &self.socket.drain);
-        self.transaction =
-            (!is_autocommit).then(|| transaction.unwrap_or_else(|| drain.track_transaction()));
+        let track_transaction = || drain.track_transaction(self.job_arrived_at);
+        self.transaction = (!is_autocommit).then(|| transaction.unwrap_or_else(track_transaction));
     }
 
     /// Keeps an idle stream from expiring, unless it is in a transaction. Ignores errors: if the
@@ -425,7 +429,7 @@ impl StreamTask {
         self.cursor = Some(result.inspect_err(|error| self.record_failure(error.clone()))?);
         self.grant_checked_at = Some(started_at);
         self.is_connection_modified |= effects.may_modify_connection;
-        self.unfinished_cursor = Some(self.socket.drain.track_transaction());
+        self.unfinished_cursor = Some(self.socket.drain.track_transaction(self.job_arrived_at));
         if !effects.boundaries.is_empty() {
             let requests = vec![StreamRequest::GetAutocommit];
             match self.stream.execute(requests, self.grant).await {

@@ -1,6 +1,6 @@
 //! Clients that send their next request whenever a response arrives, while the server shuts down.
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::websocket_failures::create_execute;
 use super::*;
@@ -64,7 +64,7 @@ async fn transaction_that_begins_during_the_drain_gets_five_seconds() {
     let (drain, second) = (Drain::default(), Duration::from_secs(1));
     drain.start();
     sleep(4 * second).await;
-    let _transaction = drain.track_transaction();
+    let _transaction = drain.track_transaction(Instant::now());
     sleep(4 * second).await;
     assert!(drain.waits_for_transactions() && !drain.is_timed_out());
     assert!(!drain.holds_response(true) && drain.holds_response(false));
@@ -74,13 +74,69 @@ async fn transaction_that_begins_during_the_drain_gets_five_seconds() {
 
 #[tokio::test(start_paused = true)]
 async fn drain_ends_although_transactions_keep_beginning() {
-    let drain = Drain::default();
+    let (drain, requested_at) = (Drain::default(), Instant::now());
     drain.start();
     for _ in 0..21 {
-        let _transaction = drain.track_transaction();
+        let _transaction = drain.track_transaction(requested_at);
         sleep(Duration::from_secs(1)).await;
     }
     assert!(drain.is_timed_out());
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_transactions_do_not_shorten_the_time_of_an_earlier_one() {
+    let drain = Drain::default();
+    drain.start();
+    sleep(Duration::from_secs(4)).await;
+    let earlier_transaction = drain.track_transaction(Instant::now());
+    sleep(Duration::from_secs(3)).await;
+    let _late_transactions = [(); 20].map(|()| drain.track_transaction(Instant::now()));
+    assert!(!drain.is_timed_out());
+    drop(earlier_transaction);
+    assert!(drain.is_timed_out());
+}
+
+/// Begins a transaction every 100 ms, and awaits no COMMIT's response. Each stays open until
+/// `overlap_count` more have begun. Returns how many began before the closure.
+async fn count_transactions_until_closed(overlap_count: i32) -> i32 {
+    let server = Server::start(Authenticator::disabled());
+    let (mut client, _) = server.connect(None).await;
+    server.state.shutdown.cancel();
+    for stream_id in 0.. {
+        let request = json!({"type": "open_stream", "stream_id": stream_id});
+        let open = json!({"type": "request", "request_id": -1, "request": request});
+        for message in [open, create_execute(stream_id, "BEGIN")] {
+            _ = client.0.feed(message.to_string().into()).await;
+        }
+        _ = client.0.flush().await;
+        loop {
+            let message = client.receive_message().await;
+            if message["type"] == "hello_error" {
+                return stream_id;
+            }
+            if message["request_id"] == stream_id && message["response"]["type"] == "execute" {
+                break;
+            }
+        }
+        if stream_id >= overlap_count {
+            let commit = create_execute(stream_id - overlap_count, "COMMIT");
+            _ = client.0.send(commit.to_string().into()).await;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    unreachable!("the range has no end");
+}
+
+#[tokio::test]
+async fn client_that_keeps_beginning_transactions_is_closed_between_two() {
+    let transaction_count = count_transactions_until_closed(0).await;
+    assert!(transaction_count < 50, "{transaction_count}");
+}
+
+#[tokio::test]
+async fn overlapping_new_transactions_do_not_prolong_the_drain() {
+    let transaction_count = count_transactions_until_closed(1).await;
+    assert!(transaction_count < 80, "{transaction_count}");
 }
 
 #[tokio::test]
