@@ -64,8 +64,10 @@ pub(crate) struct LiveFile {
     max_transaction_bytes: u64,
     transaction: Option<Transaction>,
     memory: TransactionMemory,
-    /// Whether the transaction has added a page that `memory` refused. Its next spill waits.
+    /// Whether the transaction has added a page that `memory` refused.
     is_over_reservation: bool,
+    /// Whether the request's last write followed a spill of any of the connection's databases.
+    may_have_spilled: bool,
     pub spills: Option<SpillCounter>,
     pub is_writing: bool,
     /// Kept by the session: whether every write statement of the transaction is a DELETE.
@@ -103,6 +105,7 @@ impl LiveFile {
             generation: volume.get_generation(),
             memory: TransactionMemory::new(volume.clone()),
             is_over_reservation: false,
+            may_have_spilled: false,
             spills: None,
             volume,
             max_transaction_bytes,
@@ -129,6 +132,7 @@ impl LiveFile {
     }
 
     pub fn start_request(&mut self) {
+        self.may_have_spilled = false;
         self.take_failure();
         if let Some(access) = self
             .write_access
@@ -363,6 +367,9 @@ impl DatabaseFile for LiveFile {
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
         self.check_size_quota(offset + data.len() as u64)?;
         let may_be_spill = (self.spills.as_ref()).is_some_and(|spills| spills.take_count() > 0);
+        // A rollback's first write looks like a spill if a temporary table has spilled.
+        let is_spilling =
+            std::mem::replace(&mut self.may_have_spilled, may_be_spill) && may_be_spill;
         let transaction = require_transaction(&mut self.transaction)?;
         let page_count = transaction.written_pages.len() as u64;
         let byte_count = self.volume.page_size.to_byte_count(page_count);
@@ -371,12 +378,11 @@ impl DatabaseFile for LiveFile {
                 self.is_over_reservation = false;
             } else if transaction.is_page_unchanged(offset, data)? {
                 return Ok(());
-            } else if may_be_spill && self.is_over_reservation {
+            } else if is_spilling && self.is_over_reservation {
                 self.reserve_memory(byte_count)?;
                 self.is_over_reservation = false;
             } else {
-                // A rollback must not wait. Like a commit, it adds at most the pages of SQLite's
-                // cache. Its first write looks like a spill if a temporary table has spilled.
+                // A rollback must not wait. Like a commit, it adds at most the pages of SQLite's cache.
                 self.is_over_reservation = true;
             }
         }

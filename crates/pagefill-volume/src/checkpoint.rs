@@ -97,6 +97,7 @@ impl Volume {
     /// Like `checkpoint`, but passes the readers if their changes take too much memory. They expire
     /// only if their pages cannot be saved.
     pub(crate) fn checkpoint_within_budget(&self) -> Result<(), VolumeError> {
+        self.close_unused_page_file();
         if !self.must_pass_readers() {
             return self.checkpoint(false);
         }

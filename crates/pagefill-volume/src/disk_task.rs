@@ -12,7 +12,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 /// A checkpoint that writes nothing for this long is skipped if the volume is over its memory budget,
 /// or a read needs a newer base.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Volume {
     /// Runs `write` on one of the server's disk threads. A failure is in the volume's status.
@@ -58,9 +58,10 @@ impl Volume {
                 };
             }
         };
+        let has_checkpoint = || !self.state.read().checkpoints.is_empty();
         loop {
             self.checkpoint_due.notified().await;
-            while !self.state.read().checkpoints.is_empty() {
+            while has_checkpoint() || self.replaced_pages.lock().has_unused_file() {
                 sleep(CHECKPOINT_INTERVAL).await;
                 let write = self.run_write(Self::checkpoint_within_budget);
                 tokio::select! { biased; _ = write => {}, () = skip_stalled_checkpoints() => {} }

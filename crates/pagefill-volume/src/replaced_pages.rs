@@ -4,25 +4,31 @@
 //! entry for that page after the snapshot's txid holds the snapshot's version. A version is copied at
 //! most once, however many snapshots need it, so readers at most double the work of a checkpoint.
 
-use std::{collections::BTreeMap, io, ops::Bound::*, os::unix::fs::FileExt};
+use std::{collections::BTreeMap, io, ops::Bound::*, os::unix::fs::FileExt, sync::Arc};
 
 use pagefill_format::{PageNumber, Txid};
 use pagefill_scratch::{TemporarySpace, VerifiedFile};
+use parking_lot::Mutex;
 
-use crate::Volume;
+use crate::{Volume, disk_task::CHECKPOINT_TIMEOUT};
 
 /// Copying more than this for a database that has shrunk would hold up the checkpoint, and so writers.
 const MAX_TRUNCATED_BYTES: u64 = 64 << 20;
 
+/// No disk is used under the lock of this index, which the end of a snapshot takes.
 #[derive(Default)]
 pub(crate) struct ReplacedPages {
     /// The offset of each version in `file`, by its page and the txid that replaced it.
     offsets: BTreeMap<(PageNumber, Txid), u64>,
     free_offsets: Vec<u64>,
-    file: Option<(VerifiedFile, TemporarySpace)>,
+    file: Option<Arc<Mutex<(VerifiedFile, TemporarySpace)>>>,
 }
 
 impl ReplacedPages {
+    pub fn has_unused_file(&self) -> bool {
+        self.file.is_some() && self.offsets.is_empty()
+    }
+
     /// Returns the offset of the version that a page had at `txid`, if a later change has replaced it.
     fn find_offset(&self, page_number: PageNumber, txid: Txid) -> Option<u64> {
         let range = (
@@ -31,42 +37,52 @@ impl ReplacedPages {
         );
         self.offsets.range(range).next().map(|(_, offset)| *offset)
     }
+}
 
-    /// Reads the version that `find_offset` finds. Returns false if there is none.
-    pub fn read_page(
+impl Volume {
+    /// Reads the version that `find_offset` finds. Returns false if there is none. The caller checks
+    /// its snapshot afterwards, since the offsets of an expired one are used again.
+    pub(crate) fn read_replaced_page(
         &self,
         page_number: PageNumber,
         txid: Txid,
         page: &mut [u8],
     ) -> io::Result<bool> {
-        match self.file.as_ref().zip(self.find_offset(page_number, txid)) {
-            Some(((file, _), offset)) => file.read_exact_at(page, offset).map(|()| true),
-            None => Ok(false),
-        }
+        let pages = self.replaced_pages.lock();
+        let Some((file, offset)) = pages.file.clone().zip(pages.find_offset(page_number, txid))
+        else {
+            return Ok(false);
+        };
+        drop(pages);
+        let file = (file.try_lock_for(CHECKPOINT_TIMEOUT)).ok_or(io::ErrorKind::TimedOut)?;
+        file.0.read_exact_at(page, offset).map(|()| true)
     }
 
-    fn insert_page(
-        &mut self,
-        tenant: &str,
-        key: (PageNumber, Txid),
-        page: &[u8],
-    ) -> io::Result<()> {
-        let (file, space) = match &mut self.file {
+    /// Only the disk task calls this and `close_unused_page_file`, so the file stays the volume's.
+    fn insert_replaced_page(&self, key: (PageNumber, Txid), page: &[u8]) -> io::Result<()> {
+        let mut pages = self.replaced_pages.lock();
+        let (file, free_offset) = (pages.file.clone(), pages.free_offsets.pop());
+        drop(pages);
+        let shared_file = match file {
             Some(file) => file,
-            file => file.insert((
+            None => Arc::new(Mutex::new((
                 VerifiedFile::create_unlinked()?,
-                TemporarySpace::new(tenant.into()),
-            )),
+                TemporarySpace::new(self.get_tenant().as_str().into()),
+            ))),
         };
-        let offset = self.free_offsets.pop().unwrap_or(file.get_length());
-        space.extend_to(offset + page.len() as u64)?;
-        file.write_all_at(page, offset)?;
-        self.offsets.insert(key, offset);
+        let offset = {
+            let (file, space) = &mut *shared_file.lock();
+            let offset = free_offset.unwrap_or(file.get_length());
+            space.extend_to(offset + page.len() as u64)?;
+            file.write_all_at(page, offset)?;
+            offset
+        };
+        let mut pages = self.replaced_pages.lock();
+        pages.file = Some(shared_file);
+        pages.offsets.insert(key, offset);
         Ok(())
     }
-}
 
-impl Volume {
     /// Saves what older snapshots need, so that a checkpoint can reach the newest durable state.
     /// After an error, that checkpoint must expire them.
     pub(crate) fn save_replaced_pages(&self) -> io::Result<()> {
@@ -122,8 +138,7 @@ impl Volume {
                     self.read_local_page(self.state.read(), page_number, old_txid, &mut page);
                 (version.map_err(io::Error::other)?)
                     .ok_or_else(|| io::Error::other(format!("page {page_number} is not local")))?;
-                let (tenant, key) = (self.get_tenant().as_str(), (page_number, change.txid));
-                self.replaced_pages.lock().insert_page(tenant, key, &page)?;
+                self.insert_replaced_page((page_number, change.txid), &page)?;
                 self.write_progress.notify_waiters();
             }
         }
@@ -131,7 +146,7 @@ impl Volume {
         Ok(())
     }
 
-    /// Frees the versions that are older than every valid snapshot, and the file with the last of them.
+    /// Frees the versions that are older than every valid snapshot. The disk task closes the file.
     pub(crate) fn free_replaced_pages(&self) {
         let state = self.state.read();
         let min_txid = (state.find_oldest_reader()).unwrap_or(state.get_durable_txid());
@@ -141,8 +156,16 @@ impl Volume {
             .offsets
             .extract_if(.., |(_, txid), _| *txid <= min_txid);
         pages.free_offsets.extend(unused.map(|(_, offset)| offset));
-        if pages.offsets.is_empty() {
-            *pages = ReplacedPages::default();
+        if pages.has_unused_file() {
+            self.checkpoint_due.notify_one();
         }
+    }
+
+    /// Closing an unlinked file waits for a stalled disk too.
+    pub(crate) fn close_unused_page_file(&self) {
+        let mut pages = self.replaced_pages.lock();
+        let unused = pages.has_unused_file().then(|| std::mem::take(&mut *pages));
+        drop(pages);
+        drop(unused);
     }
 }

@@ -183,7 +183,7 @@ impl Snapshot {
         page_number: PageNumber,
         page: &mut [u8],
     ) -> Result<bool, VolumeError> {
-        let result = (self.volume.replaced_pages.lock()).read_page(page_number, self.txid, page);
+        let result = (self.volume).read_replaced_page(page_number, self.txid, page);
         // The versions of an expired snapshot may have been freed.
         self.check_validity(&self.volume.state.read())?;
         result.map_err(|error| {

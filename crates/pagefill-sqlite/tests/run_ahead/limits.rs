@@ -136,16 +136,21 @@ async fn rollback_of_pages_that_were_dirty_before_the_savepoint_does_not_wait_fo
         let insert = ["BEGIN", "INSERT INTO item VALUES (0, zeroblob(12000000))"];
         let other = run_statements(open().await, &insert).await;
         assert_success(&other.1);
-        let statements = [rollback, "SELECT sum(value) FROM item WHERE rowid > 600"];
+        let statements = [
+            rollback,
+            "CREATE TEMP TABLE second_scratch AS SELECT zeroblob(5000000)",
+            rollback,
+            "SELECT sum(value) FROM item WHERE rowid > 600",
+        ];
         let run = continue_stream(database, connection, &statements);
         // A wait for memory takes 20 s.
         let (_, results) = timeout(Duration::from_secs(19), run).await.expect(rollback);
-        let result = serde_json::json!(results[0]);
+        let result = serde_json::json!(results[2]);
         let is_expected = error_code.map_or(result["type"] == "ok", |code| {
             result["error"]["code"].as_str().unwrap().starts_with(code)
         });
         assert!(is_expected, "{result}");
-        let sum = &assert_success(&results[1..])["result"]["rows"][0][0]["value"];
+        let sum = &assert_success(&results[3..])["result"]["rows"][0][0]["value"];
         assert_eq!(sum, expected_sum);
     }
 }
