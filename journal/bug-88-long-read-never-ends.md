@@ -26,3 +26,5 @@ One client updated 40 MB in a loop for 30 s, beside four read transactions of 1.
 | Fixed, dev profile | 28 completed, with unchanged results and `quick_check` | 93 | 0.23 s |
 | The same, with `--max-temporary-size 64MB` | 73 expired | 86 | 0.25 s |
 | The same, without readers | | 91 | 0.24 s |
+
+**Short readers.** A model-run check found that versions saved for ended readers stayed until the oldest reader ended, so short reads filled the file and expired a long one (`tests/cases/leads/short_reads_expire_long_read.py`). Each checkpoint that passes readers now frees every version that no open reader would find. The test is `version_of_an_ended_reader_is_freed_although_an_older_reader_is_open` in `replaced_pages.rs`.

@@ -10,7 +10,7 @@ use pagefill_format::{PageNumber, Txid};
 use pagefill_scratch::{TemporarySpace, VerifiedFile};
 use parking_lot::Mutex;
 
-use crate::{Volume, disk_task::CHECKPOINT_TIMEOUT};
+use crate::{Volume, disk_task::CHECKPOINT_TIMEOUT, state::State};
 
 /// Copying more than this for a database that has shrunk would hold up the checkpoint, and so writers.
 const MAX_TRUNCATED_BYTES: u64 = 64 << 20;
@@ -24,7 +24,31 @@ pub(crate) struct ReplacedPages {
     file: Option<Arc<Mutex<(VerifiedFile, TemporarySpace)>>>,
 }
 
+/// Returns the txids of the valid snapshots before the durable state, ascending. A snapshot that
+/// begins later is at that state or after it.
+fn list_readers(state: &State) -> Vec<Txid> {
+    let (readers, durable_txid) = (state.readers.lock(), state.get_durable_txid());
+    let txids = readers
+        .range(state.min_readable_txid..)
+        .map(|(txid, _)| *txid);
+    txids.filter(|txid| *txid < durable_txid).collect()
+}
+
 impl ReplacedPages {
+    /// Frees each version up to `durable_txid` that `find_offset` returns for none of `readers`.
+    fn free_unused_versions(&mut self, readers: &[Txid], durable_txid: Txid) {
+        let mut previous = (0, Txid::ZERO);
+        let unused = self.offsets.extract_if(.., |&(page_number, txid), _| {
+            let (previous_page, previous_txid) =
+                std::mem::replace(&mut previous, (page_number, txid));
+            let newest_reader = readers[..readers.partition_point(|reader| *reader < txid)].last();
+            txid <= durable_txid
+                && newest_reader
+                    .is_none_or(|reader| previous_page == page_number && *reader < previous_txid)
+        });
+        self.free_offsets.extend(unused.map(|(_, offset)| offset));
+    }
+
     pub fn has_unused_file(&self) -> bool {
         self.file.is_some() && self.offsets.is_empty()
     }
@@ -89,14 +113,7 @@ impl Volume {
         let _file = self.file_lock.lock();
         let state = self.state.read();
         let (saved_txid, durable_txid) = (state.saved_txid, state.get_durable_txid());
-        // A snapshot that begins later is at `durable_txid` or after it.
-        let readers = state
-            .readers
-            .lock()
-            .range(state.min_readable_txid..)
-            .map(|(txid, _)| *txid)
-            .filter(|txid| *txid < durable_txid)
-            .collect::<Vec<_>>();
+        let readers = list_readers(&state);
         if readers.is_empty() {
             return Ok(());
         }
@@ -146,16 +163,13 @@ impl Volume {
         Ok(())
     }
 
-    /// Frees the versions that are older than every valid snapshot. The disk task closes the file.
+    /// Frees the versions that no valid snapshot needs. The disk task closes the file.
     pub(crate) fn free_replaced_pages(&self) {
         let state = self.state.read();
-        let min_txid = (state.find_oldest_reader()).unwrap_or(state.get_durable_txid());
+        let (readers, durable_txid) = (list_readers(&state), state.get_durable_txid());
         drop(state);
         let pages = &mut *self.replaced_pages.lock();
-        let unused = pages
-            .offsets
-            .extract_if(.., |(_, txid), _| *txid <= min_txid);
-        pages.free_offsets.extend(unused.map(|(_, offset)| offset));
+        pages.free_unused_versions(&readers, durable_txid);
         if pages.has_unused_file() {
             self.checkpoint_due.notify_one();
         }
@@ -167,5 +181,22 @@ impl Volume {
         let unused = pages.has_unused_file().then(|| std::mem::take(&mut *pages));
         drop(pages);
         drop(unused);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_of_an_ended_reader_is_freed_although_an_older_reader_is_open() {
+        let keys = [(1, 2), (1, 4), (1, 6), (1, 8), (1, 11), (2, 8)];
+        let keys = keys.map(|(page_number, txid)| (page_number, Txid::new(txid)));
+        let mut pages = ReplacedPages {
+            offsets: keys.into_iter().zip(0..).collect(),
+            ..ReplacedPages::default()
+        };
+        pages.free_unused_versions(&[1, 4].map(Txid::new), Txid::new(10));
+        assert_eq!(pages.free_offsets, [1, 3]);
     }
 }
