@@ -10,7 +10,8 @@
   - While the same process owns the later epoch, the router keeps waiting, up to 400 ms of silence. Until then a retry would
     go to that process anyway.
   - Otherwise it retries at once, but keeps the first call open. If the first retry finds a receipt without a response,
-    the router waits up to 1 s for that call. It recognizes that result by its message, which `2c31e40` sends too.
+    the router waits up to 1 s for that call. It recognizes that result by its kind and message, since `2c31e40` sends
+    that text and cannot decode a new kind. `RequestError` has the only copy, and a test pins it.
 - **Failed attempt:** taking any late response after any unknown outcome gave a wrong answer. The first attempt changed
   no row, a retry then committed and lost its response, and the client got "0 rows".
 - **Remains:** two changes of owner during one request, or 400 ms of silence, still give a truthful `OUTCOME_UNKNOWN`.

@@ -34,6 +34,20 @@ impl ErrorKind {
     }
 }
 
+impl RequestError {
+    /// Part of the peer protocol: `2c31e40` sends this text, and cannot decode a new `ErrorKind`.
+    const LOST_RESPONSE_MESSAGE: &str = "the write was applied, but its response was lost";
+
+    /// The result of a retry that did not run, because it found a receipt without a response.
+    pub(crate) fn new_lost_response() -> Self {
+        ErrorKind::OutcomeUnknown.with_message(Self::LOST_RESPONSE_MESSAGE)
+    }
+
+    pub(crate) fn is_lost_response(&self) -> bool {
+        self.kind == ErrorKind::OutcomeUnknown && self.message == Self::LOST_RESPONSE_MESSAGE
+    }
+}
+
 impl From<StorageError> for RequestError {
     fn from(error: StorageError) -> Self {
         let kind = match error {
@@ -67,5 +81,19 @@ impl From<FileError> for RequestError {
             }
             _ => ErrorKind::Unavailable.with_message(error),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lost_response_of_a_released_server_is_recognized() {
+        let released_message = "the write was applied, but its response was lost";
+        let is_recognized =
+            |kind: ErrorKind| kind.with_message(released_message).is_lost_response();
+        assert!(is_recognized(ErrorKind::OutcomeUnknown));
+        assert!(!is_recognized(ErrorKind::InvalidRequest));
     }
 }

@@ -28,8 +28,6 @@ use crate::{
 /// A read is run again when the volume or its owner changes under it.
 const MAX_READ_ATTEMPT_COUNT: usize = 4;
 const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(100);
-/// Tells a router of any version that a retry found a receipt and did not run. Keep the text.
-pub(crate) const LOST_RESPONSE_MESSAGE: &str = "the write was applied, but its response was lost";
 
 impl Node {
     /// Returns a redirect or a refusal if this server is not the owner and should not open the tenant.
@@ -152,7 +150,9 @@ impl Node {
         match lookup {
             ReceiptLookup::NotApplied => Ok(None),
             ReceiptLookup::Applied(Some(body)) => Ok(Some(body)),
-            ReceiptLookup::Applied(None) => Err(report_unknown(LOST_RESPONSE_MESSAGE)),
+            ReceiptLookup::Applied(None) => {
+                Err(GateError::Failed(RequestError::new_lost_response()))
+            }
             ReceiptLookup::Unknown => Err(report_unknown(
                 "the write's server failed, and it may or may not have been applied",
             )),

@@ -9,9 +9,12 @@
 //! the sender computes a lower bound of its present value.
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::{BTreeMap, HashMap, hash_map::Entry},
     future::pending,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -269,8 +272,9 @@ pub(crate) struct LeaseGrantor {
     pub request_id: RequestId,
     /// On a relay, the lease that it has received. No lease that it grants lasts longer.
     received: Option<Arc<RequestLease>>,
-    /// The receivers of the attempts that may be running or on their way.
-    receivers: Mutex<Vec<NodeIdentity>>,
+    /// The receivers of the attempts that may be running or on their way, by call index.
+    receivers: Mutex<BTreeMap<u64, NodeIdentity>>,
+    call_count: AtomicU64,
     last_expiry: Mutex<Instant>,
 }
 
@@ -281,6 +285,7 @@ impl LeaseGrantor {
             request_id: RequestId::generate(),
             received: None,
             receivers: Mutex::default(),
+            call_count: AtomicU64::new(0),
             last_expiry: Instant::now().into(),
         }
     }
@@ -317,7 +322,8 @@ impl LeaseGrantor {
 
     /// Like `Peers::call`, except that `peer` changes nothing for `request` once its lease has ended.
     pub async fn call(&self, peer: &NodeIdentity, request: Request) -> Result<Reply, CallError> {
-        self.receivers.lock().push(peer.clone());
+        let call_index = self.call_count.fetch_add(1, Relaxed);
+        self.receivers.lock().insert(call_index, peer.clone());
         let (message, peers) = (Message::Request(request), &self.peers);
         let response = if peers.is_self(peer) {
             // The lease ends when this call is dropped.
@@ -344,12 +350,10 @@ impl LeaseGrantor {
         if matches!(result, Ok(Reply::Response { .. })) {
             // The owner's request table or its epoch excludes the earlier attempts. They share this
             // one's lease, so cancelling them would end the stream that the response leaves open.
-            self.receivers.lock().clear();
+            // A later attempt can be in flight if this response is late, and it is not excluded.
+            self.receivers.lock().retain(|index, _| *index > call_index);
         } else if !matches!(result, Ok(Reply::Interrupted) | Err(CallError::Lost)) {
-            // This call's entry equals that of any other call to `peer`.
-            let mut receivers = self.receivers.lock();
-            let index = receivers.iter().position(|receiver| receiver == peer);
-            receivers.swap_remove(index.expect("the call has added its receiver"));
+            self.receivers.lock().remove(&call_index);
         }
         result
     }
@@ -374,7 +378,7 @@ impl LeaseGrantor {
 
     /// Returns once no attempt that went unanswered can change anything any more.
     pub async fn wait_for_expiry(self) {
-        let is_pending = (self.receivers.lock().iter()).any(|peer| !self.peers.is_self(peer));
+        let is_pending = (self.receivers.lock().values()).any(|peer| !self.peers.is_self(peer));
         let last_expiry = *self.last_expiry.lock();
         drop(self);
         if is_pending {
@@ -390,7 +394,7 @@ impl Drop for LeaseGrantor {
             return;
         }
         let request_id = self.request_id;
-        for peer in self.receivers.get_mut().drain(..) {
+        for peer in std::mem::take(self.receivers.get_mut()).into_values() {
             let peers = self.peers.clone();
             if peers.is_self(&peer) {
                 peers.leases.cancel_lease(request_id);

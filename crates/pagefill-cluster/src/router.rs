@@ -24,7 +24,6 @@ use crate::{
     message::{Attempt, Pipeline, Reply, Request, Retry, Route, TenantRequest},
     peers::FAILURE_TIMEOUT,
     placement::rank_members,
-    request_handlers::LOST_RESPONSE_MESSAGE,
     request_lease::LeaseGrantor,
     request_log::log_rerouted_request,
     streams::Baton,
@@ -517,9 +516,7 @@ impl Node {
         };
         match result {
             // After any other error or more attempts, one other than the first may have committed.
-            Err(error)
-                if error.message == LOST_RESPONSE_MESSAGE && is_first_retry.load(Relaxed) =>
-            {
+            Err(error) if error.is_lost_response() && is_first_retry.load(Relaxed) => {
                 _ = timeout(LATE_RESPONSE_TIMEOUT, &mut late_response).await;
                 late_response.take_output().flatten().ok_or(error)
             }

@@ -422,6 +422,14 @@ async fn write_during_change(
     reply_delay: Duration,
     change: impl AsyncFnOnce(&Node, &TenantName, &str),
 ) -> Result<String, ErrorKind> {
+    write_with_slow_group([reply_delay, Duration::ZERO], change).await
+}
+
+/// Like `write_during_change`, with the reply delays of the owner and of the other servers.
+async fn write_with_slow_group(
+    reply_delays: [Duration; 2],
+    change: impl AsyncFnOnce(&Node, &TenantName, &str),
+) -> Result<String, ErrorKind> {
     const SQL: &str = "INSERT INTO item VALUES (1) RETURNING hex(zeroblob(10000))";
     let fixture = Fixture::start().await;
     let ids = fixture.get_owner_and_standby().await;
@@ -429,7 +437,9 @@ async fn write_during_change(
     let (router, tenant) = (fixture.get_node(&router_id), &fixture.tenant);
     let first_write = execute_sql(router, tenant, "DELETE FROM item");
     first_write.await.unwrap();
-    fixture.delay_replies(&ids[0], &router_id, reply_delay);
+    for id in (0..fixture.nodes.len()).map(|index| index.to_string()) {
+        fixture.delay_replies(&id, &router_id, reply_delays[usize::from(id != ids[0])]);
+    }
     let started_at = Instant::now();
     let write = async {
         let result = execute_sql(router, tenant, SQL).await;
@@ -471,6 +481,16 @@ async fn large_response_of_a_slow_owner_survives_a_handover() {
 async fn wait_for_the_large_response_of_a_silent_owner_is_bounded() {
     let result = write_during_change(Duration::from_secs(60), drain_owner).await;
     assert_eq!(result, Err(ErrorKind::OutcomeUnknown));
+}
+
+/// For some of these delays, the first attempt's response arrives while the retry is in flight.
+#[tokio::test(start_paused = true)]
+async fn late_response_may_precede_the_result_of_its_retry() {
+    for delay_ms in (20..200).step_by(20) {
+        let delays = [Duration::from_millis(300), Duration::from_millis(delay_ms)];
+        let result = write_with_slow_group(delays, drain_owner).await;
+        assert!(result.unwrap().contains(&"00".repeat(10000)));
+    }
 }
 
 /// The first attempt changes nothing. A retry commits, and loses its response to a second handover.

@@ -1,0 +1,8 @@
+# Bug 199: a late response made the router forget its retry
+
+- **Found by:** the simulation, in 2 of about 1,200 seeds. No release has it, and it was not run on separate processes.
+- **Symptom:** the request's task panicked with `the call has added its receiver`.
+- **Cause:** two changes that were each right alone. Since [bug 187](bug-187-planned-change-loses-response.md) the first attempt's call stays open beside its retry. Since `e887a95` a response cleared the receivers of all attempts, which it took for earlier ones. The retry then missed its entry. Had its reply been lost, it would have been neither cancelled nor waited out.
+- **Fix:** receivers are kept by call index, and a response clears only its own and earlier ones.
+- **Test:** `late_response_may_precede_the_result_of_its_retry` panics without the fix.
+- **Cost:** none measured.
