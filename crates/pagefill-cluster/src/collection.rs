@@ -1,6 +1,6 @@
 //! Schedules the deletion of unreachable objects: by each owner, and by a sweep for deleted tenants.
 
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt::Display, future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagefill_format::TenantName;
@@ -8,13 +8,15 @@ use pagefill_storage::{
     StorageError, TenantBucket, collect_closed_tenant, finish_deletion, list_deleted_tenants,
     list_registered_tenants, repair_listings, sweep_deleted_tenant,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Node, RequestError, owner::Owner, placement::rank_members, replica::Replica};
 
 const MIN_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+/// The longest pause in the sweeps of a name that only waits for forks. It skips none at `MAX_SWEEP_INTERVAL`.
+const MAX_SWEEP_BACKOFF: Duration = Duration::from_secs(300);
 /// A live owner compacts an idle tail well within this time.
 const ABANDONED_TAIL_AGE: Duration = Duration::from_secs(300);
 const TOMBSTONE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -64,13 +66,16 @@ impl Node {
         }
     }
 
-    /// Deletes what a deleted tenant no longer retains, and logs a failure.
-    async fn sweep_tenant(self: Arc<Self>, tenant: TenantName) {
-        match sweep_deleted_tenant(&TenantBucket::new(&self.store, &tenant)).await {
+    /// Deletes what a deleted tenant no longer retains, and logs a failure. Returns whether the
+    /// name only waits for forks.
+    async fn sweep_tenant(&self, tenant: &TenantName) -> bool {
+        match sweep_deleted_tenant(&TenantBucket::new(&self.store, tenant)).await {
+            Ok(is_waiting) => return is_waiting,
             // The name was created again, or another sweep has taken over.
-            Ok(()) | Err(StorageError::Superseded(_)) => {}
-            Err(error) => report_failure(&tenant, &error),
+            Err(StorageError::Superseded(_)) => {}
+            Err(error) => report_failure(tenant, &error),
         }
+        false
     }
 
     /// Writes the tombstone of a deleted tenant once the store takes it, and sweeps the tenant.
@@ -83,7 +88,7 @@ impl Node {
         };
         // After that, the periodic sweep writes it.
         _ = timeout(MAX_SWEEP_INTERVAL, retry).await;
-        self.sweep_tenant(tenant).await;
+        self.sweep_tenant(&tenant).await;
     }
 
     /// Returns those of `tenants` for which this server ranks first.
@@ -128,6 +133,9 @@ impl Node {
 
     /// Finishes deletions whose server died, whose retention has ended or whose layers a fork was using.
     pub(crate) async fn run_sweeps(self: Arc<Self>) {
+        // A fork can keep its source for ever, so those sweeps pause for as long as they have waited.
+        // The values are the start of the wait and the time of the next sweep.
+        let mut waits = BTreeMap::<TenantName, (Instant, Instant)>::new();
         loop {
             self.wait_for_collection(MAX_SWEEP_INTERVAL).await;
             let members = self.get_members();
@@ -140,11 +148,20 @@ impl Node {
                 tracing::warn!(%error, "cannot repair the listings of tenants");
             }
             let tenants = self.select_own_tenants(list_deleted_tenants(&self.store).await);
-            stream::iter(tenants)
-                .for_each_concurrent(SWEEP_CONCURRENCY, |tenant| {
-                    self.clone().sweep_tenant(tenant)
-                })
-                .await;
+            let sweeps = tenants.into_iter().map(|tenant| {
+                let (node, wait, now) = (&self, waits.get(&tenant).copied(), Instant::now());
+                async move {
+                    if let Some(wait) = wait.filter(|(_, due_at)| now < *due_at) {
+                        return Some((tenant, wait));
+                    }
+                    let started_at = wait.map_or(now, |(started_at, _)| started_at);
+                    let due_at = now + (now - started_at).min(MAX_SWEEP_BACKOFF);
+                    let is_waiting = node.sweep_tenant(&tenant).await;
+                    is_waiting.then_some((tenant, (started_at, due_at)))
+                }
+            });
+            let results = stream::iter(sweeps).buffer_unordered(SWEEP_CONCURRENCY);
+            waits = results.filter_map(ready).collect().await;
         }
     }
 }

@@ -9,6 +9,8 @@ use std::{collections::BTreeMap, time::Duration};
 use call_counts::CallCounts;
 use pagefill_cluster::Operation;
 use pagefill_format::{Durability, TenantName};
+use pagefill_storage::{RestoreTarget, fork_tenant, list_deleted_tenants};
+use pagefill_store::Store;
 use support::{execute_sql, start_cluster};
 use tokio::time::{interval, sleep};
 
@@ -88,4 +90,31 @@ async fn print_calls_of_five_hours() {
         let counts = count_calls(durability, row_count, 18_000).await;
         println!("{durability:?}, {row_count} rows, 18,000 commits: {counts:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_source_of_a_fork_is_swept_rarely_until_the_fork_is_deleted() {
+    let (counts, _subscriber) = CallCounts::start_counting();
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 1).await;
+    let store = Store::from_object_store(network.bucket.clone(), Default::default());
+    let [source, fork] = ["app", "fork"].map(|name| name.parse::<TenantName>().unwrap());
+    let node = &nodes[0];
+    node.set_retention(Duration::ZERO).await.unwrap();
+    node.create_tenant(&source).await.unwrap();
+    fork_tenant(&store, &source, &fork, RestoreTarget::Latest)
+        .await
+        .unwrap();
+    node.delete_tenant(&source).await.unwrap();
+    sleep(Duration::from_secs(600)).await;
+    counts.0.lock().clear();
+    sleep(Duration::from_secs(600)).await;
+    // One for each sweep, of which the shortest interval would give about 60.
+    let listing_count = counts.0.lock()["List layers"];
+    assert!(listing_count <= 2, "{:?}", counts.0.lock());
+
+    assert_eq!(list_deleted_tenants(&store).await.unwrap(), [source]);
+    node.delete_tenant(&fork).await.unwrap();
+    sleep(Duration::from_secs(360)).await;
+    assert_eq!(list_deleted_tenants(&store).await.unwrap(), []);
 }

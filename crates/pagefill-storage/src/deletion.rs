@@ -157,14 +157,18 @@ async fn collect_earlier_tenants(
 
 /// Deletes what deleted tenants and abandoned creations of a name have left, as far as retention
 /// and forks allow, and withdraws the request to sweep once nothing is left.
-pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<(), StorageError> {
+///
+/// Returns whether the name only waits for forks, none of which has released its pin in this sweep.
+pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<bool, StorageError> {
     finish_deletion(bucket).await?;
     let manifest = bucket.read_existing_manifest(Priority::Maintenance).await?;
     let age_ms = (bucket.store.get_unix_time_ms()).saturating_sub(manifest.state.timestamp_ms);
     match manifest.lifecycle {
         TenantLifecycle::Deleted => unregister_tenant(bucket).await?,
         TenantLifecycle::Pending if Duration::from_millis(age_ms) > CREATION_TIMEOUT => {
-            return write_tombstone(bucket, &manifest.state).await;
+            return write_tombstone(bucket, &manifest.state)
+                .await
+                .map(|()| false);
         }
         TenantLifecycle::Pending => {}
         // A deletion that failed in `unregister_tenant` may have removed the new tenant's entry.
@@ -174,12 +178,12 @@ pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<(), StorageEr
     let released_pins = find_released_pins(bucket, &manifest.pins).await;
     let is_unchanged = released_pins.is_empty() && !expiry.would_change(&manifest);
     if is_unchanged && !manifest.deleted_tenants.is_empty() {
-        return Ok(());
+        return Ok(false);
     }
     let inventory = Inventory::take(bucket, released_pins).await?;
-    collect_earlier_tenants(bucket, inventory, |manifest| expiry.apply(manifest))
-        .await
-        .map(drop)
+    let swept =
+        collect_earlier_tenants(bucket, inventory, |manifest| expiry.apply(manifest)).await?;
+    Ok(is_unchanged && swept.lifecycle == TenantLifecycle::Deleted && !swept.pins.is_empty())
 }
 
 /// A purge that has deleted every object that it listed.
