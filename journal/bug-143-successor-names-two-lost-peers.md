@@ -18,7 +18,9 @@ promises of members whose calls had already failed.
 It now revokes as soon as the calls in flight cannot make a quorum
 (`successor_revokes_dead_members_without_waiting_for_their_promises`). That left 3 of 2,000 seeds, by at most 45 ms.
 
-**Still open:** 2 of 2,000 seeds at the last count. The witness opens the tenant, in about 90 ms, only after its
-400 ms. The router could pass over the standby sooner if it did not count the silent owner as the third rack.
-A router whose own link stalls would then open the tenant needlessly; I did not try it. The expected failure is
-`expected_failure_of_bug_143_recovery_exceeds_the_documented_time`.
+Then 2 of 2,000 seeds failed, since the witness opened the tenant, in about 90 ms, only after its 400 ms. The router
+counted the silent owner as the third rack that must answer before it passes over the standby. It no longer does, so the
+open overlaps the wait. The takeover itself still waits 400 ms.
+
+- **Tests:** `last_of_three_servers_opens_the_tenant_while_it_waits_for_its_peers`, and seed 377. All of 2,000 seeds pass.
+- **Cost:** in a cluster of three, a witness whose own link stalls for 100 to 400 ms opens the tenants that it gets requests for.

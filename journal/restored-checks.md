@@ -7,7 +7,7 @@ A change of the product can change what a seed does.
 |---|---|---|
 | Disk losses during a rebuild | The simulation's `group-rebuild` loses one or two members' disks under writes, and two more 7 s after their return. The fault harness has `wipe-members-in-turn` | Found [bug 163](bug-163-idle-group-keeps-restarted-members.md); 2,000 seeds now pass. Before that fix, with the last losses 0 to 10 s after the return, 32 of 150 left a tenant unavailable, so the promise keeps "before the group is replaced" |
 | Default `--takeover-timeout` | Every test in `tests/clients` has it | No failure from a takeover was seen, at load averages up to 38. The tests of usage, the status page and paused fills keep 3 s |
-| Retry storms | At most 150 store requests for each open, and one burst in `cargo test` | 14 seeds of `open-burst` pass with up to 143. Some seeds exceed it: [bug 184](bug-184-throttled-retries-in-a-burst-of-opens.md). The real-process burst in `cargo test` still skips its restarts |
+| Retry storms | At most 150 store requests for each open, and one burst in `cargo test` | 14 seeds of `open-burst` pass with up to 143. Some seeds exceeded it: [bug 184](bug-184-throttled-retries-in-a-burst-of-opens.md). The real-process burst in `cargo test` still skips its restarts |
 | Recovery times | 11 s after any faults, 2.7 s after lost servers, and 5.7, 10.7 or 11 s with one server cut off from the store. Cutoffs with descheduled threads keep 30 s. `pagefill-faults run` allows 11 s and 5.7 s | Found [bug 143](bug-143-successor-names-two-lost-peers.md). 300 seeds of `store-cutoff` pass. Real processes recovered in at most 4.2 s |
 | Unexplained errors | The simulation fails on an error of a request or command unless a fault that can cause it was active within 11 s. The fault harness always fails on `INTERNAL` and unlisted errors, and in its long form on errors between faults | None in 1,200 seeds. One of three real clusters had five, on a busy machine; the three that were printed were `STREAM_EXPIRED` |
 | Model-check scenarios | All are back in `search` | At `replicated` no violation in `failover-read-lease` (6,144,583 states), `outsider-owner-read` (8,932,471) and `two-candidates` (11,964,305). Neither `revocation` finished in 30 minutes on one thread |
@@ -23,8 +23,8 @@ In 2,500 later seeds, four failed:
 |---|---|
 | `accept-data-loss` failed | [Bug 183](bug-183-idle-closure-ends-accept-data-loss.md) |
 | The audit's own read of a tenant without any log counted as an unexplained error | The checker was wrong: that error lasts until an operator acts. It is now accepted there, and only there |
-| An owner that could not write kept its tenant for 11.4 s, where 11 s are allowed | Not fixed. Without a standby, the 5 s stall and three probes of 1.75 s ran on a clock that was 5% slow |
-| Idle servers sent 5 store requests a second, where 4 are allowed | Not fixed. Two servers swept deleted tenants during the measurement |
+| An owner that could not write kept its tenant for 11.4 s, where 11 s are allowed | [Bug 197](bug-197-slow-handover-without-store-writes.md) |
+| Idle servers sent 5 store requests a second, where 4 are allowed | [Bug 198](bug-198-fork-source-swept-for-ever.md) |
 
 ## New requests and faults
 

@@ -84,9 +84,25 @@ impl Node {
 
     /// An owner first learns whether it has been replaced. It answers without that proof after
     /// `CONFIRMATION_TIMEOUT`, so that an operator can inspect the tenant during a store outage.
+    /// It refuses if its whole group is silent too, since one of those servers has probably taken over.
     pub(crate) async fn answer_status_request(&self, tenant: &TenantName) -> Reply {
-        if let Some((replica, owner)) = self.find_owner(tenant) {
-            _ = timeout(CONFIRMATION_TIMEOUT, owner.confirm_ownership(&replica)).await;
+        if let Some((replica, owner)) = self.find_owner(tenant)
+            && !matches!(
+                timeout(CONFIRMATION_TIMEOUT, owner.confirm_ownership(&replica)).await,
+                Ok(Ok(()))
+            )
+            && !owner.stepped_down.is_cancelled()
+        {
+            let peers = replica.get_peers();
+            let loads = join_all(
+                peers
+                    .iter()
+                    .map(|peer| self.peers.probe(peer, FAILURE_TIMEOUT)),
+            )
+            .await;
+            if !loads.is_empty() && loads.iter().all(Option::is_none) {
+                return Reply::Refused;
+            }
         }
         match self.find_owner(tenant) {
             Some((replica, owner)) => Reply::Tenants(vec![self.describe_tenant(&replica, &owner)]),

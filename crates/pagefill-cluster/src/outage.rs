@@ -32,7 +32,12 @@ struct Sample<'a> {
 }
 
 impl Node {
-    fn sample_hosts<'a>(&self, peer: &NodeIdentity, members: &'a [NodeIdentity]) -> Sample<'a> {
+    fn sample_hosts<'a>(
+        &self,
+        peer: &NodeIdentity,
+        members: &'a [NodeIdentity],
+        silent_owner: Option<&NodeIdentity>,
+    ) -> Sample<'a> {
         // Each server starts at its own index, so that the fleet does not ping the same few.
         let (before, after) =
             members.split_at(members.partition_point(|member| *member < self.identity));
@@ -53,6 +58,7 @@ impl Node {
             } else if sample.controls.len() < SAMPLED_HOST_COUNT
                 && (sample.controls.iter()).all(|control| control.rack != member.rack)
                 && self.peers.get_liveness(member) != Liveness::Dead
+                && Some(member) != silent_owner
             {
                 sample.controls.push(member);
             }
@@ -77,9 +83,14 @@ impl Node {
 
     /// Returns once `peer` has been silent for `threshold`, or for 30 ms together with its rack,
     /// and for twice as long as another rack took to answer. It never returns if `peer` answers sooner.
-    async fn wait_for_confirmed_silence(&self, peer: &NodeIdentity, threshold: Duration) {
+    async fn wait_for_confirmed_silence(
+        &self,
+        peer: &NodeIdentity,
+        threshold: Duration,
+        silent_owner: Option<&NodeIdentity>,
+    ) {
         let members = self.get_members();
-        let sample = self.sample_hosts(peer, &members);
+        let sample = self.sample_hosts(peer, &members, silent_owner);
         let wait_for_control = async {
             let started_at = Instant::now();
             let limit = FAILURE_TIMEOUT + self.peers.get_jitter_margin();
@@ -107,24 +118,34 @@ impl Node {
     }
 
     /// Pings `peer`. Returns its load, or `None` once the ping fails or its silence shows an outage.
+    /// The caller has already passed over `silent_owner`, so its ping is not awaited as a control.
     pub(crate) async fn probe_for_outage(
         &self,
         peer: &NodeIdentity,
         threshold: Duration,
+        silent_owner: Option<&NodeIdentity>,
     ) -> Option<Load> {
         tokio::select! {
             biased;
             load = self.peers.probe(peer, PING_TIMEOUT) => load,
-            () = self.wait_for_confirmed_silence(peer, threshold) => None,
+            () = self.wait_for_confirmed_silence(peer, threshold, silent_owner) => None,
         }
     }
 
     /// Returns once `peer` has an outage. Other servers are pinged only while it is suspected.
-    pub(crate) async fn wait_for_outage(&self, peer: &NodeIdentity, threshold: Duration) {
+    pub(crate) async fn wait_for_outage(
+        &self,
+        peer: &NodeIdentity,
+        threshold: Duration,
+        silent_owner: Option<&NodeIdentity>,
+    ) {
         loop {
             self.peers.wait_for_suspicion(peer).await;
             if self.peers.get_liveness(peer) == Liveness::Dead
-                || self.probe_for_outage(peer, threshold).await.is_none()
+                || self
+                    .probe_for_outage(peer, threshold, silent_owner)
+                    .await
+                    .is_none()
             {
                 return;
             }

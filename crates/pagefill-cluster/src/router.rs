@@ -198,7 +198,11 @@ impl Node {
                             || route.is_some_and(|route| route.get_standby() == Some(peer)) =>
                     {
                         let threshold = FALLBACK_SUSPICION_TIMEOUT + self.peers.get_jitter_margin();
-                        self.wait_for_outage(peer, threshold).await
+                        // The witness may open the tenant now. Its takeover does wait for that control.
+                        let owner = route
+                            .filter(|route| route.get_standby() == Some(peer))
+                            .and_then(Route::get_owner);
+                        self.wait_for_outage(peer, threshold, owner).await
                     }
                     Some(peer) => self.peers.wait_for_suspicion(peer).await,
                     None => sleep(FAILURE_TIMEOUT).await,

@@ -15,7 +15,7 @@ use pagefill_storage::TenantBucket;
 use pagefill_store::{Priority, Store};
 use tokio::{
     task::JoinHandle,
-    time::{sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
@@ -233,13 +233,14 @@ impl Node {
     async fn is_alone_without_prefix(&self, replica: &Replica, successor: &NodeIdentity) -> bool {
         let tenant = &replica.tenant;
         for _ in 0..CHECK_COUNT {
+            let next_check = Instant::now() + CHECK_INTERVAL / 2;
             if !self.can_peer_write(tenant, successor).await
                 || probe_write(&self.bucket_lease.probe_store, tenant, OWNER_PROBE_TIMEOUT).await
                 || !replica.is_stalled()
             {
                 return false;
             }
-            sleep(CHECK_INTERVAL / 2).await;
+            sleep_until(next_check).await;
         }
         true
     }

@@ -72,8 +72,12 @@ impl Node {
         let probe = async |peer: Option<&NodeIdentity>| {
             let peer = peer.filter(|peer| **peer != self.identity)?;
             let min_timeout = self.options.takeover_timeout.unwrap_or_default();
-            self.probe_for_outage(peer, self.peers.get_takeover_timeout().max(min_timeout))
-                .await
+            self.probe_for_outage(
+                peer,
+                self.peers.get_takeover_timeout().max(min_timeout),
+                None,
+            )
+            .await
         };
         let (owner, standby) =
             tokio::join!(biased; probe(route.get_owner()), probe(route.get_standby()));

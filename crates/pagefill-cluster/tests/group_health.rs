@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use crashes::{Cluster, SETTLING_TIME, STALL_DURATION};
 use futures::future::join_all;
+use pagefill_cluster::ErrorKind;
 use pagefill_format::{Durability, LogState};
 use pagefill_storage::{Log, TenantBucket};
 use pagefill_store::{Priority, Store};
@@ -339,4 +340,63 @@ async fn idle_group_is_replaced_if_its_owner_dies_just_after_its_takeover() {
     cluster.kill_servers(&[standby]);
     sleep(SETTLING_TIME).await;
     assert!(cluster.read_log_state().await.position.epoch > state.position.epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_without_store_writes_is_replaced_in_the_documented_time() {
+    // The manual's 11 s, on a clock that is 5% slow.
+    const MAX_WAIT: Duration = Duration::from_millis(10_450);
+    for phase_ms in [0, 125, 250, 375] {
+        let cluster = Cluster::start(3, Durability::Bucket).await;
+        let [owner, standby, _] = cluster.get_group(0).await;
+        sleep(Duration::from_millis(phase_ms)).await;
+        cluster.set_put_delay(owner, STALL_DURATION);
+        let started_at = Instant::now();
+        cluster.insert_rows(standby, 1).await;
+        let wait = started_at.elapsed();
+        assert!(wait <= MAX_WAIT, "{wait:?} at a phase of {phase_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_owner_without_peers_and_store_reports_no_status() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    cluster.crash_servers(&[owner]);
+    cluster.insert_rows(standby, 1).await;
+    let status = cluster.get_node(owner).get_tenant_status(&cluster.tenant);
+    assert_eq!(status.await.unwrap_err().kind, ErrorKind::Unavailable);
+}
+
+/// The standby's takeover is unknown to the witness, which is the only peer that the owner reaches.
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_165_owner_without_store_reports_its_old_status() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    let old_status = cluster.get_status(owner).await;
+    cluster.set_store_delay(owner, STALL_DURATION);
+    for peer in [owner, witness] {
+        let link = [standby, peer].map(|index| cluster.processes[index].address.clone());
+        cluster.network.cut_links.lock().insert(link.into());
+    }
+    cluster.insert_rows(standby, 1).await;
+    assert!(cluster.get_status(standby).await.txid > old_status.txid);
+    assert_eq!(cluster.get_status(owner).await.txid, old_status.txid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_of_three_servers_opens_the_tenant_while_it_waits_for_its_peers() {
+    let mut waits = Vec::new();
+    const READ_LATENCY: Duration = Duration::from_millis(60);
+    for read_latency in [Duration::ZERO, READ_LATENCY] {
+        let cluster = Cluster::start(3, Durability::Bucket).await;
+        let [owner, standby, witness] = cluster.get_group(0).await;
+        cluster.network.stores.lock()[&cluster.processes[witness].address]
+            .config_mut(|config| config.wait_get_per_call = read_latency);
+        cluster.crash_servers(&[owner, standby]);
+        let started_at = Instant::now();
+        cluster.insert_rows(witness, 1).await;
+        waits.push(started_at.elapsed());
+    }
+    assert!(waits[1] < waits[0] + READ_LATENCY, "{waits:?}");
 }

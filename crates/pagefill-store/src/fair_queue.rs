@@ -145,7 +145,7 @@ impl FairQueue {
     pub fn find_first_waiter(&self) -> Option<(Ticket, &Notify)> {
         let &(_, _, flow_id) = self.ready_flows.first()?;
         let (&rank, notify) = self.flows[&flow_id].waiters.first_key_value()?;
-        let divisor = 1.0 + self.throttled_flow_count as f64 / THROTTLED_FLOW_COUNT;
+        let divisor = (self.throttled_flow_count as f64 / THROTTLED_FLOW_COUNT).exp2();
         let is_free = (self.request_count as f64) < self.request_limit as f64 / divisor;
         is_free.then_some((Ticket { flow_id, rank }, notify))
     }

@@ -6,13 +6,15 @@ has died, settles the write.
 The owner and a router are partitioned from the other servers. 0.3 s later the router gets an INSERT, and is killed
 0.3 s after that. The standby answers a read, and the partition heals. No process is paused.
 With `--unknown`, the tenant is replicated and no process is killed: PUTs fail, the owner alone is partitioned, and
-the read begins 3 s after the client has got `OUTCOME_UNKNOWN`, or `UNAVAILABLE` for a write that must then be absent.
+the read begins 3 s after the client has got `OUTCOME_UNKNOWN`. The INSERT waits for the write lock from before the
+partition. With `--unknown --idle` it is sent after the partition, and must be absent if it gets `UNAVAILABLE`.
 With `--control`, the partition begins 0.3 s after the INSERT, so that the peers have the commit.
 """
 
 import sys
 import threading
 import time
+from contextlib import suppress
 
 from harness import BugFound, RequestError, run_case, wait_until
 
@@ -45,18 +47,27 @@ def run_scenario(cluster, is_control):
 
     if is_unknown:
         cluster.set_store_faults({"kind": "down", "method": "PUT"})
-    if not is_control:
+    is_queued = is_unknown and not is_control and "--idle" not in sys.argv
+    lock_holder = cluster.open_stream("shop", router)
+    if is_queued:
+        lock_holder.execute_sql("BEGIN IMMEDIATE")
+    elif not is_control:
         start_partition()
         time.sleep(0.3)
     writer = threading.Thread(target=send_write)
     writer.start()
     time.sleep(0.3)
-    if is_control:
+    if is_control or is_queued:
         start_partition()
+    if is_queued:
+        # The lock is released even if the owner cannot confirm this request.
+        with suppress(RequestError):
+            lock_holder.execute_sql("ROLLBACK", close=True)
     if not is_unknown:
         router.stop_process()
     writer.join()
-    assert is_control or outcomes[0] in (("OUTCOME_UNKNOWN", "UNAVAILABLE") if is_unknown else ("TRANSPORT",)), outcomes
+    expected_outcomes = ["OUTCOME_UNKNOWN" if is_unknown else "TRANSPORT"] + ["UNAVAILABLE"] * ("--idle" in sys.argv)
+    assert is_control or outcomes[0] in expected_outcomes, outcomes
     time.sleep(3 if is_unknown else 0)
     try:
         [(first_count,)] = [(0,)] if outcomes == ["UNAVAILABLE"] else cluster.execute_sql("shop", COUNT, via=standby)

@@ -14,29 +14,6 @@ fn run_simulator(arguments: &[&str]) -> Output {
     output
 }
 
-/// Runs a seed that shows an open bug. It may fail with `symptom`, and in no other way. It may
-/// also pass, since any change of the product can change its schedule.
-fn run_expected_failure(profile: &str, seed: u64, symptom: &str) {
-    let output = Command::new(env!("CARGO_BIN_EXE_pagefill-sim"))
-        .args(["run", "--count=1", "--profile", profile])
-        .arg(format!("--first-seed={seed}"))
-        .output()
-        .unwrap();
-    let report = String::from_utf8_lossy(&output.stdout);
-    println!("{report}");
-    assert!(output.status.success() || report.contains(symptom));
-}
-
-#[test]
-fn expected_failure_of_bug_143_recovery_exceeds_the_documented_time() {
-    run_expected_failure("server-loss", 377, "no answer through host 0 in 2.7s");
-}
-
-#[test]
-fn expected_failure_of_bug_184_burst_of_opens_exceeds_its_request_limit() {
-    run_expected_failure("open-burst", 8, "retry storm");
-}
-
 #[test]
 fn schedules_keep_every_promise() {
     let output = run_simulator(&["run", "--count=200"]);
@@ -67,6 +44,12 @@ fn server_without_the_store_keeps_no_tenant_down() {
 #[test]
 fn lost_servers_are_replaced_in_the_documented_time() {
     run_simulator(&["run", "--profile=server-loss", "--count=24"]);
+    run_simulator(&[
+        "run",
+        "--profile=server-loss",
+        "--first-seed=377",
+        "--count=1",
+    ]);
 }
 
 #[test]
@@ -77,6 +60,11 @@ fn disk_losses_during_and_after_a_rebuild_lose_no_commit() {
 #[test]
 fn burst_of_opens_causes_no_retry_storm() {
     run_simulator(&["run", "--profile=open-burst", "--count=1"]);
+}
+
+#[test]
+fn throttled_burst_of_600_opens_stays_within_its_request_limit() {
+    run_simulator(&["run", "--profile=open-burst", "--first-seed=8", "--count=1"]);
 }
 
 #[test]
