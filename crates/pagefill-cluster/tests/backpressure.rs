@@ -3,6 +3,8 @@
 #[path = "support/crashes.rs"]
 #[allow(dead_code, reason = "each test file uses a part")]
 mod crashes;
+#[path = "support/small_server.rs"]
+mod small_server;
 #[path = "support/streams.rs"]
 mod streams;
 #[allow(dead_code, reason = "`crashes` starts the servers")]
@@ -10,33 +12,14 @@ mod support;
 
 use std::{sync::Arc, time::Duration};
 
-use bytesize::ByteSize;
 use crashes::{Cluster, Process, SETTLING_TIME, STALL_DURATION};
 use futures::future::try_join_all;
 use pagefill_cluster::{ErrorKind, Node, Operation, RequestError, VersionRange};
 use pagefill_format::{Durability, TenantName};
+use small_server::{PAGE_MEMORY, start_small_server};
 use streams::Stream;
-use support::{Network, execute_sql, start_cluster};
-use tempfile::TempDir;
+use support::{Network, start_cluster};
 use tokio::time::{Instant, sleep};
-
-const PAGE_MEMORY: ByteSize = ByteSize::mib(4);
-
-/// Starts one server with `PAGE_MEMORY`, and a tenant with the table `item`.
-async fn start_small_server() -> (Arc<Node>, TenantName, TempDir) {
-    let (directory, tenant) = (tempfile::tempdir().unwrap(), "app".parse().unwrap());
-    let (network, _) = start_cluster(directory.path(), 0).await;
-    *network.page_memory.lock() = Some(PAGE_MEMORY);
-    let node = (network
-        .start_node(directory.path(), "0", Default::default())
-        .await)
-        .unwrap();
-    node.create_tenant(&tenant).await.unwrap();
-    execute_sql(&node, &tenant, "CREATE TABLE item (body)")
-        .await
-        .unwrap();
-    (node, tenant, directory)
-}
 
 #[tokio::test(start_paused = true)]
 async fn writes_that_follow_a_commit_larger_than_the_page_memory_succeed() {

@@ -631,14 +631,16 @@ async fn undo_cancels_the_activation_of_a_killed_import() {
 #[tokio::test]
 async fn follower_settles_or_reports_an_activation_with_an_unknown_outcome() {
     let fixture = Fixture::new().await;
-    let mut follower = stall_activation(&fixture).await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let mut follower = stall_activation(&fixture, &mut writer).await;
     let process_id = rustix::process::Pid::from_raw(follower.child.id().unwrap() as i32).unwrap();
     rustix::process::kill_process(process_id, rustix::process::Signal::INT).unwrap();
     follower.wait_for_output("tenant acme may yet appear").await;
     assert!(!follower.wait_for_exit().await);
 
     let fixture = Fixture::new().await;
-    let mut follower = stall_last_upload(&fixture).await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let mut follower = stall_last_upload(&fixture, &mut writer).await;
     let fault = Fault::new(FaultKind::AccessDenied).with_method("PUT");
     (fixture.store).set_faults(vec![fault.with_key_contains("/manifest").with_count(1)]);
     follower.wait_for_output("will not appear").await;
@@ -647,18 +649,17 @@ async fn follower_settles_or_reports_an_activation_with_an_unknown_outcome() {
 }
 
 /// Runs a follower and a cutover, and returns once the write before the activation stalls.
-async fn stall_last_upload(fixture: &Fixture) -> FollowProcess {
-    let mut writer = ReplicaWriter::new(fixture, "source.db", "replica");
+async fn stall_last_upload(fixture: &Fixture, writer: &mut ReplicaWriter) -> FollowProcess {
     let (follower, _) = FollowProcess::start(fixture).await;
     let stall = stall_puts(fixture, "/boot");
-    run_cutover(fixture, "source.db", &mut writer).await;
+    run_cutover(fixture, "source.db", writer).await;
     stall.await;
     wait_for_announcement(fixture).await;
     follower
 }
 
-async fn stall_activation(fixture: &Fixture) -> FollowProcess {
-    let follower = stall_last_upload(fixture).await;
+async fn stall_activation(fixture: &Fixture, writer: &mut ReplicaWriter) -> FollowProcess {
+    let follower = stall_last_upload(fixture, writer).await;
     stall_puts(fixture, "/manifest").await;
     follower
 }
@@ -666,12 +667,36 @@ async fn stall_activation(fixture: &Fixture) -> FollowProcess {
 #[tokio::test]
 async fn undo_cancels_the_activation_of_a_follower() {
     let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
     // It stays alive, so that its exit shows that the store has answered the activation.
-    let follower = stall_activation(&fixture).await;
+    let follower = stall_activation(&fixture, &mut writer).await;
     expect_success(build_undo(&fixture, &[])).await;
     fixture.store.set_faults(Vec::new());
     assert!(!follower.wait_for_exit().await);
     expect_no_tenant(&fixture).await;
+}
+
+#[tokio::test]
+async fn second_follower_cancels_the_activation_of_a_killed_one() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let mut first = stall_activation(&fixture, &mut writer).await;
+    first.child.kill().await.unwrap();
+    // Another access key avoids the stall, so this import precedes the activation.
+    let mut command = fixture.build_store_command("import", &["acme", "replica", "--follow"]);
+    command.env("AWS_ACCESS_KEY_ID", "second");
+    let mut second = FollowProcess::spawn_command(&fixture, command.into());
+    second.wait_for_output("Following acme").await;
+    fixture.store.set_faults(Vec::new());
+    expect_no_tenant(&fixture).await;
+    // Without a store, the undo cancels nothing itself.
+    let path = fixture.get_path("source.db").display().to_string();
+    expect_success(build_command(&["cutover", "--undo", "--force", &path])).await;
+    writer.commit(INCREMENT);
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    assert!(second.wait_for_exit().await);
+    let restored_path = restore_tenant(&fixture, "acme").await;
+    assert_eq!(summarize_items(&restored_path), (300, 1, 1));
 }
 
 fn accepts_writes(fixture: &Fixture, file_name: &str) -> bool {
@@ -737,7 +762,8 @@ async fn plain_import_of_a_fenced_file_names_the_remedy() {
 #[tokio::test]
 async fn read_fences_the_activation_of_a_follower_that_is_not_registered() {
     let fixture = Fixture::new().await;
-    let _follower = stall_activation(&fixture).await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let _follower = stall_activation(&fixture, &mut writer).await;
     let bucket = connect_bucket(&fixture);
     // The deletion of an earlier tenant of this name can arrive this late.
     let keys = ["tenants/acme".to_owned()];
@@ -757,7 +783,8 @@ async fn follower_that_is_killed_in_its_last_upload_does_not_fail_a_copy() {
     let fixture = Fixture::new().await;
     create_database(&fixture.get_path("other.db"), "", 1);
     expect_success(fixture.build_store_command("import", &["other", "other.db"])).await;
-    let mut follower = stall_last_upload(&fixture).await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let mut follower = stall_last_upload(&fixture, &mut writer).await;
     follower.child.kill().await.unwrap();
     fixture.store.set_faults(Vec::new());
     expect_success(fixture.build_store_command("copy", &["--to", "s3://copy"])).await;
