@@ -11,7 +11,9 @@
   COMMIT. If a transaction stays silent, the held responses are released, as it may be waiting for one.
   The largest held response is sent first, so that it ends in the same read as the others and the closure. With one
   task that reads 1 MB and nine that read one value (`--one-large`), three runs of three restarts had 12, 17 and 19
-  failures without that order, and four runs had 0, 0, 0 and 1 with it: a read can still end just before the closure.
+  failures without that order. With it, 12 runs on a busy machine had 0 (six runs), 1, 10, 10, 10, 11 and 20, and four
+  earlier runs had 0, 0, 0 and 1. So the order does not prevent the failures, and the ranges overlap. `cases.txt` omits
+  that variant; `largest_held_response_is_sent_first` tests the order.
 - **Not fixed:** held responses after the first that exceed one read of the client's socket reach it in parts. A task that
   sends again between two parts fails with the same error, unrun. Hrana has no message that stops a
   client without failing its pending requests, and WebSocket messages cannot be interleaved.

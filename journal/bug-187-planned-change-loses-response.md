@@ -14,7 +14,9 @@
     that text and cannot decode a new kind. `RequestError` has the only copy, and a test pins it.
 - **Failed attempt:** taking any late response after any unknown outcome gave a wrong answer. The first attempt changed
   no row, a retry then committed and lost its response, and the client got "0 rows".
-- **Remains:** two changes of owner during one request, or 400 ms of silence, still give a truthful `OUTCOME_UNKNOWN`.
+- **Remains:** two changes of owner during one request, or 400 ms of silence, still give a truthful `OUTCOME_UNKNOWN`,
+  which `docs/guarantees.md` allows for such a response. Planned changes alone did not cause it: no write failed in
+  269 level changes without a pause (10,353 writes), 17 restarts (4,213) or 9 pairs of consecutive drains (4,021).
 - **Tests:** the four from `large_response_of_a_slow_owner_survives_a_level_change` on in `crates/pagefill-cluster/tests/routing.rs`.
   The last one fails with the failed attempt.
 - **Cost:** two small allocations for each write, not measured. That error can come up to 1 s later.

@@ -23,4 +23,8 @@
   above remain, for an undo with `--force` and for a later import into another store, which find no record.
 - **Tests:** `migration::imports_reject_each_undone_cutover_whatever_the_clocks_say`. The round of
   `follower_ignores_a_cutover_that_precedes_it` with a late replica and a clock that is ahead moved there.
-- **Limit:** without a record, a late replica and a clock that is ahead still revive the cutover.
+- **Open:** without a record, a late replica and a clock that is ahead still revive the cutover. The case shows this with
+  `--force`, as an expected failure. The removed lower bound covered this variant unless the clock stepped.
+- **Considered:** a note of the unrecorded undo in the source. It reaches the follower through the same late replica, after
+  the cutover, and the next `cutover` reads it only after the tenant exists. A fix needs `cutover` to name a running
+  follower, by a token or through the store, which breaks the released command in every use.

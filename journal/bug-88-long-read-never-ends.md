@@ -12,9 +12,9 @@
 
 **Fix.** Before a checkpoint passes a reader, `replaced_pages.rs` copies the versions that the reader needs to a verified temporary file. All readers of a tenant share it, and each version is copied once. Stopping the writers instead would give that power to a read-only token. Merging versions in memory would still bound a read by the page memory.
 
-**Limits.** The readers still expire, with the cause, if the file exceeds `--max-temporary-size` or cannot be written, if a replaced page is not local, or if the database shrinks by over 64 MiB between two checkpoints. So they do at the `checkpoint` command's timeout, on a stalled disk, and when a missing page's layer has been collected.
+**Limits.** The readers still expire, with the cause, if the file exceeds `--max-temporary-size` or cannot be written, if a replaced page is not local, or if the database shrinks by over 64 MiB between two checkpoints. So they do at the `checkpoint` command's timeout, on a stalled disk, and when a missing page's layer has been collected. The manual names only the first of these limits, so the rest is open: `tests/cases/leads/long_read_expires_when_database_shrinks.py` is an expected failure.
 
-**Tests:** in pagefill-volume's `resources`, `overlapping_readers_outlast_commits_that_exceed_the_budget`, `reader_on_another_thread_sees_its_snapshot_during_checkpoints` and `reader_expires_if_a_replaced_page_is_not_local`. In pagefill-cluster's `backpressure`, `read_outlasts_commits_that_exceed_the_page_memory`. `read_whose_snapshot_has_expired_names_the_page_memory` there now expires its reader by the `checkpoint` command, and has the same assertions.
+**Tests:** in pagefill-volume's `resources`, `overlapping_readers_outlast_commits_that_exceed_the_budget`, `reader_on_another_thread_sees_its_snapshot_during_checkpoints` and `reader_expires_if_a_replaced_page_is_not_local`. In pagefill-cluster's `backpressure`, `read_outlasts_commits_that_exceed_the_page_memory`. `read_whose_snapshot_has_expired_names_the_page_memory` there now expires its reader by the `checkpoint` command, and has the same assertions. `expired_reads` covers the expiry by memory pressure, the repetition and its 10 s limit.
 
 **Cost.** A checkpoint that passes readers also reads and writes each version that they need. The file counts toward the tenant's temporary space, and its index is in memory.
 

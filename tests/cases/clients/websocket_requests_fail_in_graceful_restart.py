@@ -3,7 +3,8 @@
 Ten workers read 20 kB rows through nginx while one server after another gets SIGTERM and starts again. The server
 must hold its responses until it closes the socket, but its write buffer releases them. `--control` reads 20 bytes.
 `--transactions` runs short write transactions in place of the reads, and `--large` reads 1 MB.
-With `--one-large`, one worker reads 1 MB and the others one value, all without pauses.
+With `--one-large`, one worker reads 1 MB and the others one value, all without pauses. That variant is for
+measurements only, since its failure count varies too much to detect a regression.
 """
 
 import json
