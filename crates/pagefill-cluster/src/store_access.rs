@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::future::{OptionFuture, join, join_all};
-use pagefill_format::{NodeIdentity, TenantName};
+use pagefill_format::{NodeIdentity, TenantName, Txid};
 use pagefill_storage::TenantBucket;
 use pagefill_store::{Priority, Store};
 use tokio::{
@@ -23,6 +23,7 @@ use crate::{
     commit::STALL_THRESHOLD,
     failure_detector::Liveness,
     message::{Reply, Request, TenantRequest},
+    owner::Owner,
     peers::FAILURE_TIMEOUT,
     placement::GroupPeers,
     replica::Replica,
@@ -50,7 +51,14 @@ async fn probe_write(store: &Store, tenant: &TenantName, probe_timeout: Duration
 impl Replica {
     /// Returns whether this server's commits or its seal have waited long for the store.
     fn is_stalled(&self) -> bool {
-        self.get_owner().is_some_and(|owner| owner.is_stalled())
+        // Replicated commits need no store until their pages fill the page memory. Then writes are
+        // refused, so no commit is left to wait.
+        let is_refusing_writes = |owner: &Owner| {
+            let unstored_age = owner.commits.lock().get_age_after(Txid::ZERO);
+            unstored_age > Some(STALL_THRESHOLD) && self.check_page_memory().is_err()
+        };
+        self.get_owner()
+            .is_some_and(|owner| owner.is_stalled() || is_refusing_writes(&owner))
             || self.driver.get_seal_age() > Some(STALL_THRESHOLD)
     }
 }

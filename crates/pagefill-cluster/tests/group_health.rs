@@ -400,3 +400,30 @@ async fn last_of_three_servers_opens_the_tenant_while_it_waits_for_its_peers() {
     }
     assert!(waits[1] < waits[0] + READ_LATENCY, "{waits:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicated_owner_without_store_writes_is_replaced_once_its_page_memory_is_full() {
+    let mut cluster = Cluster {
+        network: Default::default(),
+        processes: Vec::new(),
+        tenant: "app".parse().unwrap(),
+        directory: tempfile::tempdir().unwrap(),
+    };
+    *cluster.network.page_memory.lock() = Some(bytesize::ByteSize::mib(2));
+    for index in 0..3 {
+        cluster.start_server(index, None).await;
+    }
+    cluster.create_tenant(Durability::Replicated).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    cluster.set_put_delay(owner, STALL_DURATION);
+    let insert = "INSERT INTO item VALUES (zeroblob(200000))";
+    let writes = async {
+        for _ in 0..15 {
+            while cluster.execute(standby, insert).await.is_err() {
+                sleep(Duration::from_millis(200)).await;
+            }
+        }
+    };
+    timeout(Duration::from_secs(11), writes).await.unwrap();
+    assert_eq!(cluster.count_rows(standby).await.unwrap(), 15);
+}
