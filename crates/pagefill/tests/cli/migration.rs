@@ -682,11 +682,19 @@ async fn second_follower_cancels_the_activation_of_a_killed_one() {
     let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
     let mut first = stall_activation(&fixture, &mut writer).await;
     first.child.kill().await.unwrap();
+    let bucket = connect_bucket(&fixture);
+    let read_nonce = async || {
+        let manifest = bucket.read_existing_manifest(Priority::Commit).await;
+        manifest.unwrap().state.epoch_nonce
+    };
+    let first_nonce = read_nonce().await;
     // Another access key avoids the stall, so this import precedes the activation.
     let mut command = fixture.build_store_command("import", &["acme", "replica", "--follow"]);
     command.env("AWS_ACCESS_KEY_ID", "second");
     let mut second = FollowProcess::spawn_command(&fixture, command.into());
     second.wait_for_output("Following acme").await;
+    // The read in `expect_no_tenant` would cancel the activation too.
+    assert_ne!(read_nonce().await, first_nonce);
     fixture.store.set_faults(Vec::new());
     expect_no_tenant(&fixture).await;
     // Without a store, the undo cancels nothing itself.
