@@ -222,7 +222,6 @@ async fn transaction_whose_client_has_left_does_not_take_the_write_lock() {
     assert!(started_at.elapsed() < SECOND, "{:?}", started_at.elapsed());
 }
 
-/// A group of two announces no commit, so only the bucket can show the write.
 #[tokio::test(start_paused = true)]
 async fn transaction_ends_if_its_client_leaves_while_the_reply_is_in_transit() {
     let scenario = Scenario::start(Durability::Bucket).await;
@@ -248,6 +247,7 @@ async fn transaction_continues_after_a_retry_has_replayed_its_reply() {
     assert_eq!(row_count.unwrap(), 2);
 }
 
+/// A group of two announces no commit, so only the bucket can show the write.
 #[tokio::test(start_paused = true)]
 async fn read_settles_the_write_of_a_lost_owner_whose_record_is_on_its_way() {
     let cluster = Cluster::start(2, Durability::Bucket).await;

@@ -33,7 +33,8 @@ def run_scenario(cluster, is_control):
     if not is_control:
         cluster.set_store_faults({"kind": "down", "method": "PUT", "key_contains": "shop/manifest"})
     outcome = get_outcome(lambda: cluster.call_admin("DELETE", "tenants/shop", via=owner))
-    assert outcome != "OUTCOME_UNKNOWN" or not is_control
+    if outcome not in ([""] if is_control else ["", "OUTCOME_UNKNOWN"]):
+        raise BugFound(f"the deletion returned {outcome!r}")
     time.sleep(25)
     cluster.set_store_faults()
     time.sleep(10)
