@@ -14,17 +14,22 @@
 
 ## A source whose clock is ahead
 
-- **Case:** `tests/cases/migrate/source_clock_ahead_revives_undone_cutover.py`, also with `--step`. It now starts and
-  kills a follower first, since an undo refuses a store that nothing has used.
-- **Tried:** a lower bound of the source's time, from the headers and upload times of up to 32 files (`4f15659`). It
-  is too low by any step of the clock after the last file. The follower then receives the same bytes at the same
-  times as from a valid cutover. That code is removed.
-- **Fix:** each `cutover` has a random id, and the undo records it in the store; see bug 23. The two comparisons
-  above remain, for an undo with `--force` and for a later import into another store, which find no record.
-- **Tests:** `migration::imports_reject_each_undone_cutover_whatever_the_clocks_say`. The round of
-  `follower_ignores_a_cutover_that_precedes_it` with a late replica and a clock that is ahead moved there.
-- **Open:** without a record, a late replica and a clock that is ahead still revive the cutover. The case shows this with
-  `--force`, as an expected failure. The removed lower bound covered this variant unless the clock stepped.
+- **Case:** `tests/cases/migrate/source_clock_ahead_revives_undone_cutover.py`, also with `--step` and with `--force`. It
+  starts and kills a follower first, since an undo refuses a store that nothing has used.
+- **Fix:** each `cutover` has a random id, and the undo records it in the store; see bug 23. An undo with `--force` can
+  leave no record, and a later import into another store finds none. For those, the two comparisons above remain, and
+  the marker must also be later than an estimate of the source's time at the follower's start. The estimate is a lower
+  bound, from the headers and upload times of up to 32 files (`4f15659`).
+- **Tried:** the estimate alone, which misses a step of the clock. Then the record alone (`44c357b`), which was a
+  regression: after `--force`, a clock that was steadily ahead revived the cutover again.
+- **Tests:** `migration::imports_reject_each_undone_cutover_whatever_the_clocks_say` for the record. For the estimate, the
+  round of `follower_ignores_a_cutover_that_precedes_it` with a late replica and a clock that is ahead.
+- **Cost:** a follower's start takes one more listing and up to 32 header reads. It waits up to 2 s before `Following`
+  if the estimate is ahead of its own clock.
+- **Open:** without a record, a late replica and a forward step of the clock after its last file still revive the
+  cutover. The follower then receives the same bytes at the same times as from a valid cutover. The case shows this with
+  `--force --step`, as an expected failure. The estimate is also too low by the shortest upload delay of the sampled
+  files, so it misses a cutover that precedes the follower's start by less than that. No case shows this.
 - **Considered:** a note of the unrecorded undo in the source. It reaches the follower through the same late replica, after
   the cutover, and the next `cutover` reads it only after the tenant exists. A fix needs `cutover` to name a running
   follower, by a token or through the store, which breaks the released command in every use.

@@ -3,7 +3,7 @@
 Trigger: `cutover` and Litestream run 10 minutes ahead. The replica stops receiving files before a cutover, which is
 undone. A second follower starts, and then receives the cutover ahead of the undo. With `--step`, the clock is right until
 the replica's last file, so that no file shows the offset.
-With `--force`, the undo has no store, and leaves no record.
+With `--force`, the undo has no store, and leaves no record. The bug is open with both flags together.
 
 libfaketime does not reach Litestream, a Go program. So it sets back the replica's store and the follower instead,
 except with `--step`. The script copies Litestream's files to the store, which lets it delay them.

@@ -19,6 +19,7 @@ use super::chain::{ChainError, Cursor, plan_chain};
 use super::fence::{Marker, compute_checksum, get_unix_time_ms, is_fenced, read_marker};
 use super::mirror::Mirror;
 use super::replica::{FileDeleted, FileEntry, Replica};
+use super::source_clock::estimate_source_time_ms;
 use crate::import_activation::Activator;
 use crate::import_check::{check_pages, check_schema};
 
@@ -33,6 +34,8 @@ const IDLE_CHECKPOINT_INTERVAL: Duration =
     Duration::from_secs(IMPORT_RESERVATION_TIMEOUT.as_secs() / 2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_INITIAL_ATTEMPT_COUNT: u32 = 4;
+/// How far the rounding of a bucket's times can raise `estimate_source_time_ms`.
+const MAX_SOURCE_TIME_ERROR: Duration = Duration::from_secs(2);
 const STALE_FENCE_MESSAGE: &str = "ignoring a cutover that precedes this import or is of an earlier \
     release, since it may have been undone; run `pagefill cutover` again";
 
@@ -85,6 +88,7 @@ impl Follower {
         progress: Progress<'_>,
     ) -> Result<Self> {
         let (location, start_timestamp_ms) = (replica.format_location()?, get_unix_time_ms());
+        let started_at = Instant::now();
         let import = IncrementalImport::start(store, tenant).await?;
         let (mirror, position) = Mirror::download(&import, progress).await?;
         let cursor = position
@@ -119,9 +123,18 @@ impl Follower {
             // The source's clock may be ahead of this one.
             let marker = follower.use_mirror(|mirror| mirror.query_database(read_marker));
             let timestamp_ms = marker.await?.map_or(0, |marker| marker.timestamp_ms);
-            follower.stale_fence_timestamp_ms = Some(timestamp_ms.max(start_timestamp_ms));
+            let source_time_ms = estimate_source_time_ms(&follower.replica, started_at).await?;
+            follower.stale_fence_timestamp_ms =
+                Some(timestamp_ms.max(start_timestamp_ms).max(source_time_ms));
         }
         Ok(follower)
+    }
+
+    /// Waits until the source's clock has passed `stale_fence_timestamp_ms`, so that a new cutover counts.
+    pub async fn wait_for_source_clock(&self) {
+        let lead_ms =
+            (self.stale_fence_timestamp_ms.unwrap_or(0)).saturating_sub(get_unix_time_ms());
+        tokio::time::sleep(Duration::from_millis(lead_ms).min(MAX_SOURCE_TIME_ERROR)).await;
     }
 
     /// Returns the last TXID of the replica that has been applied.

@@ -10,6 +10,7 @@ mod live_database;
 mod ltx;
 mod mirror;
 mod replica;
+mod source_clock;
 mod source_process;
 mod undo;
 mod write_version;

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -28,6 +29,8 @@ pub struct FileEntry {
     pub max_txid: u64,
     pub size: u64,
     pub modified: SystemTime,
+    /// By the replica's clock. In a directory, Litestream sets `modified` by the source's.
+    pub stored_at: SystemTime,
 }
 
 impl FileEntry {
@@ -42,6 +45,7 @@ impl FileEntry {
             max_txid: u64::from_str_radix(max_txid, 16).ok()?,
             size,
             modified,
+            stored_at: modified,
         };
         (1..=entry.max_txid)
             .contains(&entry.min_txid)
@@ -85,11 +89,11 @@ fn list_directory(root: &Path, last_level: u8) -> io::Result<Vec<FileEntry>> {
             let entry = entry?;
             if let Some(metadata) = ignore_not_found(fs::metadata(entry.path()))? {
                 let name = format!("{directory}/{}", entry.file_name().display());
-                files.extend(FileEntry::parse(
-                    &name,
-                    metadata.len(),
-                    metadata.modified()?,
-                ));
+                let change_time =
+                    Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+                let stored_at = SystemTime::UNIX_EPOCH + change_time;
+                let file = FileEntry::parse(&name, metadata.len(), metadata.modified()?);
+                files.extend(file.map(|file| FileEntry { stored_at, ..file }));
             }
         }
     }

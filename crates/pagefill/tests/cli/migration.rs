@@ -438,10 +438,19 @@ async fn cutover_gets_the_lock_from_a_writer_that_never_pauses() {
 
 #[tokio::test]
 async fn follower_ignores_a_cutover_that_precedes_it() {
-    for (is_replica_late, clock_offset_ms) in [(false, 0), (false, 3_600_000), (true, 0)] {
+    for (is_replica_late, clock_offset_ms) in
+        [(false, 0), (false, 3_600_000), (true, 0), (true, 3_600_000)]
+    {
         let fixture = Fixture::new().await;
         let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
         writer.clock_offset_ms = clock_offset_ms;
+        let mut upload_delay = std::time::Duration::ZERO;
+        // A follower that starts before the fence arrives estimates the offset from this file.
+        if is_replica_late {
+            let upload_start = std::time::Instant::now();
+            writer.commit("");
+            upload_delay = upload_start.elapsed();
+        }
         let path = fixture.get_path("source.db").display().to_string();
         expect_success(build_command(&["cutover", &path])).await;
         let fence_txid = writer.record_state("");
@@ -451,6 +460,8 @@ async fn follower_ignores_a_cutover_that_precedes_it() {
         if !is_replica_late {
             writer.write_file(0, fence_txid, fence_txid);
         }
+        // The follower knows the source's clock only to within this delay.
+        tokio::time::sleep(upload_delay).await;
         let (mut follower, output) = FollowProcess::start(&fixture).await;
         if is_replica_late {
             writer.write_file(0, fence_txid, fence_txid);
