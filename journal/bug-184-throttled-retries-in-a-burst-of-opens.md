@@ -7,4 +7,4 @@
 - **Fix:** a lane's limit was divided by 1 + n/8 with n throttled tenants. It now halves with every eight, so more reads wait in the queue, where their timeout does not run. Up to eight, the limit is about the same as before.
 - **Result:** of the same 12 seeds none fails, and the most is 125 requests for each open. Requests that failed fell from 138 in the 11 seeds that had passed to 31 in all 12. Some still fail, after 10 s of throttled retries, and are not applied.
 - **Test:** `throttled_burst_of_600_opens_stays_within_its_request_limit`, which is the failed seed. It was not measured on real processes.
-- **Cost:** the longest burst took 58 s in place of 55 s. About 32 tenants whose every request is throttled now fill a lane, where 60 did.
+- **Cost:** the longest burst took 58 s in place of 55 s. About 32 tenants whose every request is throttled now fill a lane, where 60 did; see [bug 203](bug-203-throttled-tenants-delay-others.md).

@@ -20,6 +20,7 @@ use tokio::{
 
 use crate::{
     Node,
+    backpressure::MAX_BUCKET_LAG_BYTES,
     commit::STALL_THRESHOLD,
     failure_detector::Liveness,
     message::{Reply, Request, TenantRequest},
@@ -51,14 +52,22 @@ async fn probe_write(store: &Store, tenant: &TenantName, probe_timeout: Duration
 impl Replica {
     /// Returns whether this server's commits or its seal have waited long for the store.
     fn is_stalled(&self) -> bool {
-        // Replicated commits need no store until their pages fill the page memory. Then writes are
-        // refused, so no commit is left to wait.
-        let is_refusing_writes = |owner: &Owner| {
-            let unstored_age = owner.commits.lock().get_age_after(Txid::ZERO);
-            unstored_age > Some(STALL_THRESHOLD) && self.check_page_memory().is_err()
+        // Replicated commits are durable without the store. They wait for it only once they exceed
+        // the bucket's lag, and writes are refused once they fill the page memory.
+        let is_holding_writes = |owner: &Owner| {
+            let durable_txid = *owner.durable_txid.borrow();
+            let (unstored_age, lag_bytes) = {
+                let commits = owner.commits.lock();
+                (
+                    commits.get_age_after(Txid::ZERO),
+                    commits.count_unshipped_bytes(durable_txid),
+                )
+            };
+            unstored_age > Some(STALL_THRESHOLD)
+                && (lag_bytes > MAX_BUCKET_LAG_BYTES || self.check_page_memory().is_err())
         };
         self.get_owner()
-            .is_some_and(|owner| owner.is_stalled() || is_refusing_writes(&owner))
+            .is_some_and(|owner| owner.is_stalled() || is_holding_writes(&owner))
             || self.driver.get_seal_age() > Some(STALL_THRESHOLD)
     }
 }

@@ -427,3 +427,18 @@ async fn replicated_owner_without_store_writes_is_replaced_once_its_page_memory_
     timeout(Duration::from_secs(11), writes).await.unwrap();
     assert_eq!(cluster.count_rows(standby).await.unwrap(), 15);
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicated_owner_without_store_writes_is_replaced_once_its_writers_wait_for_the_bucket() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    cluster.set_put_delay(owner, STALL_DURATION);
+    let insert = "INSERT INTO item VALUES (zeroblob(500000))";
+    let writes = async {
+        for _ in 0..15 {
+            cluster.execute(standby, insert).await.unwrap();
+        }
+    };
+    timeout(Duration::from_secs(11), writes).await.unwrap();
+    assert_eq!(cluster.count_rows(standby).await.unwrap(), 15);
+}
