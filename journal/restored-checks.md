@@ -45,12 +45,24 @@ A model that had not written these changes compared each with its earlier versio
 |---|---|---|
 | Bug 132's test allows three servers to end (`adcbe42`) | It still requires an exact count, and a new test requires success after two. The case was never edited. The product's bound is weaker by one server, which bug 132 records | The changelog still had the old bound, and is corrected |
 | The test of a slow 0.1.0 server accepts either message (`4f15659`) | The refusal, the kept record and the absent cluster objects were still checked, but not that the error names the server. Which message comes depends on 1 s of timing | Each accepted message must name the server |
-| The sleep in `follower_ignores_a_cutover_that_precedes_it` (`4f15659`) | It hid a cutover within one upload delay of the follower's start | None: `44c357b` has removed it. That round is now in `imports_reject_each_undone_cutover_whatever_the_clocks_say`, without a sleep |
+| The sleep in `follower_ignores_a_cutover_that_precedes_it` (`4f15659`) | It hid a cutover within one upload delay of the follower's start | `imports_reject_each_undone_cutover_whatever_the_clocks_say` has that round without a sleep. The sleep remains for an undo without a record, where [bug 22](bug-22-follow-activates-undone-cutover.md) is open |
 | `drain_ignores_unread_wal.py` (`4e2adf8`) | Only `--unmounted --control` changed, which had kept its trigger | None |
 | The simulation allows `CURSOR_FAILED` (`c170ce5`) | Only for a large cursor within 11 s of a disk fault, and the history must show it as not applied. But `SQLITE_FULL` no longer needed a full disk | That condition is back. 300 seeds of `failing-disks` pass |
 | The simulation's store cutoff (`c170ce5`) | Stricter, except with descheduled threads. There one transaction in 30 s sufficed, where three were required, and a late one could pass by outlasting the fault | Each host needs three again, and all must end within 30 s |
 | `only_two_merges_that_use_the_disk_run_at_once` | Without the permit it fails, as all three merges end after 2 s | None |
 | The write of `FuncDef` in `string_functions/pattern.rs` | Sound. Both prefixes, the flags and the three wildcard bytes match SQLite 3.55.0. The callback runs only for the connection's own definition or a statement's copy, never for a shared built-in one | SQLite's own write of those flags could disagree with the function; see [bug 182](bug-182-like-pragma-after-rtree-write.md) |
+| The cutover tests (`44c357b`) | A round with a fast clock needed a record in the store, and a second follower's fence was no longer checked | Both are back |
+| The expiry of a long read (`7fe4aaa`) | Expiry under memory pressure lost its test | `expired_reads.rs` has it |
+| Bug 33's case with `--unknown` (`757b619`) | It no longer reached `OUTCOME_UNKNOWN` | It does again, but also passes if the first read fails |
+| `commit_in_doubt_holds_back_only_the_reads_that_depend_on_it` (`04b1a53`) | Weaker on real processes, where the read after the kill may go unanswered | A test in virtual time [requires it](flaky-tests.md) |
+| Bug 190's case (`c4cba4f`) | It lacks its finder's bound of 70 layers. One run reached 131 | None: without disk space, large merges still stop |
+| The simulation's `rebuild.rs` (`757b619`) | It waits 1 s for a whole group before its first loss. The checks for loss are unchanged | None |
+| `limits.rs` (`c7299e9`) | It checks the second rollback's result, and no longer the first's | None |
 
-Of 300 seeds each, `store-cutoff` 41 and `server-loss` 173 and 260 then failed, as they did without these changes.
-In the first, the takeover ended 11.2 s after the request, where 11 s are allowed.
+Of 300 seeds each, `store-cutoff` 41 and `server-loss` 173 and 260 failed with and without those changes; see bugs 197 and 143.
+
+## Not diagnosed
+
+- `copy_memory_grows_with_history.py` once ended with `os error 11` at 24 MiB, under its limit on the data segment and at a
+  load average of about 50. Four more runs passed.
+- One long fault run missed a file in `audit_tenant`, while the logs show a planned move.
