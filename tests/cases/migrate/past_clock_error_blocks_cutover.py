@@ -1,0 +1,46 @@
+"""`import --follow` ignores every valid cutover, if a clock was wrong when one earlier file of the replica was stored.
+
+Trigger: the replica's store runs 1 hour behind while Litestream uploads its first files. This gives the same difference
+between header and modification time as a source that ran 1 hour ahead. All clocks are correct before the follower starts.
+Expected (M8, M14): a cutover after `Following` creates the tenant. `--control` leaves the clock alone.
+"""
+
+import subprocess
+import time
+
+from migrate_support import describe_bucket_replica, open_database, read_log, start_import, start_litestream
+
+from harness import BINARY, BugFound, Cluster, run_case, wait_until
+
+
+def run_scenario(cluster: Cluster, is_control: bool) -> str:
+    cluster.start_store("--no-fsync")
+    if not is_control:
+        cluster.set_store_faults({"kind": "shift_date", "offset_s": -3600})
+    path = cluster.directory / "acme.db"
+    source = open_database(path)
+    source.executescript("CREATE TABLE orders (id); INSERT INTO orders VALUES (0)")
+    start_litestream(cluster, {path: describe_bucket_replica("acme")})
+    time.sleep(3)
+    cluster.set_store_faults()
+    for order_id in range(1, 5):
+        source.execute("INSERT INTO orders VALUES (?)", (order_id,))
+        time.sleep(1)
+    for name in ("follower", "restarted_follower"):
+        follower = start_import(cluster, name, "acme", "s3://replicas/acme", "--follow")
+        wait_until(lambda: "Following acme" in read_log(cluster, name), name)
+        for _ in range(2):
+            assert cluster.start_process("cutover", [BINARY, "cutover", path]).wait(60) == 0
+            wait_until(lambda: follower.poll() is not None or "ignoring" in read_log(cluster, name), "the cutover")
+            try:
+                assert follower.wait(5) == 0, read_log(cluster, name)
+                return "the follower created the tenant"
+            except subprocess.TimeoutExpired:
+                assert "ignoring a cutover that precedes" in read_log(cluster, name), read_log(cluster, name)
+        follower.kill()
+    raise BugFound(
+        "expected a tenant after `cutover`; two followers ignored two cutovers each, with the source read-only"
+    )
+
+
+run_case(run_scenario)
