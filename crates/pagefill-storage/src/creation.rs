@@ -170,12 +170,13 @@ pub(crate) async fn create_tenant<F: Future<Output = Result<LayerStack, StorageE
     Ok(BackupReport::new(&stack))
 }
 
+/// Returns the active manifest, also if another process with the same `first_epoch` has activated it.
 pub(crate) async fn activate_tenant(
     bucket: &TenantBucket,
     first_epoch: Epoch,
     stack: &LayerStack,
     complete_manifest: impl Fn(&mut Manifest) -> Result<(), StorageError>,
-) -> Result<(), StorageError> {
+) -> Result<Manifest, StorageError> {
     let activate = |manifest: &mut Manifest| match manifest.lifecycle {
         TenantLifecycle::Deleted => Err(bucket.report_superseded()),
         // A concurrent creation has reserved the name since.
@@ -204,7 +205,7 @@ pub(crate) async fn activate_tenant(
     };
     // If this fails, the next sweep withdraws the request.
     _ = withdraw_sweep_request(bucket, &manifest).await;
-    Ok(())
+    Ok(manifest)
 }
 
 async fn import_file(

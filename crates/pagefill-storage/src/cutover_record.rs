@@ -64,7 +64,10 @@ pub async fn undo_activation(
     bucket: &TenantBucket,
     reservation: (Epoch, u64),
 ) -> Result<bool, StorageError> {
-    IncrementalImport::cancel_activation(bucket, reservation).await?;
+    match IncrementalImport::cancel_activation(bucket, reservation).await {
+        Ok(_) | Err(StorageError::TenantExists(_)) => {}
+        Err(error) => return Err(error),
+    }
     // This also finds the tenant after an undeletion, which changes its first epoch.
     Ok(!finish_deletion(bucket).await?)
 }

@@ -4,13 +4,7 @@
 //! can read or write it before `activate`. Each process puts a nonce of its own in the manifest and
 //! checks it in every change, which fences a process that another has superseded.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use pagefill_format::{
     Epoch, LayerId, LayerKind, LogState, Manifest, PageSize, TenantLifecycle, TenantName,
@@ -62,6 +56,16 @@ fn has_checkpoint(manifest: &Manifest) -> bool {
 pub(crate) fn is_reserved_by_import(manifest: &Manifest, now_ms: u64) -> bool {
     let age = Duration::from_millis(now_ms.saturating_sub(manifest.state.timestamp_ms));
     has_checkpoint(manifest) && age < IMPORT_RESERVATION_TIMEOUT
+}
+
+/// Returns the nonce of the process that activated the tenant, unless `history` has dropped it.
+fn find_creator_nonce(state: &LogState) -> Option<u64> {
+    if state.position.epoch == state.first_epoch {
+        return Some(state.epoch_nonce);
+    }
+    (state.history.iter())
+        .find(|end| end.seal_position.epoch == state.first_epoch)
+        .map(|end| end.mark.epoch_nonce)
 }
 
 /// A database file in `TMPDIR`, and the pages in which it differs from the uploaded layers.
@@ -298,15 +302,18 @@ impl IncrementalImport {
     }
 
     /// Fences the process that has `reservation`, and with it an activation that is still in flight.
-    /// Its checkpoint remains. Returns whether the reserved tenant exists.
+    /// Its checkpoint remains. Returns whether that process has created the present tenant, or fails
+    /// with `TenantExists` if an import that took over from it may have.
     pub async fn cancel_activation(
         bucket: &TenantBucket,
         reservation: (Epoch, u64),
     ) -> Result<bool, StorageError> {
+        let creator_nonce = parking_lot::Mutex::new(None);
         let replace_nonce = |manifest: &mut Manifest| {
             let state = &mut manifest.state;
             match manifest.lifecycle {
                 TenantLifecycle::Active if state.first_epoch == reservation.0 => {
+                    *creator_nonce.lock() = find_creator_nonce(state);
                     Err(StorageError::TenantExists(bucket.tenant.clone()))
                 }
                 TenantLifecycle::Pending
@@ -320,7 +327,10 @@ impl IncrementalImport {
         };
         match bucket.update_manifest(replace_nonce).await {
             Ok(_) | Err(StorageError::Superseded(_)) => Ok(false),
-            Err(StorageError::TenantExists(_)) => Ok(!finish_deletion(bucket).await?),
+            Err(StorageError::TenantExists(_)) if finish_deletion(bucket).await? => Ok(false),
+            Err(StorageError::TenantExists(_)) if *creator_nonce.lock() == Some(reservation.1) => {
+                Ok(true)
+            }
             Err(error) => Err(error),
         }
     }
@@ -328,23 +338,25 @@ impl IncrementalImport {
     /// Makes the tenant visible to the servers.
     pub async fn activate(&self, stack: &LayerStack) -> Result<BackupReport, StorageError> {
         let bucket = &self.bucket;
-        // `activate_tenant` accepts an active manifest as the result of a lost reply.
-        let is_attempted = AtomicBool::new(false);
-        let check_nonce = |manifest: &mut Manifest| {
-            if manifest.state.epoch_nonce != self.reservation.epoch_nonce {
-                return Err(bucket.report_superseded());
-            }
-            is_attempted.store(true, Ordering::Relaxed);
-            Ok(())
+        let (first_epoch, nonce) = self.get_reservation();
+        let check_nonce = |manifest: &mut Manifest| match manifest.state.epoch_nonce == nonce {
+            true => Ok(()),
+            false => Err(bucket.report_superseded()),
         };
-        match activate_tenant(bucket, self.reservation.first_epoch, stack, check_nonce).await {
-            Ok(()) if is_attempted.into_inner() => {
+        let result = activate_tenant(bucket, first_epoch, stack, check_nonce).await;
+        // An active manifest is the result of this call, perhaps with a lost reply, or of a takeover.
+        let creator_nonce = result.and_then(|manifest| {
+            find_creator_nonce(&manifest.state)
+                .ok_or_else(|| StorageError::TenantExists(bucket.tenant.clone()))
+        });
+        match creator_nonce {
+            Ok(creator_nonce) if creator_nonce == nonce => {
                 // If this fails, the tenant's deletion removes the checkpoint.
                 let keys = [bucket.format_key(CHECKPOINT_NAME)];
                 _ = bucket.store.delete(&keys, Priority::Commit).await;
                 Ok(BackupReport::new(stack))
             }
-            Ok(()) | Err(StorageError::CreationSuperseded(_)) => Err(bucket.report_superseded()),
+            Ok(_) | Err(StorageError::CreationSuperseded(_)) => Err(bucket.report_superseded()),
             Err(error @ StorageError::Superseded(_)) => Err(error),
             Err(cause) => Err(StorageError::CreationUnknown {
                 tenant: bucket.tenant.clone(),

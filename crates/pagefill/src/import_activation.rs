@@ -104,6 +104,13 @@ impl<'a> Activator<'a> {
                 Ok(false) => {
                     eprintln!("Tenant {tenant} has not been created, and will not appear.")
                 }
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(StorageError::TenantExists(_))) =>
+                {
+                    eprintln!(
+                        "error: tenant {tenant} exists, but another import may have created it"
+                    )
+                }
                 Err(error) => eprintln!(
                     "error: tenant {tenant} may yet appear ({error:#}); run this import again, \
                      or `pagefill cutover --undo`, which cancels it"

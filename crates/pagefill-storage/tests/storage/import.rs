@@ -1,13 +1,18 @@
-use std::os::unix::fs::FileExt;
+use std::{os::unix::fs::FileExt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use object_store::{
+    memory::InMemory,
+    throttle::{ThrottleConfig, ThrottledStore},
+};
 use pagefill_format::{SEGMENT_BYTES, Txid};
 use pagefill_scratch::VerifiedFile;
 use pagefill_storage::{
-    RestoreTarget, StorageError, create_empty_tenant, import_database, import_temporary_database,
-    restore_database,
+    ChangedFile, CompactionGoal, IncrementalImport, LayerStack, RestoreTarget, StorageError,
+    create_empty_tenant, import_database, import_temporary_database, restore_database,
+    undo_activation,
 };
-use pagefill_store::{Priority, Store};
+use pagefill_store::{Priority, Store, Tuning};
 
 use crate::support::*;
 
@@ -250,6 +255,69 @@ async fn superseded_creation_reports_an_existing_tenant_only_if_there_is_one() {
         }
     }
     assert!(superseded_count > 0);
+}
+
+/// Takes over the import of `app`, and uploads `pages`.
+async fn prepare_import(store: &Store, pages: &Pages) -> (IncrementalImport, LayerStack) {
+    let file = Arc::new(VerifiedFile::create_unlinked().unwrap());
+    file.append(&pages.0.concat()).unwrap();
+    let changes = ChangedFile {
+        file: &file,
+        page_size: (pages.0[0].len() as u32).try_into().unwrap(),
+        page_count: pages.count_pages(),
+        changed_pages: &(1..=pages.count_pages()).collect(),
+    };
+    let mut import = IncrementalImport::start(store, &parse_name("app"))
+        .await
+        .unwrap();
+    (import
+        .write_checkpoint(&changes, Vec::new(), &|_, _| {})
+        .await)
+        .unwrap();
+    let stack = import.prepare_activation(&changes, &|_, _| {}).await;
+    (import, stack.unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_does_not_take_the_activation_of_its_successor_for_its_own() {
+    for is_served in [false, true] {
+        let (objects, latency) = (Arc::new(InMemory::new()), Duration::from_millis(100));
+        let store = Store::from_object_store(objects.clone(), Tuning::default());
+        let config = ThrottleConfig {
+            wait_put_per_call: latency,
+            ..Default::default()
+        };
+        let slow_objects = Arc::new(ThrottledStore::new(objects, config));
+        let slow_store = Store::from_object_store(slow_objects, Tuning::default());
+        let (first, first_stack) = prepare_import(&slow_store, &Pages::generate(512, 10)).await;
+        // This reads the manifest, and is suspended in its compare-and-swap.
+        let mut activation = std::pin::pin!(first.activate(&first_stack));
+        let result = tokio::time::timeout(latency / 2, &mut activation).await;
+        assert!(result.is_err());
+        let (second, second_stack) = prepare_import(&store, &Pages::generate(512, 20)).await;
+        second.activate(&second_stack).await.unwrap();
+        let log = open_log(&store, "app").await.unwrap();
+        if is_served {
+            let states = [(second_stack.get_txid(), Pages::generate(512, 20))].into();
+            let mut owner = Owner::acquire(&store, "app", states, DAY).await;
+            owner.commit_small_writes(1).await;
+            owner.compact(CompactionGoal::Tail).await;
+        }
+        let result = activation.await.map(drop);
+        assert!(
+            matches!(result, Err(StorageError::Superseded(_))),
+            "{result:?}"
+        );
+        let cancel = |import: &IncrementalImport| {
+            IncrementalImport::cancel_activation(&log.bucket, import.get_reservation())
+        };
+        assert!(matches!(
+            cancel(&first).await,
+            Err(StorageError::TenantExists(_))
+        ));
+        assert!(cancel(&second).await.unwrap());
+        assert!((undo_activation(&log.bucket, first.get_reservation()).await).unwrap());
+    }
 }
 
 #[tokio::test(start_paused = true)]
