@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use pagefill_format::{
-    ForkPin, LayerDescriptor, Manifest, PageSize, Position, SEGMENT_BYTES, Slot, TenantLifecycle,
-    Timeline, envelope::Envelope,
+    ForkPin, LayerDescriptor, LogRecord, Manifest, PageSize, Position, SEGMENT_BYTES, Slot,
+    TenantLifecycle, Timeline, envelope::Envelope,
 };
 use pagefill_store::{ListEntry, Priority, Store, StoreError};
 use tokio::sync::Semaphore;
@@ -27,6 +27,8 @@ use crate::{
 const RECORD_CONCURRENCY: usize = 128;
 const SEGMENT_CONCURRENCY: usize = 32;
 const MAX_RECORD_BYTES_IN_FLIGHT: u32 = 128 << 20;
+/// More than the records that an owner has in flight, which can follow the seal of its epoch.
+const MAX_SEAL_SEARCH_SLOT_COUNT: usize = 64;
 
 /// Bounds the memory of all tenants together.
 pub(super) struct Permits {
@@ -72,6 +74,25 @@ fn list_layers(manifest: &Manifest) -> Vec<(&LayerDescriptor, PageSize)> {
 fn is_in_timeline(timeline: &Timeline, position: Position) -> bool {
     (timeline.restore_points.iter().enumerate())
         .any(|(index, point)| (point.position..timeline.find_replay_end(index)).contains(&position))
+}
+
+/// Returns whether the last records of `range` in the epoch of `range.end` include a seal. They must exist.
+async fn has_recent_seal(
+    source: &TenantBucket,
+    range: Range<Position>,
+) -> Result<bool, StorageError> {
+    let slots = (0..range.end.slot.get())
+        .rev()
+        .take(MAX_SEAL_SEARCH_SLOT_COUNT);
+    for slot in slots.map(Slot::new) {
+        let position = Position { slot, ..range.end };
+        if range.contains(&position)
+            && let LogRecord::Seal(_) = read_corrected_record(source.clone(), position).await?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 impl BucketCopy {
@@ -276,6 +297,15 @@ impl BucketCopy {
         while let Some(records) = pages.try_next().await? {
             let mut absent = Vec::new();
             for (position, entry) in records {
+                // `state` has dropped this epoch's end, so only its records show whether a gap follows the seal.
+                if position > expected
+                    && position.epoch == expected.epoch
+                    && position.epoch < range.end.epoch
+                    && find_next_position(state, expected).is_none()
+                    && has_recent_seal(source, range.start..expected).await?
+                {
+                    expected = expected.get_next_epoch();
+                }
                 advance(&mut expected, position)?;
                 // Any other record follows the seal of its epoch.
                 if position == expected {

@@ -90,6 +90,39 @@ async fn lost_record_below_the_floor_fails_the_tenant_until_it_is_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn gap_after_the_seal_of_an_epoch_that_the_history_has_dropped_is_no_loss() {
+    let (mut app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+    app.commit_small_writes(2).await;
+    // The successor seals the first two free slots, and leaves the third as a gap.
+    for is_stored in [false, true, false, true, false, true] {
+        let (position, record) = app.prepare_small_record().await;
+        if is_stored {
+            (app.log
+                .create_record(position, &record.encode(), PRIORITY)
+                .await)
+                .unwrap();
+        }
+    }
+    let log = app.start_successor().await.log;
+    for _ in 0..pagefill_format::MAX_HISTORY_LENGTH {
+        let seal = log.seal(log.get_position().epoch, generate_seal(), 3);
+        assert!(seal.await.unwrap());
+    }
+    let app = app.start_successor().await;
+    app.compact(CompactionGoal::Tail).await;
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    // The loss of either commit, or of the seal, is still a failure.
+    for key in app.list_keys("log/00000001").await.into_iter().take(3) {
+        let bytes = read_bytes(&app.store, &key).await;
+        (app.store.delete(std::slice::from_ref(&key), PRIORITY).await).unwrap();
+        expect_failure(&copy, "does not exist").await;
+        app.store.put(&key, bytes, PRIORITY).await.unwrap();
+    }
+    run_round(&copy).await;
+    app.read_from(&destination).check_every_state().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn retention_of_a_copy_is_shortened_only_by_an_intact_source() {
     let (app, destination) = (Owner::create(30 * DAY).await, Store::new_in_memory());
     let (source, copy) = (
