@@ -75,21 +75,21 @@ pub fn describe_failure(path: &Path) -> String {
 }
 
 impl CutoverArgs {
-    fn check_source(&self, path: &Path) -> Result<()> {
+    fn check_source(path: &Path) -> Result<()> {
         ensure!(
-            fence::is_replicated(&open_database(path)?)? || self.undo,
+            fence::is_replicated(&open_database(path)?)?,
             "Litestream has never replicated it; `pagefill import --cutover` needs no replica"
         );
         Ok(())
     }
 
     pub async fn run(self) -> Result<()> {
-        // A wrong argument changes no database.
-        for path in &self.files {
-            (self.check_source(path)).with_context(|| format!("cannot use {}", path.display()))?;
-        }
         if self.undo {
             return undo_all(&self.files, &self.store, self.force).await;
+        }
+        // A wrong argument changes no database.
+        for path in &self.files {
+            Self::check_source(path).with_context(|| format!("cannot use {}", path.display()))?;
         }
         cut_over_all(&self.files).await.inspect_err(|_| {
             for path in &self.files {

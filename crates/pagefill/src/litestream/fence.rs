@@ -21,6 +21,8 @@ const MARKER_NAME: &str = "_pagefill_cutover";
 const ACTIVATIONS_NAME: &str = "_pagefill_cutover_activations";
 /// It lists the ids of the cutovers that a follower may act on, and outlives a repeated cutover.
 const CUTOVER_IDS_NAME: &str = "_pagefill_cutover_ids";
+/// It exists if a cutover has replaced the fence of an earlier release.
+const EARLIER_RELEASE_NAME: &str = "_pagefill_cutover_earlier_release";
 /// It has a checksum's length, so that replacing it changes one page.
 const NO_CHECKSUM: &str = "----------------";
 const LITESTREAM_TABLE_NAME: &str = "_litestream_seq";
@@ -38,6 +40,8 @@ pub struct Marker {
 pub struct PendingImports {
     pub cutover_ids: Vec<u64>,
     pub activations: Vec<String>,
+    /// Such a fence identifies neither the store nor the tenant of its import.
+    pub has_earlier_release_fence: bool,
 }
 
 pub fn get_unix_time_ms() -> u64 {
@@ -72,6 +76,13 @@ pub fn read_marker(connection: &Connection) -> Result<Option<Marker>> {
         })
     })?;
     Ok(Some(marker))
+}
+
+fn has_earlier_release_fence(connection: &Connection) -> Result<bool> {
+    Ok(
+        find_object_type(connection, EARLIER_RELEASE_NAME)?.is_some()
+            || read_marker(connection)?.is_some_and(|marker| marker.timestamp_ms == 0),
+    )
 }
 
 /// Leaves out the one page of each table that can change behind a fence.
@@ -125,7 +136,7 @@ pub fn remove_trigger(path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Drops all of the fence's objects but the lists of `PendingImports`.
+/// Drops all of the fence's objects but the tables of `PendingImports`.
 fn drop_marker(connection: &Connection) -> Result<()> {
     drop_triggers(connection)?;
     Ok(connection.execute_batch(&format!("DROP TABLE IF EXISTS {MARKER_NAME}"))?)
@@ -135,6 +146,10 @@ fn drop_marker(connection: &Connection) -> Result<()> {
 /// If `is_awaited_by_replica`, the fence has a new id, and the trigger that keeps Litestream uploading.
 pub fn install_fence(path: &Path, is_awaited_by_replica: bool) -> Result<()> {
     commit_transaction(path, READ_ONLY_WRITE_VERSION, |connection| {
+        if has_earlier_release_fence(connection)? {
+            let sql = format!("CREATE TABLE IF NOT EXISTS {EARLIER_RELEASE_NAME} (unused)");
+            connection.execute_batch(&sql)?;
+        }
         drop_marker(connection)?;
         let cutover_id = is_awaited_by_replica.then(|| fastrand::i64(..));
         if let Some(cutover_id) = cutover_id {
@@ -161,7 +176,8 @@ pub fn install_fence(path: &Path, is_awaited_by_replica: bool) -> Result<()> {
 pub fn drop_fence_objects(connection: &Connection) -> Result<()> {
     drop_marker(connection)?;
     Ok(connection.execute_batch(&format!(
-        "DROP TABLE IF EXISTS {ACTIVATIONS_NAME}; DROP TABLE IF EXISTS {CUTOVER_IDS_NAME}"
+        "DROP TABLE IF EXISTS {ACTIVATIONS_NAME}; DROP TABLE IF EXISTS {CUTOVER_IDS_NAME};
+         DROP TABLE IF EXISTS {EARLIER_RELEASE_NAME}"
     ))?)
 }
 
@@ -209,5 +225,6 @@ pub fn read_pending_imports(connection: &Connection) -> Result<PendingImports> {
     Ok(PendingImports {
         cutover_ids: cutover_ids.into_iter().map(i64::cast_unsigned).collect(),
         activations: list_values(connection, ACTIVATIONS_NAME)?,
+        has_earlier_release_fence: has_earlier_release_fence(connection)?,
     })
 }

@@ -68,6 +68,11 @@ async fn cancel_imports(imports: &PendingImports, options: &StoreOptions) -> Res
             "an import has created tenant {tenant}; point the application at it, or delete it and repeat this"
         );
     }
+    ensure!(
+        !imports.has_earlier_release_fence,
+        "an earlier release has cut it over, and has not recorded the tenant; stop that import, \
+         delete the tenant if it exists, and pass --force"
+    );
     Ok(())
 }
 
@@ -81,12 +86,14 @@ fn remove_fence(path: &Path, cancelled: &PendingImports) -> Result<()> {
 /// afterwards, even if the undo of another fails.
 pub async fn undo_all(paths: &[PathBuf], options: &StoreOptions, is_forced: bool) -> Result<()> {
     let cancel = async |path: &PathBuf| {
-        let imports = fence::read_pending_imports(&open_database(path)?)?;
+        let imports = open_database(path)
+            .and_then(|connection| fence::read_pending_imports(&connection))
+            .with_context(|| format!("cannot use {}", path.display()))?;
         match cancel_imports(&imports, options).await {
             Err(error) if is_forced => {
                 tracing::warn!(path = %path.display(), "--force overrides an error: {error:#}")
             }
-            result => result?,
+            result => result.with_context(|| format!("{} still refuses writes", path.display()))?,
         }
         anyhow::Ok(imports)
     };
@@ -94,7 +101,6 @@ pub async fn undo_all(paths: &[PathBuf], options: &StoreOptions, is_forced: bool
     let results: Vec<_> = (cancellations.buffered(CANCELLATION_CONCURRENCY).collect()).await;
     let mut failed_count = 0;
     for (path, result) in std::iter::zip(paths, results) {
-        let result = result.with_context(|| format!("{} still refuses writes", path.display()));
         match result.and_then(|imports| remove_fence(path, &imports)) {
             Ok(()) => print_line(format_args!(
                 "{} accepts writes now, on new connections; restart Litestream, and then the application.",

@@ -748,6 +748,53 @@ async fn undo_of_several_files_removes_each_fence_whose_import_it_has_cancelled(
 }
 
 #[tokio::test]
+async fn missing_file_does_not_prevent_the_undo_of_others() {
+    let fixture = Fixture::new().await;
+    for name in ["source.db", "last.db"] {
+        let mut writer = ReplicaWriter::new(&fixture, name, &format!("{name}-replica"));
+        run_cutover(&fixture, name, &mut writer).await;
+    }
+    let undo = build_undo(&fixture, &["missing.db", "last.db", "--force"]);
+    expect_failure(undo, "cannot use missing.db").await;
+    assert!(accepts_writes(&fixture, "source.db") && accepts_writes(&fixture, "last.db"));
+    assert!(!fixture.get_path("missing.db").exists());
+}
+
+#[tokio::test]
+async fn undo_refuses_the_fence_of_an_earlier_release_without_force() {
+    // The fence of 2c31e40, which names neither its store nor its tenant.
+    let earlier_fence = "CREATE TRIGGER _pagefill_cutover_0_update BEFORE update ON items
+        BEGIN SELECT RAISE(ABORT, 'this database has moved to pagefill'); END;
+        CREATE TABLE _pagefill_cutover AS SELECT '----------------' AS checksum";
+    for later_cutover_count in [0, 2] {
+        let fixture = Fixture::new().await;
+        let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+        expect_success(fixture.build_store_command("import", &IMPORT)).await;
+        writer.commit(earlier_fence);
+        for _ in 0..later_cutover_count {
+            run_cutover(&fixture, "source.db", &mut writer).await;
+        }
+        expect_failure(build_undo(&fixture, &[]), "an earlier release").await;
+        assert!(!accepts_writes(&fixture, "source.db"));
+        if later_cutover_count > 0 {
+            let arguments = ["other", "source.db", "--cutover"];
+            expect_success(fixture.build_store_command("import", &arguments)).await;
+            let restored_path = restore_tenant(&fixture, "other").await;
+            assert_eq!(count_fence_objects(&restored_path), 0);
+        }
+        expect_success(build_undo(&fixture, &["--force"])).await;
+        assert!(accepts_writes(&fixture, "source.db"));
+        assert_eq!(count_fence_objects(&fixture.get_path("source.db")), 0);
+    }
+}
+
+fn count_fence_objects(path: &std::path::Path) -> u32 {
+    let sql = "SELECT count(*) FROM sqlite_schema WHERE name GLOB '_pagefill*'";
+    let connection = Connection::open(path).unwrap();
+    connection.query_row(sql, [], |row| row.get(0)).unwrap()
+}
+
+#[tokio::test]
 async fn undo_refuses_while_the_tenant_of_a_direct_import_exists() {
     for follows_cutover in [true, false] {
         let fixture = Fixture::new().await;
