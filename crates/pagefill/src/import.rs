@@ -143,9 +143,7 @@ impl<'a> Importer<'a> {
         if awaits_cutover {
             follower.write_checkpoint(progress).await?;
             drop(permit);
-            follower.wait_for_source_clock().await;
-            report_following(follower.get_source_txid());
-            follower.wait_for_fence(self.poll_interval).await?;
+            (follower.wait_for_fence(self.poll_interval, report_following)).await?;
         }
         follower.activate(self.activator, progress).await
     }

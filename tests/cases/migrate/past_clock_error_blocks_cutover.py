@@ -3,9 +3,11 @@
 Trigger: the replica's store runs 1 hour behind while Litestream uploads its first files. This gives the same difference
 between header and modification time as a source that ran 1 hour ahead. All clocks are correct before the follower starts.
 Expected (M8, M14): a cutover after `Following` creates the tenant. `--control` leaves the clock alone.
+The open remainder is that `Following` comes as late as the error was large. With `--short`, the error is 30 s.
 """
 
 import subprocess
+import sys
 import time
 
 from migrate_support import describe_bucket_replica, open_database, read_log, start_import, start_litestream
@@ -16,7 +18,7 @@ from harness import BINARY, BugFound, Cluster, run_case, wait_until
 def run_scenario(cluster: Cluster, is_control: bool) -> str:
     cluster.start_store("--no-fsync")
     if not is_control:
-        cluster.set_store_faults({"kind": "shift_date", "offset_s": -3600})
+        cluster.set_store_faults({"kind": "shift_date", "offset_s": -30 if "--short" in sys.argv else -3600})
     path = cluster.directory / "acme.db"
     source = open_database(path)
     source.executescript("CREATE TABLE orders (id); INSERT INTO orders VALUES (0)")
@@ -28,7 +30,12 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
         time.sleep(1)
     for name in ("follower", "restarted_follower"):
         follower = start_import(cluster, name, "acme", "s3://replicas/acme", "--follow")
-        wait_until(lambda: "Following acme" in read_log(cluster, name), name)
+        try:
+            wait_until(lambda: "Following acme" in read_log(cluster, name), name)
+        except TimeoutError:
+            assert follower.poll() is None and "delaying `Following`" in read_log(cluster, name)
+            source.execute("INSERT INTO orders VALUES (5)")
+            raise BugFound("the follower delays `Following` by over 60 s; the source accepts writes") from None
         for _ in range(2):
             assert cluster.start_process("cutover", [BINARY, "cutover", path]).wait(60) == 0
             wait_until(lambda: follower.poll() is not None or "ignoring" in read_log(cluster, name), "the cutover")

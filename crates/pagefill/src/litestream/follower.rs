@@ -19,7 +19,7 @@ use super::chain::{ChainError, Cursor, plan_chain};
 use super::fence::{Marker, compute_checksum, get_unix_time_ms, is_fenced, read_marker};
 use super::mirror::Mirror;
 use super::replica::{FileDeleted, FileEntry, Replica};
-use super::source_clock::estimate_source_time_ms;
+use super::source_clock::estimate_source_time;
 use crate::import_activation::Activator;
 use crate::import_check::{check_pages, check_schema};
 
@@ -34,8 +34,10 @@ const IDLE_CHECKPOINT_INTERVAL: Duration =
     Duration::from_secs(IMPORT_RESERVATION_TIMEOUT.as_secs() / 2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_INITIAL_ATTEMPT_COUNT: u32 = 4;
-/// How far the rounding of a bucket's times can raise `estimate_source_time_ms`.
+/// How far the rounding of a bucket's times can raise `estimate_source_time`.
 const MAX_SOURCE_TIME_ERROR: Duration = Duration::from_secs(2);
+/// A longer delay for the source's clock gets a warning.
+const MAX_UNREPORTED_CLOCK_DELAY: Duration = Duration::from_secs(5);
 const STALE_FENCE_MESSAGE: &str = "ignoring a cutover that precedes this import or is of an earlier \
     release, since it may have been undone; run `pagefill cutover` again";
 
@@ -62,6 +64,8 @@ pub struct Follower {
     /// A fence up to this time is ignored. It precedes this process, and an undo with `--force` or for
     /// another store leaves no record in this one. `None` if the import takes the replica's state as it is.
     stale_fence_timestamp_ms: Option<u64>,
+    /// How far a past clock error may have raised `stale_fence_timestamp_ms`.
+    source_time_disagreement: Duration,
     /// `None` until a full listing has been applied and checked.
     last_full_listing: Option<Instant>,
     last_checkpoint: Instant,
@@ -108,6 +112,7 @@ impl Follower {
             checked_cursor: None,
             is_fenced: false,
             stale_fence_timestamp_ms: awaits_cutover.then_some(u64::MAX),
+            source_time_disagreement: Duration::ZERO,
             last_full_listing: None,
             last_checkpoint: Instant::now(),
         };
@@ -123,22 +128,27 @@ impl Follower {
             // The source's clock may be ahead of this one.
             let marker = follower.use_mirror(|mirror| mirror.query_database(read_marker));
             let timestamp_ms = marker.await?.map_or(0, |marker| marker.timestamp_ms);
-            let source_time_ms = estimate_source_time_ms(&follower.replica, started_at).await?;
-            follower.stale_fence_timestamp_ms =
-                Some(timestamp_ms.max(start_timestamp_ms).max(source_time_ms));
+            let source_time = estimate_source_time(&follower.replica, started_at).await?;
+            follower.stale_fence_timestamp_ms = Some(
+                timestamp_ms
+                    .max(start_timestamp_ms)
+                    .max(source_time.max_time_ms),
+            );
+            follower.source_time_disagreement = Duration::from_millis(source_time.disagreement_ms);
         }
         Ok(follower)
     }
 
-    /// Waits until the source's clock has passed `stale_fence_timestamp_ms`, so that a new cutover counts.
-    pub async fn wait_for_source_clock(&self) {
+    /// Returns how long the source's clock may need to pass `stale_fence_timestamp_ms`, after which a
+    /// new cutover counts. Lowering that bound in place of this delay could accept an undone cutover.
+    fn compute_clock_delay(&self) -> Duration {
         let lead_ms =
             (self.stale_fence_timestamp_ms.unwrap_or(0)).saturating_sub(get_unix_time_ms());
-        tokio::time::sleep(Duration::from_millis(lead_ms).min(MAX_SOURCE_TIME_ERROR)).await;
+        Duration::from_millis(lead_ms).min(MAX_SOURCE_TIME_ERROR + self.source_time_disagreement)
     }
 
     /// Returns the last TXID of the replica that has been applied.
-    pub fn get_source_txid(&self) -> u64 {
+    fn get_source_txid(&self) -> u64 {
         self.cursor.map_or(0, |cursor| cursor.last.max_txid)
     }
 
@@ -350,8 +360,27 @@ impl Follower {
     }
 
     /// Follows the replica until it has the transaction of `pagefill cutover`.
-    pub async fn wait_for_fence(&mut self, poll_interval: Duration) -> Result<()> {
+    /// Calls `report_following` with the replica's TXID once a new cutover counts.
+    pub async fn wait_for_fence(
+        &mut self,
+        poll_interval: Duration,
+        report_following: impl FnOnce(u64),
+    ) -> Result<()> {
+        let (started_at, clock_delay) = (Instant::now(), self.compute_clock_delay());
+        if clock_delay > MAX_UNREPORTED_CLOCK_DELAY {
+            tracing::warn!(
+                tenant = %self.tenant,
+                "delaying `Following` by {} s, since the times of the replica's files disagree about \
+                 the source's clock; `pagefill import TENANT FILE --cutover` needs no delay",
+                clock_delay.as_secs()
+            );
+        }
+        let mut report_following = Some(report_following);
         while !self.is_fenced {
+            if let Some(report) = report_following.take_if(|_| started_at.elapsed() >= clock_delay)
+            {
+                report(self.get_source_txid());
+            }
             let next_poll = tokio::time::sleep(poll_interval);
             match self.poll_replica().await {
                 Ok(()) if self.is_fenced => {}

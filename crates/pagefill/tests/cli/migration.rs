@@ -478,6 +478,77 @@ async fn follower_ignores_a_cutover_that_precedes_it() {
 }
 
 #[tokio::test]
+async fn cutover_after_following_counts_despite_a_past_clock_error() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    for clock_offset_ms in [6000, 0] {
+        writer.clock_offset_ms = clock_offset_ms;
+        writer.commit(INCREMENT);
+    }
+    let (follower, _) = FollowProcess::start(&fixture).await;
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    assert!(follower.wait_for_exit().await);
+    let restored_path = restore_tenant(&fixture, "acme").await;
+    assert_eq!(summarize_items(&restored_path), (300, 2, 2));
+}
+
+#[tokio::test]
+async fn late_newest_file_neither_revives_a_cutover_nor_blocks_the_next() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    // The clock is 1 hour ahead, and uploads after the first take 30 minutes.
+    for clock_offset_ms in [3_600_000, 1_800_000] {
+        writer.clock_offset_ms = clock_offset_ms;
+        writer.commit("");
+    }
+    let path = fixture.get_path("source.db").display().to_string();
+    let mut follower = FollowProcess::spawn(&fixture, &["acme", "replica", "--follow"]);
+    follower.wait_for_output("delaying `Following`").await;
+    expect_success(build_command(&["cutover", &path])).await;
+    let fence_txid = writer.record_state("");
+    expect_success(build_command(&["cutover", "--undo", "--force", &path])).await;
+    writer.write_file(0, fence_txid, fence_txid);
+    follower.wait_for_output("ignoring a cutover").await;
+    writer.clock_offset_ms = 3_600_000;
+    writer.commit(INCREMENT);
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    assert!(follower.wait_for_exit().await);
+    let restored_path = restore_tenant(&fixture, "acme").await;
+    assert_eq!(summarize_items(&restored_path), (300, 1, 1));
+}
+
+#[tokio::test]
+async fn follower_estimates_the_clock_without_unreadable_old_files() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let client = build_http_client(TIMEOUT);
+    let endpoint = fixture.location.endpoint.trim_end_matches('/');
+    let upload_file = async |level: u8, min_txid: usize, max_txid: usize, body: Vec<u8>| {
+        let name = format!("{level:04x}/{min_txid:016x}-{max_txid:016x}.ltx");
+        let request = client.put(format!("{endpoint}/replicas/acme/{name}"));
+        let response = request.body(body).send().await;
+        response.unwrap().error_for_status().unwrap();
+    };
+    // Each of these is corrupt, and the store refuses to read those of level 1.
+    for index in 0..40 {
+        let txid = writer.record_state("");
+        upload_file(index / 20, txid, txid, b"LTX1".to_vec()).await;
+    }
+    let fault = Fault::new(FaultKind::AccessDenied).with_key_contains("acme/0001/");
+    // Only the snapshot shows the offset, and a sample of every second file omits it.
+    for (level, clock_offset_ms) in [(9, 3_600_000), (0, 0)] {
+        writer.clock_offset_ms = clock_offset_ms;
+        let txid = writer.record_state("");
+        let min_txid = if level == 9 { 1 } else { txid };
+        let body = fs::read(writer.write_file(level, min_txid, txid)).unwrap();
+        upload_file(level, min_txid, txid, body).await;
+    }
+    fixture.store.set_faults(vec![fault]);
+    let mut follower = FollowProcess::spawn(&fixture, &["acme", "s3://replicas/acme", "--follow"]);
+    follower.wait_for_output("delaying `Following`").await;
+}
+
+#[tokio::test]
 async fn imports_reject_each_undone_cutover_whatever_the_clocks_say() {
     let fixture = Fixture::new().await;
     let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
