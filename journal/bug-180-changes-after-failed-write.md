@@ -6,4 +6,4 @@
 - **Fix:** every write that has started counts, unless it then fails to compile on a changed schema, as in SQLite.
 - **Tests:** `protocol::failed_write_resets_the_change_count_only_if_it_has_run`.
 - **Cost:** a write that fails with `SQLITE_ERROR` is compiled once more.
-- **Not examined:** the same check once saw the earlier count after the implicit `DELETE` of a `DROP TABLE`.
+- **Related:** [bug 210](bug-210-drop-table-keeps-change-count.md), for `DROP TABLE`.

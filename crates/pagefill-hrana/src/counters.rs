@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rusqlite::Connection;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::functions::FunctionFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::lexer::{StatementKind, classify_statement};
+use crate::lexer::{StatementKind, classify_statement, starts_with_keywords};
 use crate::statement::Executor;
 
 /// The results of `last_insert_rowid()`, `changes()` and `total_changes()`; zero on a new stream.
@@ -139,6 +140,25 @@ impl Executor {
         (self.counter_offsets.lock()).set_counters(&self.connection, counters);
         self.row_counts.set(row_counts);
         result.and_then(|()| run(self))
+    }
+
+    /// Must precede `sql`. If that is a DROP TABLE, its implicit DELETE may set the count to 0, which
+    /// `get_counters` detects only if the connection had another count.
+    pub fn prepare_implicit_delete(&self, sql: &str) -> Result<(), Error> {
+        let counters = self.counter_offsets.lock().get_counters(&self.connection);
+        if !counters.has_set_foreign_keys
+            || counters.change_count == 0
+            || self.connection.changes() != 0
+            || !starts_with_keywords(sql, &["DROP", "TABLE"])
+            || !self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?
+            || self.check_write_access().is_err()
+            || self.sandbox.lock().should_stop.is_some()
+        {
+            return Ok(());
+        }
+        let result = self.set_change_count(1);
+        (self.counter_offsets.lock()).set_counters(&self.connection, counters);
+        result
     }
 
     /// Records that `sql` has started and then failed with `error`. SQLite then sets the count of a row

@@ -124,6 +124,9 @@ impl Executor {
         mut sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
         let _reserve = HeapReserveScope::enter(may_free_memory(sql, kind));
+        if kind == StatementKind::SchemaWrite {
+            self.prepare_implicit_delete(sql)?;
+        }
         self.run_with_exact_changes(kind, |executor| {
             executor.execute_once(sql, kind, stmt, sink.as_deref_mut())
         })

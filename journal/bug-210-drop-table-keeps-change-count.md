@@ -1,0 +1,9 @@
+# Bug 210: `changes()` kept its count after the implicit DELETE of a DROP TABLE
+
+- **Found by:** a model-run comparison of SQL results with SQLite's.
+- **Case:** `tests/cases/sql/drop_table_keeps_change_count.py`.
+- **Symptom:** after `PRAGMA foreign_keys = ON`, the `DROP TABLE` of an empty parent, or one that failed, left `changes()` at 3. SQLite returns 0. A result's `affected_row_count` was not stale: it is 0 for every schema change.
+- **Cause:** a schema change counts as a write only if it moves the pooled connection's counts. A DELETE of no row does not, if that connection's own count is 0.
+- **Fix:** in that case the connection first gets the count 1, so SQLite itself shows whether it has run a DELETE.
+- **Test:** `protocol::drop_table_sets_the_change_count_only_through_an_implicit_delete`.
+- **Cost:** one temporary row before such a statement.
