@@ -194,7 +194,8 @@ impl Peers {
         term: Option<LeaseTerm>,
     ) -> Result<Response, CallError> {
         let node = self.node.upgrade().ok_or(CallError::NotSent)?;
-        (node.dispatch_message(message, term).await).map_err(|_| CallError::NotSent)
+        let sender = node.identity.incarnation;
+        (node.dispatch_message(sender, message, term).await).map_err(|_| CallError::NotSent)
     }
 
     /// Like `send`, but gives up when the peer fails.

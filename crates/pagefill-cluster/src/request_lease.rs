@@ -89,6 +89,7 @@ pub(crate) struct LeaseTable {
     /// Keyed by incarnation.
     readings: Mutex<HashMap<u64, ClockReading>>,
     leases: Mutex<HashMap<RequestId, Weak<RequestLease>>>,
+    delivery_count: AtomicU64,
 }
 
 impl LeaseTable {
@@ -97,6 +98,7 @@ impl LeaseTable {
             clock: LeaseClock((LeaseStart::now(), Duration::ZERO).into()),
             readings: Mutex::default(),
             leases: Mutex::default(),
+            delivery_count: AtomicU64::new(0),
         })
     }
 
@@ -134,7 +136,7 @@ impl LeaseTable {
 
     /// Registers the arrival of a request. Its attempts share one lease. Without `term`, as from a
     /// server of version 2, the lease lasts as long as the result.
-    pub fn begin_delivery(self: &Arc<Self>, term: Option<LeaseTerm>) -> Delivery {
+    pub fn begin_delivery(self: &Arc<Self>, sender: u64, term: Option<LeaseTerm>) -> Delivery {
         let create_lease = || {
             Arc::new(RequestLease {
                 table: self.clone(),
@@ -150,11 +152,12 @@ impl LeaseTable {
             lease
         });
         let deadline = term.map_or(Duration::MAX, |term| term.deadline);
+        let delivery_index = self.delivery_count.fetch_add(1, Relaxed);
         lease.state.send_modify(|state| {
             state.deadline = state.deadline.max(deadline);
-            state.delivery_count += 1;
+            state.senders.insert(delivery_index, sender);
         });
-        Delivery(lease)
+        Delivery(lease, delivery_index)
     }
 
     pub fn renew_lease(&self, term: LeaseTerm) {
@@ -168,20 +171,27 @@ impl LeaseTable {
             lease.state.send_modify(|state| state.is_cancelled = true);
         }
     }
+
+    /// Ends the attempts from the incarnation `sender`, as the closing of its connection would.
+    pub fn end_deliveries(&self, sender: u64, request_id: RequestId) {
+        if let Some(lease) = self.find_lease(request_id) {
+            (lease.state).send_modify(|state| state.senders.retain(|_, other| *other != sender));
+        }
+    }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct LeaseState {
     deadline: Duration,
-    /// How many attempts of the request can still be answered.
-    delivery_count: usize,
+    /// The sender's incarnation for each attempt that can still be answered, by delivery index.
+    senders: BTreeMap<u64, u64>,
     is_cancelled: bool,
 }
 
 impl LeaseState {
     /// Returns the deadline, which is in the past if no sender waits.
     fn get_effective_deadline(&self) -> Duration {
-        match self.is_cancelled || self.delivery_count == 0 {
+        match self.is_cancelled || self.senders.is_empty() {
             true => Duration::ZERO,
             false => self.deadline,
         }
@@ -241,7 +251,7 @@ impl RequestLease {
 
     /// Returns once the lease is cancelled, or the connections of all attempts have closed.
     async fn wait_for_abandonment(&self) {
-        let is_abandoned = |state: &LeaseState| state.is_cancelled || state.delivery_count == 0;
+        let is_abandoned = |state: &LeaseState| state.is_cancelled || state.senders.is_empty();
         _ = self.state.subscribe().wait_for(is_abandoned).await;
     }
 
@@ -257,11 +267,11 @@ impl RequestLease {
 }
 
 /// One attempt of a request, until it is answered or its connection closes.
-pub(crate) struct Delivery(pub Arc<RequestLease>);
+pub(crate) struct Delivery(pub Arc<RequestLease>, u64);
 
 impl Drop for Delivery {
     fn drop(&mut self) {
-        self.0.state.send_modify(|state| state.delivery_count -= 1);
+        (self.0.state).send_modify(|state| _ = state.senders.remove(&self.1));
     }
 }
 
@@ -389,19 +399,24 @@ impl LeaseGrantor {
 
 impl Drop for LeaseGrantor {
     fn drop(&mut self) {
-        // A relay's sender may retry an attempt for which it still waits.
-        if self.received.as_ref().is_some_and(|lease| lease.is_valid()) {
-            return;
-        }
         let request_id = self.request_id;
+        let message = match &self.received {
+            // A relay's sender may retry an attempt for which it still waits.
+            Some(lease) if lease.is_valid() => return,
+            // It may also have retried through another server, and all attempts share one lease.
+            Some(lease) if !lease.is_cancelled() => Message::EndDeliveries(request_id),
+            _ => Message::CancelLease(request_id),
+        };
         for peer in std::mem::take(self.receivers.get_mut()).into_values() {
-            let peers = self.peers.clone();
+            let (peers, message) = (self.peers.clone(), message.clone());
             if peers.is_self(&peer) {
-                peers.leases.cancel_lease(request_id);
+                // Its delivery has ended with the call.
+                if let Message::CancelLease(_) = message {
+                    peers.leases.cancel_lease(request_id);
+                }
             } else if peers.may_support_leases(&peer) {
                 // It follows the request on the data lane, so it cannot arrive first.
-                let cancel =
-                    async move { peers.send(&peer, Message::CancelLease(request_id)).await };
+                let cancel = async move { peers.send(&peer, message).await };
                 tokio::spawn(timeout(PING_TIMEOUT, cancel));
             }
         }

@@ -75,6 +75,8 @@ pub(crate) enum Message {
     RenewLease,
     /// The sender no longer waits for this request.
     CancelLease(RequestId),
+    /// The sender, a relay, can no longer answer for its attempts of this request. Other attempts may follow.
+    EndDeliveries(RequestId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,7 +189,7 @@ impl Node {
             let result = self.stopping.run_until_cancelled(joined).await;
             (result.ok_or(Rejection::WrongIncarnation)?).map_err(|_| Rejection::Stalled)?;
         }
-        self.dispatch_message(message, term).await
+        self.dispatch_message(sender, message, term).await
     }
 
     /// Fails unless `sender` has a record in this server's bucket.
@@ -216,6 +218,7 @@ impl Node {
 
     pub(crate) async fn dispatch_message(
         self: &Arc<Self>,
+        sender: u64,
         message: Message,
         term: Option<LeaseTerm>,
     ) -> Result<Response, Rejection> {
@@ -231,7 +234,7 @@ impl Node {
             Message::Join | Message::Leave => Response::Done,
             Message::Request(request) => {
                 // The handler outlives a call that is dropped, but the delivery does not.
-                let delivery = self.peers.leases.begin_delivery(term);
+                let delivery = self.peers.leases.begin_delivery(sender, term);
                 let handler = self.clone().spawn_handler(request, delivery.0.clone());
                 Response::Reply(handler.await.unwrap_or(Reply::Interrupted))
             }
@@ -241,6 +244,10 @@ impl Node {
             }
             Message::CancelLease(request_id) => {
                 self.peers.leases.cancel_lease(request_id);
+                Response::Done
+            }
+            Message::EndDeliveries(request_id) => {
+                self.peers.leases.end_deliveries(sender, request_id);
                 Response::Done
             }
             Message::ListKeys => Response::Keys(self.list_key_ids()),

@@ -111,6 +111,21 @@ impl Scenario {
         (self.retry_after(self.restore(self.router, self.empty_txid), interlude)).await
     }
 
+    /// Cuts the router off from the owner, and returns the server that then relays its requests.
+    async fn start_relay(&self) -> usize {
+        let cluster = &self.cluster;
+        let link = [self.router, self.owner].map(|index| cluster.processes[index].address.clone());
+        cluster.network.cut_links.lock().insert(link.into());
+        sleep(SETTLING_TIME).await;
+        cluster.insert_rows(self.router, 1).await;
+        cluster.get_group(self.owner).await[1]
+    }
+
+    fn reset_router_link(&self, target: usize) {
+        let link = [self.router, target].map(|index| self.cluster.processes[index].address.clone());
+        self.cluster.network.reset_links.send_replace([link].into());
+    }
+
     fn set_owner_put_delay(&self, delay: Duration) {
         let address = &self.cluster.processes[self.owner].address;
         let stores = self.cluster.network.stores.lock();
@@ -245,6 +260,44 @@ async fn transaction_continues_after_a_retry_has_replayed_its_reply() {
     stream.execute(&["COMMIT"]).await.unwrap();
     let row_count = scenario.cluster.count_rows(scenario.owner).await;
     assert_eq!(row_count.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_continues_after_its_router_has_lost_a_relay() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, relay) = (&scenario.cluster, scenario.start_relay().await);
+    let mut stream = scenario.open_stream(scenario.router);
+    stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+    let held_ids = &cluster.network.held_reply_ids;
+    held_ids.send_replace([cluster.processes[relay].address.clone()].into());
+    let lose_relay = async {
+        sleep(SECOND / 100).await;
+        scenario.reset_router_link(relay);
+        sleep(SECOND / 100).await;
+        held_ids.send_replace([].into());
+    };
+    (tokio::join!(stream.execute(&[INSERT]), lose_relay).0).unwrap();
+    sleep(SECOND).await;
+    stream.execute(&["COMMIT"]).await.unwrap();
+    assert_eq!(cluster.count_rows(scenario.owner).await.unwrap(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn relayed_write_does_not_commit_after_its_routers_connection_has_closed() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, relay) = (&scenario.cluster, scenario.start_relay().await);
+    let write = async {
+        sleep(SECOND / 100).await;
+        timeout(10 * SECOND, cluster.execute(scenario.router, INSERT)).await
+    };
+    let kill_router = async {
+        sleep(SECOND / 2).await;
+        cluster.crash_servers(&[scenario.router]);
+        scenario.reset_router_link(relay);
+    };
+    // The lock is free before the lease's deadline.
+    _ = tokio::join!(scenario.hold_write_lock(SECOND), write, kill_router);
+    assert_eq!(cluster.count_rows(scenario.owner).await.unwrap(), 2);
 }
 
 /// A group of two announces no commit, so only the bucket can show the write.

@@ -53,6 +53,8 @@ pub struct Network {
     pub min_node_count: Mutex<usize>,
     /// Calls between the two servers of a pair never end.
     pub cut_links: Mutex<BTreeSet<BTreeSet<String>>>,
+    /// The first server's running calls to the second are dropped, and its new ones are refused.
+    pub reset_links: watch::Sender<BTreeSet<[String; 2]>>,
     /// The `--page-memory` of the servers that start later, which may be below the flag's minimum.
     pub page_memory: Mutex<Option<ByteSize>>,
     pub bucket: Arc<InMemory>,
@@ -100,7 +102,16 @@ impl Transport for NodeTransport {
             network.ids_without_egress.lock().insert(address.to_owned());
             return Err(CallError::Lost);
         }
-        let reply = node.handle_message(message).await;
+        let link = [self.id.clone(), address.to_owned()];
+        let mut reset_links = network.reset_links.subscribe();
+        if reset_links.borrow().contains(&link) {
+            return Err(CallError::NotSent);
+        }
+        let reply = tokio::select! {
+            biased;
+            reply = node.handle_message(message) => reply,
+            _ = reset_links.wait_for(|links| links.contains(&link)) => return Err(CallError::Lost),
+        };
         let ids = [address.to_owned(), self.id.clone()];
         let reply_delay = network.reply_delays.lock().get(&ids).copied();
         if let Some(delay) = reply_delay {
