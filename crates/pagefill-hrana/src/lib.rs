@@ -45,7 +45,7 @@ pub use client_patterns::{
     find_lone_auto_vacuum, make_transaction_atomic,
 };
 pub use counters::Counters;
-pub use error::{CommitState, Error, FileFailure, LostResult};
+pub use error::{CommitState, Error, FileFailure, LostResult, OverdueCause};
 pub use expected_transaction::{Boundary, ExpectedTransaction};
 pub use intent::{Intent, classify_requests, may_read_after_commit};
 pub use limits::Limits;

@@ -5,6 +5,7 @@ use std::ffi::{c_char, c_int, c_void};
 use std::sync::Arc;
 use std::time::Instant;
 
+use pagefill_scratch::FileCallMonitor;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
@@ -51,6 +52,7 @@ pub(crate) struct Sandbox {
     pub deadline: Option<Instant>,
     /// Present while a statement runs: when it is overdue, as no progress callback has ended it.
     pub hard_deadline: Option<Instant>,
+    pub file_call_monitor: FileCallMonitor,
     pub pacer: Pacer,
     pub should_stop: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     pub denial_reason: Option<String>,

@@ -4,7 +4,7 @@ mod close;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use parking_lot::Mutex;
@@ -19,8 +19,8 @@ use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_st
 use crate::statement::{Executor, RowCounts, RowSink, get_single_statement};
 use crate::{
     Access, Batch, BatchCond, BatchResult, Changes, Col, CommitState, Counters, CursorEntry, Error,
-    FileFailure, Limits, SchemaSource, SqlSource, Stmt, StmtResult, StoredSql, StreamRequest,
-    StreamResponse, StreamResult, Value,
+    FileFailure, Limits, OverdueCause, SchemaSource, SqlSource, Stmt, StmtResult, StoredSql,
+    StreamRequest, StreamResponse, StreamResult, Value,
 };
 
 /// What remains of each error message once the response has reached its limit.
@@ -145,15 +145,17 @@ impl Session {
         self.executor.has_only_deletes.clone()
     }
 
-    /// Returns a function, for other threads, that tells whether a statement is running although its
-    /// timeout has passed. Neither a progress callback nor an allocation has been able to stop it,
-    /// and it has not begun to commit.
-    pub fn share_overdue_check(&self) -> Box<dyn Fn() -> bool + Send> {
+    /// Returns a function, for other threads, that tells whether a statement is overdue. Neither a
+    /// progress callback nor an allocation has been able to stop it, and its commit hook has not run.
+    pub fn share_overdue_check(&self) -> Box<dyn Fn() -> Option<OverdueCause> + Send> {
+        const TEMPORARY_FILE_TIMEOUT: Duration = Duration::from_secs(5);
         let sandbox = self.executor.sandbox.clone();
         Box::new(move || {
-            let sandbox = sandbox.try_lock().filter(|sandbox| !sandbox.is_committing);
-            let deadline = sandbox.and_then(|sandbox| sandbox.hard_deadline);
-            deadline.is_some_and(|deadline| Instant::now() > deadline)
+            let sandbox = (sandbox.try_lock()).filter(|sandbox| !sandbox.is_committing)?;
+            if sandbox.file_call_monitor.get_call_duration() > TEMPORARY_FILE_TIMEOUT {
+                return Some(OverdueCause::TemporaryFile);
+            }
+            (Instant::now() > sandbox.hard_deadline?).then_some(OverdueCause::StatementTimeout)
         })
     }
 

@@ -491,8 +491,14 @@ impl Executor {
         let deadline = sandbox.deadline.filter(|_| may_fail_late);
         let deadline = deadline.and_then(|deadline| deadline.checked_add(GRACE_PERIOD));
         sandbox.hard_deadline = deadline;
+        // A ROLLBACK must not fail because it has lost the write lock.
+        let monitor = (sandbox.activity != Activity::TransactionControl)
+            .then(|| sandbox.file_call_monitor.clone());
         drop(sandbox);
-        let (result, refusal) = guard_allocations(deadline, run);
+        let (result, refusal) = guard_allocations(deadline, || match monitor {
+            Some(monitor) => monitor.monitor_calls(run),
+            None => run(),
+        });
         self.sandbox.lock().hard_deadline = None;
         result.map_err(|error| match refusal {
             Some(Refusal::Timeout) => Error::new("SQLITE_INTERRUPT", "interrupted"),

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use pagefill_scratch::{TemporarySpace, VerifiedFile};
+use pagefill_scratch::{FileCall, TemporarySpace, VerifiedFile};
 
 thread_local! {
     /// SQLite reduces an error to a result code, and does not say which connection uses a file.
@@ -23,6 +23,14 @@ pub struct TemporaryFile {
     file: Option<VerifiedFile>,
     length: u64,
     space: TemporarySpace,
+}
+
+impl Drop for TemporaryFile {
+    /// Closing an unlinked file frees its blocks, which can stall like a write.
+    fn drop(&mut self) {
+        let _call = FileCall::begin_call();
+        self.file = None;
+    }
 }
 
 impl TemporaryFile {

@@ -4,10 +4,12 @@
 //! older bytes, without an error. Every temporary file that is read back is therefore a
 //! [`VerifiedFile`], unless its format has checksums of its own.
 
+mod call_monitor;
 mod spooled_file;
 mod temporary_space;
 mod verified_file;
 
+pub use call_monitor::{FileCall, FileCallMonitor};
 pub use spooled_file::SpooledFile;
 pub use temporary_space::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
 pub use verified_file::{FileReader, VerifiedFile};

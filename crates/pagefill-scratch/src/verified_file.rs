@@ -11,6 +11,8 @@ use std::{
 use crc_fast::crc32_iscsi;
 use parking_lot::RwLock;
 
+use crate::FileCall;
+
 /// Each block has one checksum. A write to a part of a block reads and verifies the rest.
 const BLOCK_BYTES: usize = 4096;
 /// Checksums are allocated in groups, so that a sparse file needs little memory.
@@ -102,6 +104,7 @@ impl VerifiedFile {
 
     /// Creates an unlinked file in `TMPDIR`.
     pub fn create_unlinked() -> io::Result<Self> {
+        let _call = FileCall::begin_call();
         tempfile::tempfile().map(Self::new)
     }
 
@@ -115,6 +118,7 @@ impl VerifiedFile {
     }
 
     pub fn set_length(&self, length: u64) -> io::Result<()> {
+        let _call = FileCall::begin_call();
         let mut expected = self.expected.write();
         let (last_index, last_length) = split_offset(length);
         let (is_truncated, mut last_block) = (length < expected.length, [0; BLOCK_BYTES]);
@@ -146,6 +150,7 @@ impl VerifiedFile {
 impl FileExt for VerifiedFile {
     /// Fills `buffer` up to the end of the file.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let _call = FileCall::begin_call();
         let expected = self.expected.read();
         let length = (expected.length.saturating_sub(offset)).min(buffer.len() as u64) as usize;
         let (first_index, start) = split_offset(offset);
@@ -161,6 +166,7 @@ impl FileExt for VerifiedFile {
 
     /// Writes all of `data`.
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<usize> {
+        let _call = FileCall::begin_call();
         let mut expected = self.expected.write();
         let (first_index, mut start) = split_offset(offset);
         let (mut checksums, mut remainder) = (Vec::new(), data);

@@ -105,8 +105,8 @@ impl WriteAccess {
             .map_err(|_| FileError::LockTimeout(LOCK_TIMEOUT))
     }
 
-    /// Takes the lock from a statement that is stuck in a function call past its timeout, and submits
-    /// what its request has committed. Later commits, and reads of those changes, wait for that.
+    /// Takes the lock from a statement that is stuck in a function call past its timeout, or in `TMPDIR`, and
+    /// submits what its request has committed. Later commits, and reads of those changes, wait for that.
     pub fn release_overdue_holder(&self) {
         let holder = self.holder.lock().upgrade();
         // A file is locked while it waits for a page or for this lock, and both waits end.
@@ -114,7 +114,7 @@ impl WriteAccess {
             return;
         };
         let admission = (file.write_access.as_ref()).and_then(|access| access.admission.clone());
-        if let Some(admission) = admission.filter(|_| (file.is_overdue)()) {
+        if let Some(admission) = admission.filter(|_| (file.find_overdue_cause)().is_some()) {
             let changes = file.take_changes();
             if !changes.is_empty() {
                 // The request must not be discarded, and run again, at a later miss.
@@ -239,7 +239,7 @@ impl Database {
         match session {
             Ok(mut session) => {
                 file.lock().handle = Arc::downgrade(&file);
-                file.lock().is_overdue = session.share_overdue_check();
+                file.lock().find_overdue_cause = session.share_overdue_check();
                 file.lock().has_only_deletes = session.share_delete_flag();
                 let shared = file.clone();
                 let get_version = move || shared.lock().dependency.reveal_snapshot_txid().get();

@@ -9,7 +9,7 @@ use std::{
 };
 
 use pagefill_format::{PageNumber, Txid, btree::is_interior_page};
-use pagefill_hrana::{FileFailure, SchemaSource};
+use pagefill_hrana::{FileFailure, OverdueCause, SchemaSource};
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Snapshot, TransactionMemory, Volume, VolumeError};
 use parking_lot::Mutex;
@@ -56,8 +56,8 @@ pub(crate) enum LockState {
 pub(crate) struct LiveFile {
     /// The file itself, by which the write lock names its holder.
     pub handle: Weak<Mutex<Self>>,
-    /// Whether the session's running statement has resisted its timeout.
-    pub is_overdue: Box<dyn Fn() -> bool + Send>,
+    /// Whether the session's running statement has resisted a timeout.
+    pub find_overdue_cause: Box<dyn Fn() -> Option<OverdueCause> + Send>,
     volume: Arc<Volume>,
     /// SQLite's caches are valid in this generation of the volume only.
     pub generation: u64,
@@ -101,7 +101,7 @@ impl LiveFile {
     pub fn new(volume: Arc<Volume>, misses: MissResolver, max_transaction_bytes: u64) -> Self {
         Self {
             handle: Weak::new(),
-            is_overdue: Box::new(|| false),
+            find_overdue_cause: Box::new(|| None),
             generation: volume.get_generation(),
             memory: TransactionMemory::new(volume.clone()),
             is_over_reservation: false,
@@ -147,9 +147,18 @@ impl LiveFile {
     /// Releases the write lock of an overdue statement, which then can neither read nor commit. A
     /// request that has committed keeps it, as its changes must be submitted before any other.
     pub fn release_overdue_lock(&mut self) {
-        if self.write_guard.is_some() && self.changes.is_empty() && (self.is_overdue)() {
-            (self.last_error, self.has_failed_read) = (Some(FileError::Overdue), true);
+        if self.write_guard.is_some()
+            && self.changes.is_empty()
+            && let Some(cause) = (self.find_overdue_cause)()
+        {
             self.write_guard = None;
+            let error = match cause {
+                OverdueCause::StatementTimeout => FileError::Overdue,
+                OverdueCause::TemporaryFile if self.is_writing => FileError::TemporaryFileStalled,
+                // A query needs no lock, and a VACUUM that has committed must not fail.
+                OverdueCause::TemporaryFile => return,
+            };
+            (self.last_error, self.has_failed_read) = (Some(error), true);
         }
     }
 
@@ -191,7 +200,7 @@ impl LiveFile {
         let error = self.last_error.take()?;
         let has_failed_read = std::mem::take(&mut self.has_failed_read);
         let create_failure = match error {
-            FileError::Overdue => FileFailure::Overdue,
+            FileError::Overdue | FileError::TemporaryFileStalled => FileFailure::Overdue,
             _ if has_failed_read => FileFailure::Read,
             FileError::StaleSnapshot => FileFailure::StaleSnapshot,
             FileError::LockTimeout(_) => FileFailure::LockTimeout,

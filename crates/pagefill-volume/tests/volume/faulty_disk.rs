@@ -39,7 +39,12 @@ pub fn inject_fault(directory: &Path, fault: DiskFault) -> FaultGuard {
 
 impl FaultGuard {
     pub async fn wait_for_stalled_call(&self) {
-        while !(STALLED_PATHS.lock().unwrap().iter()).any(|path| path.starts_with(&self.0)) {
+        self.wait_for_stalled_calls(1).await
+    }
+
+    pub async fn wait_for_stalled_calls(&self, call_count: usize) {
+        let is_own = |path: &&PathBuf| path.starts_with(&self.0);
+        while STALLED_PATHS.lock().unwrap().iter().filter(is_own).count() < call_count {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }

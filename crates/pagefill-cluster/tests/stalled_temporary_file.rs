@@ -1,0 +1,83 @@
+//! A stall of `TMPDIR`. It has its own process, because it stalls the files of every other test too.
+
+#![allow(dead_code, reason = "the modules are those of the other tests")]
+
+#[path = "../../pagefill-volume/tests/volume/faulty_disk.rs"]
+mod faulty_disk;
+mod support;
+
+use std::time::Duration;
+
+use faulty_disk::{DiskFault, inject_fault};
+use futures::future::join_all;
+use pagefill_format::TenantName;
+use pagefill_hrana::Access;
+use serde_json::{Value, json};
+use support::{execute_sql, start_cluster};
+use tokio::time::timeout;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// 4 MB, which is more than SQLite caches or sorts in memory.
+const CREATE_TABLE: &str = "CREATE TABLE item AS
+    WITH RECURSIVE series(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM series LIMIT 4000)
+    SELECT randomblob(1000) AS body FROM series";
+const INSERT: &str = "INSERT INTO item VALUES (1)";
+const SORT: &str = "SELECT length(body) FROM item ORDER BY body LIMIT 1 OFFSET 3999";
+const READ_STATE: &str = "SELECT format('%d rows, %d objects, %s', (SELECT count(*) FROM item),
+    (SELECT count(*) FROM sqlite_schema), integrity_check) FROM pragma_integrity_check";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_that_waits_for_a_temporary_file_loses_the_write_lock() {
+    // The statements of a request, their results, and the number of rows that they commit.
+    let cases: [(&[&str], &str, u32); 4] = [
+        (&["CREATE INDEX i ON item (body)"], "SQLITE_INTERRUPT", 0),
+        (&["VACUUM"], "SQLITE_INTERRUPT", 0),
+        (
+            &["BEGIN", INSERT, SORT, "COMMIT"],
+            "OK OK SQLITE_INTERRUPT TRANSACTION_ABORTED",
+            0,
+        ),
+        (&[INSERT, SORT], "OK OK", 1),
+    ];
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (_network, nodes) = start_cluster(directory.path(), 1).await;
+    let node = &nodes[0];
+    let tenants = ["a", "b", "c", "d"].map(|name| name.parse::<TenantName>().unwrap());
+    for tenant in &tenants {
+        node.create_tenant(tenant).await.unwrap();
+        execute_sql(node, tenant, CREATE_TABLE).await.unwrap();
+    }
+    let temporary_directory = directory.path().canonicalize().unwrap().join("temporary");
+    std::fs::create_dir(&temporary_directory).unwrap();
+    tempfile::env::override_temp_dir(&temporary_directory).unwrap();
+    let fault = inject_fault(&temporary_directory, DiskFault::Stall);
+
+    let list_codes = async |tenant, statements: &[&str]| {
+        let requests = (statements.iter())
+            .map(|sql| json!({"type": "execute", "stmt": {"sql": sql}}))
+            .chain([json!({"type": "close"})]);
+        let request = serde_json::from_value(json!({"requests": Vec::from_iter(requests)}));
+        let body = node.execute(tenant, request.unwrap(), Access::ReadWrite);
+        let response: Value = serde_json::from_slice(&body.await.unwrap()).unwrap();
+        let get_code = |index| response["results"][index]["error"]["code"].as_str();
+        Vec::from_iter((0..statements.len()).map(|index| get_code(index).unwrap_or("OK"))).join(" ")
+    };
+    let stalled_requests =
+        join_all((tenants.iter().zip(cases)).map(|(tenant, case)| list_codes(tenant, case.0)));
+    let other_writes = async {
+        (timeout(TIMEOUT, fault.wait_for_stalled_calls(cases.len())).await).unwrap();
+        let writes = (tenants.iter()).map(|tenant| execute_sql(node, tenant, INSERT));
+        let results = timeout(TIMEOUT, join_all(writes)).await;
+        drop(fault);
+        for result in results.unwrap() {
+            result.unwrap();
+        }
+    };
+    let (codes, ()) = tokio::join!(stalled_requests, other_writes);
+    assert_eq!(codes, cases.map(|case| case.1));
+    for (tenant, (.., row_count)) in tenants.iter().zip(cases) {
+        let state = execute_sql(node, tenant, READ_STATE).await.unwrap();
+        let expected = format!("{} rows, 1 objects, ok", 4001 + row_count);
+        assert!(state.contains(&expected), "{state}");
+    }
+}
