@@ -4,6 +4,7 @@ import datetime
 import io
 import json
 import sqlite3
+import time
 import urllib.error
 import urllib.request
 from contextlib import suppress
@@ -335,6 +336,19 @@ class BackendTest(DjangoTestCase):
                     self.add_amount("b", 1)
         self.assert_balances(100, 103)
 
+    def test_block_cannot_end_normally_if_its_last_statement_has_aborted_it(self) -> None:
+        connections["default"].cursor().execute(
+            "CREATE TRIGGER refuse BEFORE INSERT ON auth_account"
+            " BEGIN SELECT RAISE(ROLLBACK, 'refused'); END"
+        )
+        with self.assertRaisesRegex(OperationalError, "ABORTED"), transaction.atomic():
+            self.add_amount("a", 1)
+            with suppress(IntegrityError):
+                Account.objects.create(name="c")
+        with transaction.atomic():
+            self.add_amount("b", 1)
+        self.assert_balances(100, 101)
+
     def test_lost_transaction_adds_no_error_to_a_requested_rollback(self) -> None:
         with transaction.atomic():
             self.add_amount("a", 1)
@@ -448,3 +462,17 @@ class BackendTest(DjangoTestCase):
             Account.objects.filter(opened_at__day=1).count()
         self.open_database(ENGINE="django.db.backends.sqlite3", NAME=":memory:")
         self.assertEqual(actual, evaluate_lookups())
+
+
+class TransactionTimeoutTest(DjangoTestCase):
+    serve_flags = "--transaction-idle-timeout 60s --transaction-timeout 5s"
+    engine = "pagefill_django"
+
+    def test_block_that_has_timed_out_cannot_end_normally(self) -> None:
+        with self.assertRaisesRegex(OperationalError, "TRANSACTION_TIMEOUT"), transaction.atomic():
+            self.add_amount("a", 1)
+            with suppress(DatabaseError), transaction.atomic():
+                time.sleep(5.1)
+        with transaction.atomic():
+            self.add_amount("b", 1)
+        self.assert_balances(100, 101)

@@ -28,9 +28,11 @@ class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
 
         Django sets this when it cannot roll back to a savepoint, and would end the block silently.
         """
-        is_lost = self.has_lost_transaction()
-        must_raise = is_lost and not self.in_atomic_block and not self.is_rollback_requested
-        return self.is_marked_for_rollback and not must_raise
+        if not self.is_marked_for_rollback or self.in_atomic_block or self.is_rollback_requested:
+            return self.is_marked_for_rollback
+        if isinstance(self.connection, Connection):
+            self.connection.refresh_transaction_state()
+        return not self.has_lost_transaction()
 
     @needs_rollback.setter
     def needs_rollback(self, is_marked: bool) -> None:

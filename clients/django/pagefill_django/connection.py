@@ -38,6 +38,8 @@ ROLLBACK_PATTERN = re.compile(r"\s*ROLLBACK(\s+TRANSACTION)?[\s;]*", re.IGNORECA
 KEYWORD_PATTERN = re.compile(r"[\s;]*(\w*)")
 # Inside a transaction these would fail, or do nothing as `PRAGMA foreign_keys` does.
 NO_IMPLICIT_BEGIN_KEYWORDS = {"BEGIN", "PRAGMA", "VACUUM"}
+# The errors of every statement in a transaction that the server has rolled back.
+ABORT_CODES = {"TRANSACTION_ABORTED", "TRANSACTION_TIMEOUT"}
 # Django's schema editor changes this one setting, so a new stream repeats its last change.
 FOREIGN_KEYS_PATTERN = re.compile(r"PRAGMA foreign_keys = (ON|OFF)")
 # By default, the server itself rolls back a transaction that has been idle this long.
@@ -166,6 +168,12 @@ class Connection:
     def has_lost_transaction(self) -> bool:
         return self.in_transaction and (self.baton is None or self.is_aborted)
 
+    def refresh_transaction_state(self) -> None:
+        """The statement that aborts a transaction has its own error, so this sends another."""
+        if self.in_transaction and not self.has_lost_transaction():
+            with suppress(sqlite3.Error):
+                self.send_statement({"sql": "SELECT 1"})
+
     def open_stream(self) -> None:
         if not self.is_usable():
             raise sqlite3.OperationalError(
@@ -221,7 +229,7 @@ class Connection:
             self.timeout_seconds,
         )
         error = result.get("error") or state.get("error")
-        self.is_aborted = error is not None and error["code"] == "TRANSACTION_ABORTED"
+        self.is_aborted = error is not None and error["code"] in ABORT_CODES
         if error:
             # Only the application ends a transaction that an error has rolled back.
             if self.in_transaction != state.get("response", {}).get("is_autocommit", True):
