@@ -132,6 +132,21 @@ impl Executor {
         current != 0
     }
 
+    /// Returns whether the client has set `defer_foreign_keys` for its next transaction. The end of
+    /// any transaction clears that, so also the end of one of the server's own.
+    pub fn has_pending_deferral(&self) -> rusqlite::Result<bool> {
+        Ok(self.connection.is_autocommit()
+            && self.sandbox.lock().is_connection_modified
+            && (self.connection).query_one("PRAGMA defer_foreign_keys", [], |row| row.get(0))?)
+    }
+
+    pub fn restore_deferral(&self) -> rusqlite::Result<()> {
+        let activity = self.sandbox.lock().activity;
+        let result = self.run_internal_sql("PRAGMA defer_foreign_keys = ON");
+        self.sandbox.lock().activity = activity;
+        result
+    }
+
     /// Sets SQLite's count to zero, as turning `defer_foreign_keys` off does.
     fn clear_violation_count(&self) -> Result<(), Error> {
         let is_deferred: bool = self.run_queries(|connection| {

@@ -25,15 +25,18 @@ pub(crate) struct LoggedRead {
 pub(crate) struct ReadLog {
     /// The stream's counters when the transaction began.
     pub counters: Counters,
+    /// Whether `defer_foreign_keys` was set then.
+    pub defers_foreign_keys: bool,
     pub reads: Vec<LoggedRead>,
     byte_count: u64,
     step_count: u64,
 }
 
 impl ReadLog {
-    pub fn new(counters: Counters) -> Self {
+    pub fn new(counters: Counters, defers_foreign_keys: bool) -> Self {
         Self {
             counters,
+            defers_foreign_keys,
             reads: Vec::new(),
             byte_count: 0,
             step_count: 0,

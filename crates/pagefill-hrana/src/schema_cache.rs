@@ -70,12 +70,16 @@ impl Executor {
     /// Reads the schema again if it has changed, and then drops the cached statements.
     pub fn refresh_schema(&self) -> rusqlite::Result<()> {
         let sql = "SELECT 1 FROM main.sqlite_schema LIMIT 0";
+        let has_pending_deferral = self.has_pending_deferral()?;
         let mut probe = self.connection.prepare_cached(sql)?;
         let is_new = probe.get_status(StatementStatus::Run) == 0;
         let result = probe.exists([]);
         // A new probe cannot tell from which schema the other statements were compiled.
         if probe.reset_status(StatementStatus::RePrepare) > 0 || is_new {
             self.connection.flush_prepared_statement_cache();
+        }
+        if has_pending_deferral {
+            self.restore_deferral()?;
         }
         result.map(drop)
     }

@@ -89,8 +89,11 @@ impl Executor {
         if self.connection.is_autocommit() {
             self.check_request(kind)?;
             let is_deferred = matches!(kind, StatementKind::Begin | StatementKind::Savepoint);
-            let create_read_log =
-                || ReadLog::new(self.counter_offsets.lock().get_counters(&self.connection));
+            let defers_foreign_keys = is_deferred && self.has_pending_deferral()?;
+            let create_read_log = || {
+                let counters = self.counter_offsets.lock().get_counters(&self.connection);
+                ReadLog::new(counters, defers_foreign_keys)
+            };
             self.transaction = TransactionState {
                 has_begin: kind.is_begin(),
                 read_log: (is_deferred && self.access == Access::ReadWrite).then(create_read_log),
@@ -214,6 +217,9 @@ impl Executor {
     fn repeat_reads(&mut self, read_log: ReadLog, conflict: Error) -> Result<(), Error> {
         self.roll_back_connection()?;
         (self.counter_offsets.lock()).set_counters(&self.connection, read_log.counters);
+        if read_log.defers_foreign_keys {
+            self.restore_deferral()?;
+        }
         for read in read_log.reads {
             let (kind, mut hasher) = (classify_statement(&read.sql), ResultHasher::default());
             let sink = read.result_hash.map(|_| &mut hasher as &mut dyn RowSink);

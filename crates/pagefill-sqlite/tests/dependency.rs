@@ -551,3 +551,39 @@ async fn query_that_names_no_table_pins_no_schema() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn foreign_keys_that_are_deferred_before_begin_stay_so_for_one_transaction() {
+    run_on_tenant(|tenant| {
+        let other = &mut tenant.connect();
+        tenant.execute(other, "CREATE TABLE child (id REFERENCES a)");
+        // The first connection must check its schema, and the second must repeat its reads.
+        for (prefix, other_script) in [
+            ("", "SELECT 1"),
+            ("SELECT * FROM child;", "UPDATE b SET value = 1"),
+        ] {
+            let connection = &mut tenant.connect();
+            let script =
+                format!("{prefix} PRAGMA defer_foreign_keys = ON; BEGIN; SELECT * FROM child");
+            assert_eq!(tenant.execute(connection, &script).get_code(), "OK");
+            tenant.execute(other, other_script);
+            for (script, expected_code) in [
+                ("INSERT INTO child VALUES (0)", "OK"),
+                ("COMMIT", "SQLITE_CONSTRAINT"),
+                ("DELETE FROM child; COMMIT; BEGIN", "OK"),
+                (
+                    "INSERT INTO child VALUES (0); ROLLBACK",
+                    "SQLITE_CONSTRAINT",
+                ),
+            ] {
+                let outcome = tenant.execute(connection, script);
+                assert_eq!(
+                    outcome.get_code(),
+                    expected_code,
+                    "{other_script}: {script}"
+                );
+            }
+        }
+    })
+    .await;
+}
