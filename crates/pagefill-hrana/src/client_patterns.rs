@@ -7,8 +7,8 @@ use crate::lexer::{
 use crate::pragma::PragmaKind;
 use crate::stream_effects::creates_temporary_object;
 use crate::{
-    Batch, BatchCond, BatchResult, DescribeResult, Error, PipelineRequest, PipelineResponse,
-    StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult,
+    Batch, BatchCond, BatchResult, BatchStep, DescribeResult, Error, PipelineRequest,
+    PipelineResponse, StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult,
 };
 
 /// Settings whose loss changes results or data without an error, with their defaults.
@@ -124,6 +124,70 @@ pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState
         is_setting: !name.is_empty(),
         error: Error::new("STREAM_STATE_DISCARDED", message),
     })
+}
+
+/// If `batch` only changes a setting or creates a temporary object, makes it run only inside a
+/// transaction, and returns the error for the case that it is skipped.
+///
+/// The `libsql` packages keep their stream after a cursor, but close it with their next write.
+pub fn restrict_lone_setting(batch: &mut Batch) -> Option<Error> {
+    let [
+        step @ BatchStep {
+            condition: None, ..
+        },
+    ] = &mut batch.steps[..]
+    else {
+        return None;
+    };
+    let request = StreamRequest::Sequence(step.stmt.source.clone());
+    let state = find_discarded_state(&[request]).filter(|state| state.is_setting)?;
+    let cond = BatchCond::IsAutocommit.into();
+    step.condition = Some(BatchCond::Not { cond });
+    Some(state.error)
+}
+
+/// Returns whether `sql` has `LIMIT offset, count`, which the `libsql` packages describe as it is and
+/// then execute as `LIMIT offset OFFSET count`.
+pub fn has_comma_limit(sql: &str) -> bool {
+    // Whether a LIMIT clause has begun and not ended, at this depth and at each outer one.
+    let (mut is_in_limit, mut outer_states, mut previous_token) = (false, Vec::new(), "");
+    for token in split_tokens(sql) {
+        match token {
+            "(" => outer_states.push(std::mem::take(&mut is_in_limit)),
+            ")" => is_in_limit = outer_states.pop().unwrap_or_default(),
+            "," if is_in_limit => return true,
+            // The name of a parameter.
+            _ if matches!(previous_token, ":" | "@" | "$" | "#") => {}
+            _ if is_any_keyword(token, &["LIMIT"]) => is_in_limit = true,
+            _ if is_any_keyword(token, &[";", "ON", "RETURNING"]) => is_in_limit = false,
+            _ => {}
+        }
+        previous_token = token;
+    }
+    false
+}
+
+/// Returns whether `batch` is a cursor of `@tursodatabase/serverless`, which ends with a step that
+/// detects autocommit mode. A ROLLBACK does not count, as the driver should then open a new stream.
+///
+/// That driver drops its baton after any HTTP error, so the rest of its transaction would autocommit.
+pub fn has_autocommit_probe(batch: &Batch) -> bool {
+    matches!(&batch.steps[..], [step, probe] if probe.condition == Some(BatchCond::IsAutocommit)
+        && probe.stmt.source.sql.as_deref() == Some("SELECT 1")
+        && !step.stmt.source.sql.as_deref().is_some_and(is_full_rollback))
+}
+
+/// Like [`has_autocommit_probe`] for that driver's pipelines.
+pub fn must_keep_baton(requests: &[StreamRequest]) -> bool {
+    use StreamRequest::{Batch, Describe, GetAutocommit, Sequence};
+    match requests {
+        [GetAutocommit] => true,
+        [
+            request @ (Batch { .. } | Describe(_) | Sequence(_)),
+            GetAutocommit,
+        ] => answer_rollback(request).is_none(),
+        _ => false,
+    }
 }
 
 /// If the only statement of `requests` sets `auto_vacuum`, returns its request's index and whether

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
 use pagefill_hrana::{
-    Batch, PipelineRequest, PipelineResponse, StreamRequest, StreamResult, answer_expired_stream,
-    find_discarded_state,
+    Batch, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse, StreamRequest,
+    StreamResult, answer_expired_stream, find_discarded_state, has_autocommit_probe,
+    has_comma_limit, must_keep_baton, restrict_lone_setting,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -65,8 +66,15 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<AppState> for Authorized<
     }
 }
 
+/// Returns whether the client is the Python, Rust or Node.js `libsql` package.
+fn is_libsql_package(headers: &HeaderMap) -> bool {
+    (headers.get("x-libsql-client-version"))
+        .is_some_and(|version| version.as_bytes().starts_with(b"libsql-remote-"))
+}
+
 pub(super) async fn serve_pipeline(
     State(state): State<AppState>,
+    headers: HeaderMap,
     Authorized {
         tenant,
         grant,
@@ -79,6 +87,17 @@ pub(super) async fn serve_pipeline(
             "request {index} has an unknown type"
         )));
     }
+    let is_libsql = is_libsql_package(&headers);
+    if is_libsql
+        && let [StreamRequest::Describe(source)] = &body.requests[..]
+        && source.sql.as_deref().is_some_and(has_comma_limit)
+    {
+        return Err(ApiError::invalid_request(
+            "the libsql package swaps the operands of `LIMIT offset, count`; write `LIMIT count OFFSET offset`",
+        ));
+    }
+    let kept_baton = (body.baton.clone()).filter(|_| !is_libsql && must_keep_baton(&body.requests));
+    let request_count = body.requests.len();
     let discarded_state = match &body.requests[..] {
         [requests @ .., StreamRequest::Close] => find_discarded_state(requests),
         _ => None,
@@ -97,6 +116,11 @@ pub(super) async fn serve_pipeline(
             }
             attach_reservation(encode_response(&response), reservation)
         }
+        (Err(error), _) if kept_baton.is_some() => encode_response(&PipelineResponse {
+            baton: kept_baton,
+            base_url: None,
+            results: vec![Err(Error::from(error)).into(); request_count],
+        }),
         (Err(error), _) => {
             let answer = expired_answer.filter(|_| error.code == "STREAM_EXPIRED");
             encode_response(&answer.ok_or(error)?)
@@ -119,20 +143,33 @@ pub(super) struct CursorRequest {
 
 pub(super) async fn serve_cursor(
     State(state): State<AppState>,
+    headers: HeaderMap,
     Authorized {
         tenant,
         grant,
-        body,
+        mut body,
         _reservations,
     }: Authorized<CursorRequest>,
 ) -> Result<impl IntoResponse, ApiError> {
     let mut stream = BackendStream {
         backend: state.backend,
         tenant,
-        baton: body.baton,
+        baton: body.baton.clone(),
+    };
+    let kept_baton = body.baton.filter(|_| has_autocommit_probe(&body.batch));
+    let setting_error = match is_libsql_package(&headers) {
+        true => restrict_lone_setting(&mut body.batch),
+        false => None,
     };
     let request = StreamRequest::SpoolBatch { batch: body.batch };
-    let cursor = stream.open_cursor(request, grant).await?;
+    let cursor = match (stream.open_cursor(request, grant).await, setting_error) {
+        (Ok(cursor), Some(error)) if cursor.byte_count == 0 => create_failed_cursor(error),
+        (Err(error), _) if kept_baton.is_some() => {
+            stream.baton = kept_baton;
+            create_failed_cursor(error.into())
+        }
+        (result, _) => result?,
+    };
     let first_line = format!(
         "{}\n",
         serde_json::json!({"baton": stream.baton, "base_url": null})
@@ -142,6 +179,19 @@ pub(super) async fn serve_cursor(
         first_line,
         cursor,
     ))
+}
+
+/// Returns a cursor whose only entry is `error` for its first step.
+fn create_failed_cursor(error: Error) -> Cursor {
+    let line = format!(
+        "{}\n",
+        serde_json::json!(CursorEntry::StepError { step: 0, error })
+    );
+    Cursor {
+        byte_count: line.len() as u64,
+        lines: Box::new(io::Cursor::new(line)),
+        commit_state: CommitState::NotCommitted,
+    }
 }
 
 pub(super) async fn serve_dump(

@@ -1,5 +1,6 @@
 //! Tests of the endpoints on a backend over plain SQLite.
 
+mod client_patterns;
 mod slow_clients;
 mod websocket_disconnect;
 mod websocket_failures;

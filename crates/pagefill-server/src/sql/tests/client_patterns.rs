@@ -1,0 +1,110 @@
+//! Requests after which particular HTTP clients would lose data.
+
+use serde_json::{Value, json};
+
+use super::Server;
+use crate::{Authenticator, ErrorKind};
+
+const LIBSQL_HEADERS: &[(&str, &str)] = &[("x-libsql-client-version", "libsql-remote-0.10.0")];
+const PIPELINE: &str = "/t/acme/v3/pipeline";
+const CURSOR: &str = "/t/acme/v3/cursor";
+
+fn create_script_request(baton: &Value, sql: &str) -> Value {
+    json!({"baton": baton, "requests": [{"type": "sequence", "sql": sql}, {"type": "get_autocommit"}]})
+}
+
+async fn begin_transaction(server: &Server) -> Value {
+    let request = create_script_request(&Value::Null, "BEGIN");
+    server.post(PIPELINE, &[], request).await.1[0]["baton"].take()
+}
+
+#[tokio::test]
+async fn libsql_cannot_prepare_a_limit_whose_operands_it_would_swap() {
+    let server = Server::start(Authenticator::disabled());
+    for (sql, expected_status) in [
+        ("SELECT 1 LIMIT 2, 5", 400),
+        ("SELECT (SELECT 1 limit max(1, 2) /* ) */, ?)", 400),
+        ("SELECT 1 LIMIT (SELECT 1 LIMIT 1), :limit", 400),
+        ("SELECT 1 LIMIT :on, 5", 400),
+        ("SELECT 1 LIMIT max(1, 2) OFFSET 3", 200),
+        ("SELECT (SELECT 1 LIMIT 1), (2, 3) = (2, 3)", 200),
+        (
+            "SELECT :limit, @limit, $limit, \"limit\", 'LIMIT 1, 2', 3",
+            200,
+        ),
+        ("INSERT INTO t SELECT 1 LIMIT 1 RETURNING a, b", 200),
+        (
+            "INSERT INTO t SELECT 1 LIMIT 1 ON CONFLICT DO UPDATE SET a = 1, b = 2",
+            200,
+        ),
+        ("SELECT 1 LIMIT 1; SELECT 1, 2", 200),
+    ] {
+        let request = json!({"requests": [{"type": "describe", "sql": sql}]});
+        assert_eq!(server.post(PIPELINE, &[], &request).await.0, 200, "{sql}");
+        let (status, _) = server.post(PIPELINE, LIBSQL_HEADERS, &request).await;
+        assert_eq!(status, expected_status, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn libsql_cursor_changes_a_setting_only_inside_a_transaction() {
+    let server = Server::start(Authenticator::disabled());
+    for (headers, baton, expected_code, expected_value) in [
+        (
+            LIBSQL_HEADERS,
+            Value::Null,
+            Some("STREAM_STATE_DISCARDED"),
+            "0",
+        ),
+        (LIBSQL_HEADERS, begin_transaction(&server).await, None, "1"),
+        (&[], Value::Null, None, "1"),
+    ] {
+        let run_cursor = async |baton: &Value, sql: &str| {
+            let request = json!({"baton": baton, "batch": {"steps": [{"stmt": {"sql": sql}}]}});
+            server.post(CURSOR, headers, request).await.1
+        };
+        let lines = run_cursor(&baton, "PRAGMA recursive_triggers = ON").await;
+        assert_eq!(lines[1]["error"]["code"].as_str(), expected_code);
+        let lines = run_cursor(&lines[0]["baton"], "PRAGMA recursive_triggers").await;
+        assert_eq!(lines[2]["row"][0]["value"], expected_value);
+    }
+}
+
+#[tokio::test]
+async fn serverless_driver_keeps_its_baton_until_it_rolls_back() {
+    let server = Server::start(Authenticator::disabled());
+    let baton = begin_transaction(&server).await;
+    server.backend.sessions.lock().clear();
+    let write = json!({"stmt": {"sql": "CREATE TABLE t (a)"}});
+    let probe = json!({"stmt": {"sql": "SELECT 1"}, "condition": {"type": "is_autocommit"}});
+    let cursor = json!({"baton": baton, "batch": {"steps": [write, probe]}});
+    *server.backend.next_error.lock() = Some(ErrorKind::Unavailable);
+    for expected_code in ["UNAVAILABLE", "STREAM_EXPIRED"] {
+        let (status, lines) = server.post(CURSOR, &[], &cursor).await;
+        assert_eq!((status, &lines[0]["baton"]), (200, &baton));
+        assert_eq!(lines[1]["error"]["code"], expected_code);
+    }
+    let script = create_script_request(&baton, "CREATE TABLE t (a)");
+    let refresh = json!({"baton": baton, "requests": [{"type": "get_autocommit"}]});
+    for request in [&script, &refresh] {
+        let (status, lines) = server.post(PIPELINE, &[], request).await;
+        assert_eq!((status, &lines[0]["baton"]), (200, &baton));
+        assert_eq!(lines[0]["results"][0]["error"]["code"], "STREAM_EXPIRED");
+    }
+    let other_cursor = json!({"baton": baton, "batch": {"steps": [write]}});
+    let rollback = json!({"stmt": {"sql": "ROLLBACK"}});
+    let describe = json!([{"type": "describe", "sql": "ROLLBACK"}, {"type": "get_autocommit"}]);
+    for (path, headers, request) in [
+        (PIPELINE, &[][..], create_script_request(&baton, "ROLLBACK")),
+        (PIPELINE, LIBSQL_HEADERS, script),
+        (CURSOR, &[], other_cursor),
+        (
+            CURSOR,
+            &[],
+            json!({"baton": baton, "batch": {"steps": [rollback, probe]}}),
+        ),
+        (PIPELINE, &[], json!({"baton": baton, "requests": describe})),
+    ] {
+        assert_eq!(server.post(path, headers, request).await.0, 400);
+    }
+}

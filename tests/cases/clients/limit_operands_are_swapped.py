@@ -1,0 +1,76 @@
+"""The Python and Node.js `libsql` packages run `LIMIT offset, count` as `LIMIT offset OFFSET count`.
+
+A page of a query has the wrong rows, and a DELETE that keeps the newest 3 rows deletes exactly those.
+`--control` writes the same statements with `OFFSET`. `--node` uses the Node.js package.
+`--script` sends the DELETE in a Python script. A statement may be refused with an error that names `OFFSET`.
+"""
+
+import sqlite3
+import sys
+
+from clients_common import build_node_command, build_python_command, create_tenant, run_client, start_cluster
+
+from harness import BugFound, Cluster, run_case
+
+PYTHON_SOURCE = """
+import json, os, libsql
+connection = libsql.connect(os.environ["URL"], auth_token=os.environ["TOKEN"])
+
+def run_statement(execute, sql):
+    try:
+        return [row[0] for row in execute(sql).fetchall() or []]
+    except ValueError as error:
+        if "LIMIT count OFFSET offset" not in str(error):
+            raise
+
+page = run_statement(connection.execute, os.environ["QUERY"])
+execute = connection.cursor().executescript if os.environ["IS_SCRIPT"] else connection.execute
+is_deleted = run_statement(execute, os.environ["DELETION"]) is not None
+connection.commit()
+print(json.dumps([page, is_deleted]))
+"""
+NODE_SOURCE = """
+import Database from "libsql";
+const database = new Database(process.env.URL, { authToken: process.env.TOKEN });
+function catchRefusal(run) {
+  try {
+    return run();
+  } catch (error) {
+    if (!error.message.includes("LIMIT count OFFSET offset")) throw error;
+    return null;
+  }
+}
+const page = catchRefusal(() => database.prepare(process.env.QUERY).all().map((row) => row.id));
+const isDeleted = catchRefusal(() => database.prepare(process.env.DELETION).run()) !== null;
+console.log(JSON.stringify([page, isDeleted]));
+"""
+SETUP = ["CREATE TABLE events (id INTEGER PRIMARY KEY)", "INSERT INTO events VALUES " + ",".join(["(NULL)"] * 10)]
+
+
+def check_rows(cluster: Cluster, is_control: bool) -> str:
+    server = start_cluster(cluster)[0]
+    token = create_tenant(cluster, "acme")
+    cluster.execute_sql("acme", *SETUP, token=token)
+    page_limit, deletion_limit = ("5 OFFSET 2", "-1 OFFSET 3") if is_control else ("2, 5", "3, -1")
+    query = f"SELECT id FROM events ORDER BY id LIMIT {page_limit}"
+    deletion = f"DELETE FROM events WHERE id IN (SELECT id FROM events ORDER BY id DESC LIMIT {deletion_limit})"
+    if "--node" in sys.argv:
+        command = build_node_command(cluster, NODE_SOURCE)
+    else:
+        command = build_python_command(cluster, PYTHON_SOURCE)
+    variables = {"QUERY": query, "DELETION": deletion, "IS_SCRIPT": "1" * ("--script" in sys.argv)}
+    page, is_deleted = run_client(command, URL=f"{server.url}/t/acme/", TOKEN=token, **variables)
+    actual = page, [row[0] for row in cluster.execute_sql("acme", "SELECT id FROM events", token=token)]
+    reference = sqlite3.connect(":memory:")
+    reference.executescript(";".join(SETUP))
+    expected_page = None if page is None else [row[0] for row in reference.execute(query)]
+    assert not is_control or (page and is_deleted), "a statement with OFFSET was refused"
+    if is_deleted:
+        reference.execute(deletion)
+    expected = expected_page, [row[0] for row in reference.execute("SELECT id FROM events")]
+    if actual != expected:
+        raise BugFound(f"expected the page and the remaining rows {expected}, got {actual}")
+    return f"the page and the remaining rows are {actual}"
+
+
+run_case(check_rows)
