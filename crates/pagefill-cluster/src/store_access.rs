@@ -106,9 +106,7 @@ impl Node {
                 let ask_peer = async {
                     loop {
                         sleep(OWNER_PROBE_TIMEOUT).await;
-                        if let Some(peer) = node.find_successor(&replica).await
-                            && node.can_peer_write(&replica.tenant, &peer).await
-                        {
+                        if node.find_writable_successor(&replica).await.is_some() {
                             break;
                         }
                     }
@@ -231,54 +229,89 @@ impl Node {
         tokio::join!(biased; self.detect_cut_off(), self.watch_owners());
     }
 
-    /// Returns a server that has the store, from the tenant's group if possible.
-    async fn find_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
+    /// Returns the tenant's peers, the servers that placement prefers, and one random member, by
+    /// which repeated calls reach every server.
+    fn list_successor_candidates(&self, replica: &Replica) -> Vec<NodeIdentity> {
         let outsiders =
             self.choose_group(&replica.tenant, replica.get_size(), &GroupPeers::default());
         // Until its seal has won, this server is one of the peers.
-        let peers = replica.get_peers();
-        for peer in (peers.iter().chain(outsiders.iter())).filter(|peer| **peer != self.identity) {
-            let load = self.peers.probe(peer, FAILURE_TIMEOUT).await;
-            if load.is_some_and(|load| load.accepts_tenants()) {
-                return Some(peer.clone());
+        let (peers, mut candidates) = (replica.get_peers(), Vec::new());
+        for peer in peers.iter().chain(outsiders.iter()) {
+            if *peer != self.identity && !candidates.contains(peer) {
+                candidates.push(peer.clone());
+            }
+        }
+        let mut members = self.sample_peers(usize::MAX).into_iter();
+        candidates.extend(members.find(|member| !candidates.contains(member)));
+        candidates
+    }
+
+    async fn can_peer_accept_tenants(&self, peer: &NodeIdentity) -> bool {
+        let load = self.peers.probe(peer, FAILURE_TIMEOUT).await;
+        load.is_some_and(|load| load.accepts_tenants())
+    }
+
+    /// Returns a server that has the store, from the tenant's group if possible.
+    async fn find_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
+        for peer in self.list_successor_candidates(replica) {
+            if self.can_peer_accept_tenants(&peer).await {
+                return Some(peer);
             }
         }
         None
     }
 
-    /// Returns whether the tenant's prefix keeps taking writes from `successor`, and none from this server.
-    async fn is_alone_without_prefix(&self, replica: &Replica, successor: &NodeIdentity) -> bool {
-        let tenant = &replica.tenant;
-        for _ in 0..CHECK_COUNT {
+    /// Like `find_successor`, but the server has just written to the tenant's prefix.
+    async fn find_writable_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
+        for peer in self.list_successor_candidates(replica) {
+            if self.can_peer_accept_tenants(&peer).await
+                && self.can_peer_write(&replica.tenant, &peer).await
+            {
+                return Some(peer);
+            }
+        }
+        None
+    }
+
+    /// Returns a successor from which the tenant's prefix keeps taking writes, if it takes none from this server.
+    async fn find_successor_with_prefix(&self, replica: &Replica) -> Option<NodeIdentity> {
+        let (tenant, successor) = (
+            &replica.tenant,
+            self.find_writable_successor(replica).await?,
+        );
+        for check_index in 0..CHECK_COUNT {
             let next_check = Instant::now() + CHECK_INTERVAL / 2;
-            if !self.can_peer_write(tenant, successor).await
+            if (check_index > 0 && !self.can_peer_write(tenant, &successor).await)
                 || probe_write(&self.bucket_lease.probe_store, tenant, OWNER_PROBE_TIMEOUT).await
                 || !replica.is_stalled()
             {
-                return false;
+                return None;
             }
             sleep_until(next_check).await;
         }
-        true
+        Some(successor)
     }
 
     /// Passes the tenant on, with its commits in flight, if another server can store them and this one cannot.
     async fn pass_on(self: Arc<Self>, replica: Arc<Replica>) {
         let epoch = replica.log.get_position().epoch;
-        let Some(successor) = self.find_successor(&replica).await else {
-            return;
-        };
+        let mut successor = None;
         if !self.is_cut_off() {
             let mut is_cut_off = self.bucket_lease.is_cut_off.subscribe();
-            let is_alone = tokio::select! {
+            successor = tokio::select! {
                 biased;
-                is_alone = self.is_alone_without_prefix(&replica, &successor) => is_alone,
-                _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off) => true,
+                successor = self.find_successor_with_prefix(&replica) => successor,
+                _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off) => None,
             };
-            if !is_alone {
-                return sleep(OWNER_PROBE_TIMEOUT).await;
-            }
         }
+        if successor.is_none() && self.is_cut_off() {
+            successor = self.find_successor(&replica).await;
+        } else if successor.is_none() {
+            sleep(OWNER_PROBE_TIMEOUT).await;
+        }
+        let Some(successor) = successor else {
+            return;
+        };
         if replica.get_owner().is_some() || replica.is_stalled() {
             _ = self.request_succession(&replica, epoch, &successor).await;
         }

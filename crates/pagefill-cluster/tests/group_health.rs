@@ -442,3 +442,31 @@ async fn replicated_owner_without_store_writes_is_replaced_once_its_writers_wait
     timeout(Duration::from_secs(11), writes).await.unwrap();
     assert_eq!(cluster.count_rows(standby).await.unwrap(), 15);
 }
+
+#[tokio::test(start_paused = true)]
+async fn owner_without_store_writes_skips_the_successors_that_have_none_either() {
+    for unwritable_count in [2, 3] {
+        let cluster = Cluster::start(4, Durability::Bucket).await;
+        let group = cluster.get_group(0).await;
+        for &index in &group[..unwritable_count] {
+            cluster.set_put_delay(index, STALL_DURATION);
+        }
+        // Each skipped successor adds 0.5 s to the manual's 11 s.
+        let write = timeout(Duration::from_secs(12), cluster.insert_rows(group[2], 1));
+        write.await.unwrap();
+        assert_eq!(cluster.count_rows(group[2]).await.unwrap(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_replicated_owner_is_replaced_although_its_peers_have_no_store_writes() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    for index in [owner, standby, witness] {
+        cluster.set_put_delay(index, STALL_DURATION);
+    }
+    cluster.insert_rows(standby, 1).await;
+    cluster.kill_servers(&[owner]);
+    cluster.insert_rows(standby, 1).await;
+    assert_eq!(cluster.count_rows(standby).await.unwrap(), 2);
+}
