@@ -1,17 +1,29 @@
-# Bug 165: a replaced owner reported its old status
+# Bug 165: a tenant's status was stale, or wrongly `closed` (narrowed)
 
-- **Found by:** a model-run check of [suspects](suspects-groups.md), in a cluster in one process. It was not run on separate processes.
-- **Symptom:** an owner that was cut off from its peers reported itself as the owner, with its old epoch and txid, after a successor had acknowledged a write.
-- **Cause:** a status request needed no proof of ownership.
-- **Fix:** the owner first confirms its ownership by its group or by the bucket, as for an operator's command.
-- **Test:** `replaced_owner_does_not_report_its_old_status`.
-- **Second fix:** an owner without either proof refuses if no other member of its group answers a ping. The request then reads the log, or fails with `UNAVAILABLE` (`replaced_owner_without_peers_and_store_reports_no_status`). In a store outage its peers answer, so operators still get the status. It costs up to 400 ms more.
-- **What remains:**
-  - An owner without proof still answers if it reaches a member that does not know of its successor, or has no group. It cannot tell that from a store outage. See `expected_failure_of_bug_165_owner_without_store_reports_its_old_status`.
-  - A server that reaches the store but not the owner reports the log's epoch and txid as `closed`, with no owner. So does an owner whose group is silent and whose store takes over 1 s.
-  - A status does not settle a deletion or restore with an unknown outcome. A SQL read does.
-  - The list of all tenants confirms nothing, and takes the highest epoch among the servers that answer.
-  - An exact answer needs a field that marks a status as unconfirmed, and so a new peer message. That was not built.
-- **Cost:** one LAN round trip, and 1 s for a `bucket` tenant in a store outage.
+- **Found by:** a model-run check of [suspects](suspects-groups.md), in a cluster in one process.
+- **Cause:** a status needed no proof of ownership, and an owner that gave no status was taken for no owner.
+
+| Symptom | Fix | Test in `group_health.rs` |
+|---|---|---|
+| A replaced owner reported its old epoch and txid | An owner answers only after its group or the bucket has confirmed it | `replaced_owner_without_store_does_not_report_its_old_status`, `replaced_owner_without_peers_and_store_reports_no_status` |
+| A server that could not reach the owner reported `closed` | It asks through other servers. If that fails too, it returns `UNAVAILABLE` while the owner answers a ping or deletes a probe object in the bucket | `status_is_relayed_to_a_server_that_cannot_reach_the_owner`, `replaced_owner_does_not_report_its_old_status` |
+| During a failover the status was `closed`, without unshipped commits | The request follows the log during that check, and asks the successor | `status_waits_for_the_successor_of_a_dead_owner` |
+| The status showed a tenant whose running owner was still sending the seal of a deletion or restore | The same check: the request returns the seal's result or `UNAVAILABLE` | `status_does_not_show_a_tenant_whose_running_owner_is_deleting_it` |
+
+`replaced_owner_does_not_report_its_old_status` used to accept the wrong `closed`, as it compared only the epoch and txid. It now requires the error, and makes that comparison after the partition.
+
+## What remains
+
+Each has a test named `expected_failure_of_bug_165_*`.
+
+- A stopped owner's deletion or restore can reach the store after a status has shown the earlier state. Only a seal excludes that. Sending the request through `route_to_owner` would write one, but the status page would then open every closed tenant, so it was not built.
+- If a whole `replicated` group has stopped, `txid` lacks the commits that are only on its disks. An error would break `pagefill accept-data-loss`, which takes the epoch from this status. An owner that no server reaches, and that misses the 4 s probe of the bucket, also counts as stopped.
+- The list of all tenants confirms nothing. It takes the highest epoch among the servers that answer, and shows the other tenants as `closed`.
+
+## Cost
+
+- One LAN round trip.
+- In a store outage a `bucket` tenant has no status, just as it has no reads. Two earlier fixes let its owner answer without proof after 1 s, but an owner cannot tell an outage from its own partition.
+- If the log names a dead owner that is still registered, and no successor appears, `closed` takes 4 s and a PUT, a GET and a DELETE. With an unregistered owner it takes one listing.
 
 The fixture of `tests/detection.rs` asked for the status at the instant of its faults. It now asks 1 s earlier, and the faults still begin at 15 s. That instant matters: the witness answers in 48 ms if the pings of each whole second meet the fault, and in 79 ms at the other phases that I tried.

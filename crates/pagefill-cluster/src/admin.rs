@@ -1,8 +1,16 @@
 //! Operations on tenants and servers, on the calling side and on the side that performs them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    StreamExt,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
 use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
 use pagefill_storage::{
     CompactionGoal, Log, StorageError, TenantBucket, create_empty_tenant, finish_deletion,
@@ -25,7 +33,10 @@ use crate::{
 };
 
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the search for the owner that the log names.
+const OWNER_STATUS_TIMEOUT: Duration = Duration::from_secs(30);
+const STATUS_RETRY_DELAY: Duration = Duration::from_millis(250);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 const PEER_RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -82,43 +93,50 @@ impl Node {
         None
     }
 
-    /// An owner first learns whether it has been replaced. It answers without that proof after
-    /// `CONFIRMATION_TIMEOUT`, so that an operator can inspect the tenant during a store outage.
-    /// It refuses if its whole group is silent too, since one of those servers has probably taken over.
-    pub(crate) async fn answer_status_request(&self, tenant: &TenantName) -> Reply {
-        if let Some((replica, owner)) = self.find_owner(tenant)
-            && !matches!(
-                timeout(CONFIRMATION_TIMEOUT, owner.confirm_ownership(&replica)).await,
-                Ok(Ok(()))
-            )
-            && !owner.stepped_down.is_cancelled()
-        {
-            let peers = replica.get_peers();
-            let loads = join_all(
-                peers
-                    .iter()
-                    .map(|peer| self.peers.probe(peer, FAILURE_TIMEOUT)),
-            )
-            .await;
-            if !loads.is_empty() && loads.iter().all(Option::is_none) {
-                return Reply::Refused;
-            }
-        }
-        match self.find_owner(tenant) {
-            Some((replica, owner)) => Reply::Tenants(vec![self.describe_tenant(&replica, &owner)]),
-            None => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
-        }
-    }
-
-    /// Asks the owner, or reads the log if there is none. It does not open the tenant.
-    pub async fn get_tenant_status(
+    /// Asks the owner of `route` through its peers, and through the servers that hold the route.
+    async fn request_relayed_status(
         &self,
         tenant: &TenantName,
-    ) -> Result<TenantStatus, RequestError> {
-        if let Some(status) = self.request_status(tenant, self.get_route(tenant)).await {
-            return Ok(status);
+        route: &Route,
+    ) -> Option<TenantStatus> {
+        let ownership = route.ownership.as_ref()?;
+        let holders = self.list_route_holders(tenant);
+        let relays: BTreeSet<_> = (ownership.iter_members().chain(holders.iter()))
+            .filter(|relay| **relay != ownership.owner && **relay != self.identity)
+            .collect();
+        let request = Request::Relay(
+            ownership.owner.clone(),
+            tenant.clone(),
+            TenantRequest::GetStatus.into(),
+        );
+        let mut replies: FuturesUnordered<_> = (relays.into_iter())
+            .map(|relay| self.peers.call_live(relay, request.clone()))
+            .collect();
+        while let Some(reply) = replies.next().await {
+            if let Ok(Reply::Tenants(mut statuses)) = reply {
+                return statuses.pop();
+            }
         }
-        // The servers that hold the route save reading the log, which takes dozens of requests.
+        None
+    }
+
+    /// An owner answers only with proof that it has not been replaced.
+    pub(crate) async fn answer_status_request(&self, tenant: &TenantName) -> Reply {
+        if let Some((replica, owner)) = self.find_owner(tenant) {
+            match timeout(CONFIRMATION_TIMEOUT, owner.confirm_ownership(&replica)).await {
+                Ok(Ok(())) => return Reply::Tenants(vec![self.describe_tenant(&replica, &owner)]),
+                _ if owner.stepped_down.is_cancelled() => {}
+                _ => return Reply::Refused,
+            }
+        }
+        self.get_route(tenant).map_or(Reply::Refused, Reply::Route)
+    }
+
+    /// Asks the owners that cached routes name. That saves reading the log, which takes dozens of requests.
+    async fn request_status_by_cached_routes(&self, tenant: &TenantName) -> Option<TenantStatus> {
+        if let Some(status) = self.request_status(tenant, self.get_route(tenant)).await {
+            return Some(status);
+        }
         for member in self.list_route_holders(tenant).iter().take(2) {
             let request = TenantRequest::GetStatus.address(tenant);
             let status = match self.peers.call_live(member, request).await {
@@ -126,27 +144,90 @@ impl Node {
                 Ok(Reply::Route(route)) => self.request_status(tenant, Some(route)).await,
                 _ => None,
             };
-            if let Some(status) = status {
+            if status.is_some() {
+                return status;
+            }
+        }
+        None
+    }
+
+    /// Returns whether `process` uses the bucket or answers a ping. It takes 4 s if `process` is registered.
+    async fn is_process_running(
+        self: Arc<Self>,
+        process: NodeIdentity,
+    ) -> Result<bool, StorageError> {
+        let is_registered = self.peers.registry.read_members().await?.contains(&process);
+        Ok(
+            (is_registered && !self.find_running_servers(&[&process]).await?.is_empty())
+                || self.peers.probe(&process, FAILURE_TIMEOUT).await.is_some(),
+        )
+    }
+
+    /// Follows `log` until it names an owner that answers, one that has stopped, or none.
+    /// Returns `None` if the owner is running and gives no status.
+    async fn request_status_by_log(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        log: &Log,
+    ) -> Result<Option<TenantStatus>, RequestError> {
+        let mut running_checks = BTreeMap::new();
+        loop {
+            log.read_to_end(Priority::Commit).await?;
+            let (route, closed_status) = match &*log.lock_head() {
+                head if head.state.is_deleted => {
+                    return Err(StorageError::TenantNotFound(tenant.clone()).into());
+                }
+                head => (
+                    Route::from(&head.state),
+                    TenantStatus::new_closed(tenant.clone(), head),
+                ),
+            };
+            self.learn_route(tenant, route.clone());
+            let Some(owner) = route.get_owner() else {
+                return Ok(Some(closed_status));
+            };
+            let mut status = self.request_status(tenant, Some(route.clone())).await;
+            if status.is_none() && self.peers.get_silence(owner) >= FAILURE_TIMEOUT {
+                status = self.request_relayed_status(tenant, &route).await;
+            }
+            if status.is_some() {
                 return Ok(status);
             }
+            // As a task, the check deletes its probe object even if this request ends first.
+            let running_check = (running_checks.entry(owner.incarnation))
+                .or_insert_with(|| self.spawn(self.clone().is_process_running(owner.clone())));
+            match timeout(STATUS_RETRY_DELAY, running_check).await {
+                Ok(Ok(Some(is_running))) => return Ok((!is_running?).then_some(closed_status)),
+                Ok(_) => return Ok(None),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Asks the owner, or reads the log if there is none. It does not open the tenant.
+    pub async fn get_tenant_status(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+    ) -> Result<TenantStatus, RequestError> {
+        let request = self.request_status_by_cached_routes(tenant);
+        if let Ok(Some(status)) = timeout(CONFIRMATION_TIMEOUT, request).await {
+            return Ok(status);
         }
         let log =
             Log::open_settled(TenantBucket::new(&self.store, tenant), Priority::Commit).await?;
-        log.read_to_end(Priority::Commit).await?;
-        let (route, status) = match &*log.lock_head() {
-            head if head.state.is_deleted => {
-                return Err(StorageError::TenantNotFound(tenant.clone()).into());
-            }
-            head => (
-                Route::from(&head.state),
-                TenantStatus::new_closed(tenant.clone(), head),
-            ),
-        };
-        self.learn_route(tenant, route.clone());
-        Ok(self
-            .request_status(tenant, Some(route))
-            .await
-            .unwrap_or(status))
+        let result = timeout(
+            OWNER_STATUS_TIMEOUT,
+            self.request_status_by_log(tenant, &log),
+        )
+        .await;
+        result.unwrap_or(Ok(None))?.ok_or_else(|| {
+            let route = Route::from(&log.lock_head().state);
+            ErrorKind::Unavailable.with_message(format!(
+                "the status of tenant {tenant} is unknown: its owner ({}) does not answer server {},                  or cannot confirm that it is still the owner",
+                route.get_owner().map_or("unknown", |owner| &owner.id),
+                self.identity.id
+            ))
+        })
     }
 
     /// Lists every tenant. One that no server owns has only its name and state.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crashes::{Cluster, SETTLING_TIME, STALL_DURATION};
 use futures::future::join_all;
-use pagefill_cluster::ErrorKind;
+use pagefill_cluster::{ErrorKind, TenantState};
 use pagefill_format::{Durability, LogState};
 use pagefill_storage::{Log, TenantBucket};
 use pagefill_store::{Priority, Store};
@@ -37,6 +37,29 @@ impl Cluster {
         for &index in indexes {
             (self.network.nodes.lock()).remove(&self.processes[index].address);
         }
+    }
+
+    fn cut_link(&self, indexes: [usize; 2]) {
+        let link = indexes.map(|index| self.processes[index].address.clone());
+        self.network.cut_links.lock().insert(link.into());
+    }
+
+    async fn get_status_error(&self, index: usize) -> ErrorKind {
+        let status = self.get_node(index).get_tenant_status(&self.tenant);
+        status.await.unwrap_err().kind
+    }
+
+    /// Abandons a deletion once `owner` has sent its seal, which takes `put_delay` to arrive.
+    async fn abandon_deletion(&self, owner: usize, put_delay: Duration) {
+        // The request for a sweep precedes the seal.
+        self.set_put_delay(owner, Duration::from_millis(200));
+        let deletion = self.get_node(owner).delete_tenant(&self.tenant);
+        let delay_seal = async {
+            sleep(Duration::from_millis(100)).await;
+            self.set_put_delay(owner, put_delay);
+        };
+        let (result, ()) = tokio::join!(timeout(Duration::from_secs(1), deletion), delay_seal);
+        result.unwrap_err();
     }
 
     fn stall_server(&self, index: usize, duration: Duration) {
@@ -318,6 +341,12 @@ async fn replaced_owner_does_not_report_its_old_status() {
     let [owner, standby, _] = cluster.get_group(0).await;
     cluster.isolate_server(owner);
     cluster.insert_rows(standby, 1).await;
+    assert_eq!(
+        cluster.get_status_error(owner).await,
+        ErrorKind::Unavailable
+    );
+    cluster.network.silent_ids.lock().clear();
+    sleep(4 * SETTLING_TIME).await;
     let expected = cluster.get_status(standby).await;
     let actual = cluster.get_status(owner).await;
     assert_eq!((actual.epoch, actual.txid), (expected.epoch, expected.txid));
@@ -370,18 +399,100 @@ async fn replaced_owner_without_peers_and_store_reports_no_status() {
 
 /// The standby's takeover is unknown to the witness, which is the only peer that the owner reaches.
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_165_owner_without_store_reports_its_old_status() {
+async fn replaced_owner_without_store_does_not_report_its_old_status() {
     let cluster = Cluster::start(3, Durability::Bucket).await;
     let [owner, standby, witness] = cluster.get_group(0).await;
     let old_status = cluster.get_status(owner).await;
     cluster.set_store_delay(owner, STALL_DURATION);
     for peer in [owner, witness] {
-        let link = [standby, peer].map(|index| cluster.processes[index].address.clone());
-        cluster.network.cut_links.lock().insert(link.into());
+        cluster.cut_link([standby, peer]);
     }
     cluster.insert_rows(standby, 1).await;
     assert!(cluster.get_status(standby).await.txid > old_status.txid);
-    assert_eq!(cluster.get_status(owner).await.txid, old_status.txid);
+    assert_eq!(
+        cluster.get_status_error(owner).await,
+        ErrorKind::Unavailable
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_is_relayed_to_a_server_that_cannot_reach_the_owner() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let group = cluster.get_group(0).await;
+    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+    for member in &group[..2] {
+        cluster.cut_link([outsider, *member]);
+        assert_eq!(cluster.get_group(outsider).await, group);
+    }
+    cluster.cut_link([outsider, group[2]]);
+    assert_eq!(
+        cluster.get_status_error(outsider).await,
+        ErrorKind::Unavailable
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_without_group_reports_its_status_on_a_slow_store() {
+    let cluster = Cluster::start(1, Durability::Bucket).await;
+    cluster.set_store_delay(0, Duration::from_secs(2));
+    assert_eq!(cluster.get_status(0).await.owner.unwrap(), "0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_waits_for_the_successor_of_a_dead_owner() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    cluster.set_put_delay(owner, STALL_DURATION);
+    cluster.insert_rows(owner, 1).await;
+    let txid = cluster.get_status(owner).await.txid;
+    cluster.kill_servers(&[owner]);
+    let status = cluster.get_status(witness).await;
+    assert_eq!(
+        (status.owner, status.txid),
+        (Some(standby.to_string()), txid)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_does_not_show_a_tenant_whose_running_owner_is_deleting_it() {
+    let cluster = Cluster::start(1, Durability::Bucket).await;
+    cluster.abandon_deletion(0, Duration::from_secs(3)).await;
+    assert_eq!(cluster.get_status_error(0).await, ErrorKind::TenantNotFound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_165_status_does_not_settle_a_dead_owners_deletion() {
+    let mut cluster = Cluster::start(1, Durability::Bucket).await;
+    cluster.abandon_deletion(0, Duration::from_secs(4)).await;
+    cluster.kill_servers(&[0]);
+    cluster.start_server(0, None).await;
+    assert_eq!(cluster.get_status(0).await.state, TenantState::Closed);
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.get_status_error(0).await, ErrorKind::TenantNotFound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_165_status_of_a_stopped_group_lacks_its_unshipped_commit() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let group @ [owner, ..] = cluster.get_group(0).await;
+    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+    cluster.set_put_delay(owner, STALL_DURATION);
+    cluster.insert_rows(owner, 1).await;
+    let txid = cluster.get_status(owner).await.txid;
+    cluster.kill_servers(&group);
+    let status = cluster.get_status(outsider).await;
+    assert_eq!((status.state, status.txid + 1), (TenantState::Closed, txid));
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_165_list_shows_an_unreachable_owners_tenant_as_closed() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let group = cluster.get_group(0).await;
+    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+    cluster.cut_link([outsider, group[0]]);
+    let statuses = cluster.get_node(outsider).list_tenants().await.unwrap();
+    assert_eq!(statuses[0].state, TenantState::Closed);
+    assert_eq!(cluster.get_group(group[0]).await, group);
 }
 
 #[tokio::test(start_paused = true)]

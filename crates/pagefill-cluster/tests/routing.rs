@@ -4,7 +4,7 @@
 mod fixture;
 mod support;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fixture::Fixture;
 use futures::future::try_join_all;
@@ -37,7 +37,7 @@ impl Fixture {
         [status.owner.unwrap(), status.standby.unwrap()]
     }
 
-    fn get_node(&self, id: &str) -> &Node {
+    fn get_node(&self, id: &str) -> &Arc<Node> {
         &self.nodes[id.parse::<usize>().unwrap()]
     }
 
@@ -52,7 +52,7 @@ impl Fixture {
     }
 
     /// Returns the servers, other than `excluded_ids`, that have never routed a request.
-    fn list_new_routers(&self, excluded_ids: &[String]) -> Vec<&Node> {
+    fn list_new_routers(&self, excluded_ids: &[String]) -> Vec<&Arc<Node>> {
         let ids = (1..self.nodes.len()).map(|index| index.to_string());
         ids.filter(|id| !excluded_ids.contains(id))
             .map(|id| self.get_node(&id))

@@ -5,7 +5,7 @@ mod fixture;
 #[allow(dead_code)]
 mod support;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fixture::Fixture;
 use futures::TryStreamExt;
@@ -39,7 +39,7 @@ impl Fixture {
         fixture
     }
 
-    fn get_live_node(&self) -> &Node {
+    fn get_live_node(&self) -> &Arc<Node> {
         let silent_ids = self.network.silent_ids.lock();
         let mut indexes = 0..self.nodes.len();
         let index = indexes.find(|index| !silent_ids.contains(&index.to_string()));

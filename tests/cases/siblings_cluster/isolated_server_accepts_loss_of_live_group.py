@@ -11,11 +11,12 @@ Expected (docs/cli.md: only "if none of its three servers can supply the later c
 
 import sys
 import time
+from contextlib import suppress
 
 from siblings_cluster_support import SERVER_FLAGS, count_rows, insert_rows
 
 from groups.groups_common import create_replicated_tenant
-from harness import BugFound, Cluster, run_case
+from harness import BugFound, Cluster, RequestError, run_case
 
 STORE_DELAY_MS = 1000
 
@@ -36,6 +37,9 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
         cluster.set_store_faults({"kind": "slow", "delay_ms": STORE_DELAY_MS, "client": owner.node_id})
     url = (owner if is_control else isolated).url
     result = cluster.run_cli("accept-data-loss", "app", "--yes", "--url", url, check=False)
+    # The command may already fail at its status request, so the server's own check needs a direct call.
+    with suppress(RequestError):
+        cluster.call_admin("POST", "tenants/app/accept-data-loss", via=owner if is_control else isolated)
     cluster.heal_links()
     cluster.set_store_faults()
     time.sleep(5)
