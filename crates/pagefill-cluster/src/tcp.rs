@@ -31,6 +31,11 @@ const GO_AWAY_CALL_ID: u64 = 0;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+/// A data connection is closed once the peer's kernel has acknowledged nothing for this long.
+/// It exceeds `PING_TIMEOUT` plus `DATA_KEEPALIVE_TIME`, so it ends no connection that pings would keep.
+const DATA_USER_TIMEOUT: Duration = Duration::from_secs(6);
+const DATA_KEEPALIVE_TIME: Duration = Duration::from_secs(2);
+const DATA_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_FRAME_BYTES: usize = 1 << 30;
 const MAX_FRAMES_PER_FLUSH: usize = 64;
 const LISTEN_BACKLOG: u32 = 4096;
@@ -67,6 +72,20 @@ fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     socket2::SockRef::from(stream)
         .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE_TIME))
+}
+
+/// A ping succeeds on either lane, so its timeout never closes a connection that fails alone.
+fn set_lane_timeouts(stream: &TcpStream, lane: Lane) -> io::Result<()> {
+    let socket = socket2::SockRef::from(stream);
+    if lane == Lane::Control {
+        return socket.set_tcp_user_timeout(Some(PING_TIMEOUT));
+    }
+    // While a call waits for its reply, only keepalive probes can go unacknowledged.
+    let keepalive = socket2::TcpKeepalive::new()
+        .with_time(DATA_KEEPALIVE_TIME)
+        .with_interval(DATA_KEEPALIVE_INTERVAL);
+    socket.set_tcp_keepalive(&keepalive)?;
+    socket.set_tcp_user_timeout(Some(DATA_USER_TIMEOUT))
 }
 
 /// Sends each numbered message of `outgoing`, and passes each incoming one to `receive`, until either side ends.
@@ -125,9 +144,7 @@ async fn connect(
         configure_stream(&stream)?;
         // The kernel would otherwise go on sending the requests of a connection that was given up.
         socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-        // Pings also use the data lane, so their timeout would never close a stuck control connection.
-        socket2::SockRef::from(&stream)
-            .set_tcp_user_timeout((lane == Lane::Control).then_some(PING_TIMEOUT))?;
+        set_lane_timeouts(&stream, lane)?;
         let preamble = [&[lane as u8][..], &key.id.0.to_be_bytes()].concat();
         stream.write_all(&preamble).await?;
         let name = ServerName::try_from(SERVER_NAME).expect("the name is valid");
@@ -351,5 +368,84 @@ impl Transport for TcpTransport {
                 link.closing.cancel();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keys::ClusterKey;
+
+    #[derive(Clone, Copy, PartialEq)]
+    enum PacketLoss {
+        None,
+        BeforeRequest,
+        AfterRequest,
+    }
+
+    fn drop_incoming_packets(stream: &TcpStream) {
+        // `BPF_RET | BPF_K` with 0 accepts no byte of a packet.
+        let filter = [socket2::SockFilter::new(0x06, 0, 0, 0)];
+        (socket2::SockRef::from(stream).attach_filter(&filter)).unwrap();
+    }
+
+    /// Calls, on the data lane, a server that echoes the request after 9 s.
+    async fn call_slow_server(loss: PacketLoss) -> Result<Bytes, CallError> {
+        let key = ClusterKey {
+            id: KeyId(1),
+            peer_secret: [1; 32],
+            token_public_key: Vec::new(),
+        };
+        let key_ring = Arc::new(KeyRing::load(Arc::new(key)).unwrap());
+        let acceptor = key_ring.list_keys().remove(0).acceptor;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let transport = TcpTransport::new(key_ring).unwrap();
+        tokio::spawn(async move {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            stream.read_exact(&mut [0; 5]).await.unwrap();
+            let mut stream = acceptor.accept(stream).await.unwrap();
+            // A frame with an empty message has only its length and its call id.
+            let mut frame = [0; 12];
+            stream.read_exact(&mut frame).await.unwrap();
+            if loss == PacketLoss::BeforeRequest {
+                drop_incoming_packets(stream.get_ref().0);
+            }
+            stream.write_all(&frame).await.unwrap();
+            stream.flush().await.unwrap();
+            stream.read_exact(&mut frame).await.unwrap();
+            if loss == PacketLoss::AfterRequest {
+                drop_incoming_packets(stream.get_ref().0);
+            } else {
+                sleep(Duration::from_secs(9)).await;
+                stream.write_all(&frame).await.unwrap();
+                stream.flush().await.unwrap();
+            }
+            std::future::pending::<()>().await
+        });
+        let call = || transport.call(&address, Lane::Data, Bytes::new());
+        call().await.expect("the first call opens the connection");
+        (timeout(Duration::from_secs(30), call()).await).expect("the call hangs")
+    }
+
+    #[tokio::test]
+    async fn call_is_lost_if_its_connection_drops_the_request() {
+        assert_eq!(
+            call_slow_server(PacketLoss::BeforeRequest).await,
+            Err(CallError::Lost)
+        );
+    }
+
+    #[tokio::test]
+    async fn call_is_lost_if_its_connection_fails_before_the_reply() {
+        assert_eq!(
+            call_slow_server(PacketLoss::AfterRequest).await,
+            Err(CallError::Lost)
+        );
+    }
+
+    #[tokio::test]
+    async fn slow_call_succeeds_on_a_working_connection() {
+        assert_eq!(call_slow_server(PacketLoss::None).await, Ok(Bytes::new()));
     }
 }
