@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -67,9 +70,20 @@ impl Node {
         tenant: &TenantName,
         operation: Operation,
     ) -> Result<(), RequestError> {
-        self.route_to_owner(tenant, |_| TenantRequest::Operate(operation))
-            .await
-            .map(drop)
+        let is_retry = AtomicBool::new(false);
+        let create_request = |attempt: Attempt| {
+            is_retry.store(attempt.retry.is_some(), Relaxed);
+            TenantRequest::Operate(operation)
+        };
+        match self.route_to_owner(tenant, create_request).await {
+            // An operation has no receipt, so the error of a retry says nothing about earlier attempts.
+            Err(error) if is_retry.load(Relaxed) && error.kind != ErrorKind::OutcomeUnknown => {
+                Err(ErrorKind::OutcomeUnknown.with_message(format!(
+                    "an earlier attempt of the operation may take effect, and its retry failed: {error}"
+                )))
+            }
+            result => result.map(drop),
+        }
     }
 
     async fn request_status(
@@ -226,6 +240,19 @@ impl Node {
                 "the status of tenant {tenant} is unknown: its owner ({}) does not answer server {},                  or cannot confirm that it is still the owner",
                 route.get_owner().map_or("unknown", |owner| &owner.id),
                 self.identity.id
+            ))
+        })
+    }
+
+    /// Like `get_tenant_status`, for the response to a change that succeeded. Any other error than
+    /// `OutcomeUnknown` would deny that change.
+    pub async fn get_status_after_change(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+    ) -> Result<TenantStatus, RequestError> {
+        self.get_tenant_status(tenant).await.map_err(|error| {
+            ErrorKind::OutcomeUnknown.with_message(format!(
+                "the request was applied, but the status of tenant {tenant} is not available: {error}"
             ))
         })
     }

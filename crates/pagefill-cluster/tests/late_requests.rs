@@ -578,3 +578,30 @@ async fn standby_does_not_show_the_state_before_its_partitioned_owners_deletion_
         assert_eq!(count_rows().await, first_result);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn level_change_whose_retry_fails_has_an_unknown_outcome() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, owner) = (&scenario.cluster, scenario.owner);
+    (0..4).for_each(|index| cluster.set_put_delay(index, STALL_DURATION));
+    let change = scenario.run_operation(owner, Operation::SetDurability(Durability::Replicated));
+    // The first attempt has sent its seal by then, and the retry waits for this commit.
+    let write = async {
+        sleep(SECOND).await;
+        cluster.execute(owner, INSERT).await
+    };
+    let error = tokio::join!(change, write).0.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::OutcomeUnknown, "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_status_does_not_deny_the_change_before_it() {
+    let Scenario {
+        cluster, router, ..
+    } = Scenario::start(Durability::Bucket).await;
+    cluster.crash_servers(&[router]);
+    let status = cluster
+        .get_node(router)
+        .get_status_after_change(&cluster.tenant);
+    assert_eq!(status.await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+}

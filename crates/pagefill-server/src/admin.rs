@@ -145,7 +145,7 @@ async fn run_operation(
 ) -> JsonResult<TenantStatus> {
     node.run_operation(&tenant, operation).await?;
     tracing::info!(%tenant, ?operation, "ran operation");
-    Ok(Json(node.get_tenant_status(&tenant).await?))
+    Ok(Json(node.get_status_after_change(&tenant).await?))
 }
 
 #[derive(Deserialize)]
@@ -174,7 +174,7 @@ async fn update_tenant(
     }
     match update.durability.map(Operation::SetDurability) {
         Some(operation) => run_operation(State(node), TenantPath(tenant), operation).await,
-        None => Ok(Json(node.get_tenant_status(&tenant).await?)),
+        None => Ok(Json(node.get_status_after_change(&tenant).await?)),
     }
 }
 
@@ -193,7 +193,7 @@ async fn accept_data_loss(
         false => serde_json::from_slice(&body).map_err(ApiError::invalid_request)?,
     };
     node.accept_data_loss(&tenant, loss.epoch).await?;
-    Ok(Json(node.get_tenant_status(&tenant).await?))
+    Ok(Json(node.get_status_after_change(&tenant).await?))
 }
 
 async fn list_nodes(State(node): NodeState) -> JsonResult<Vec<NodeStatus>> {
