@@ -15,6 +15,7 @@ mod import_reindex;
 mod import_source;
 mod litestream;
 mod local_cluster;
+mod log_queue;
 mod operate;
 mod output;
 mod process;

@@ -10,7 +10,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing::{Level, Metadata};
 use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::{EnvFilter, prelude::*};
+
+use crate::log_queue::LogQueue;
 
 /// A query that waits for a missing page occupies a blocking thread, and a rack loss makes about
 /// a thousand wait at once.
@@ -64,7 +67,11 @@ impl ProcessOptions {
         may_run_sql: bool,
         command: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        self.initialize_logging(if is_daemon { "info" } else { "warn" })?;
+        let log_queue = is_daemon.then(|| LogQueue::new(io::stderr())).transpose()?;
+        match &log_queue {
+            Some(queue) => self.initialize_logging("info", BoxMakeWriter::new(queue.clone()))?,
+            None => self.initialize_logging("warn", BoxMakeWriter::new(io::stderr))?,
+        }
         let maximum = getrlimit(Resource::Nofile).maximum;
         if let Err(error) = setrlimit(
             Resource::Nofile,
@@ -98,17 +105,20 @@ impl ProcessOptions {
         let result = runtime.block_on(command);
         // Dropping the runtime would wait for blocking threads, which may be waiting for the store.
         runtime.shutdown_background();
+        if let Some(queue) = log_queue {
+            queue.drain_lines();
+        }
         result
     }
 
-    fn initialize_logging(&self, default_filter: &str) -> Result<()> {
+    fn initialize_logging(&self, default_filter: &str, writer: BoxMakeWriter) -> Result<()> {
         let filter = self.log.as_deref().unwrap_or(default_filter);
         let filter =
             EnvFilter::try_new(filter).with_context(|| format!("invalid --log {filter:?}"))?;
         let layer = tracing_subscriber::fmt::layer()
             // Reporting a failed write would panic, as after the terminal has closed.
             .log_internal_errors(false)
-            .with_writer(io::stderr);
+            .with_writer(writer);
         let layer = match self.log_format {
             LogFormat::Text if io::stderr().is_terminal() => layer.boxed(),
             LogFormat::Text => layer.with_ansi(false).boxed(),
