@@ -395,7 +395,7 @@ impl Node {
         if let Some(successor) = peers.standby {
             return owner.hand_over(self, replica, &successor).await;
         }
-        let _quiescence = owner.quiesce(replica).await?;
+        let _quiescence = owner.quiesce(self, replica).await?;
         if !matches!(
             owner
                 .write_final_seal(replica, Seal::new(Successor::Released), None, None)
@@ -535,7 +535,7 @@ impl Node {
         }
         let bucket = replica.log.bucket.clone();
         let prepare = async {
-            let quiescence = owner.quiesce(&replica).await?;
+            let quiescence = owner.quiesce(self, &replica).await?;
             bucket.request_sweep().await?;
             Ok::<_, RequestError>(quiescence)
         };

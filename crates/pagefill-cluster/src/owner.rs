@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join;
 use pagefill_format::{Epoch, NodeIdentity, Ownership, Txid};
 use pagefill_protocol::Event;
 use pagefill_sqlite::{WriteAccess, WriteGuard};
@@ -273,9 +274,42 @@ impl Owner {
         }
     }
 
+    /// A replicated group commits without the store, so it keeps its write lock free until the store works.
+    async fn wait_for_store(
+        &self,
+        node: &Arc<Node>,
+        replica: &Arc<Replica>,
+    ) -> Result<(), RequestError> {
+        if !(replica.get_route().ownership).is_some_and(|ownership| ownership.is_replicated) {
+            return Ok(());
+        }
+        let txid = self.commits.lock().last_txid;
+        let wait = join(
+            node.wait_until_writable(replica),
+            self.wait_until_stored(replica, txid),
+        );
+        match timeout(
+            DURABILITY_TIMEOUT,
+            self.stepped_down.run_until_cancelled(wait),
+        )
+        .await
+        {
+            Ok(_) => Ok(()),
+            Err(_) => Err(ErrorKind::Unavailable.with_message(format!(
+                "the object store has not taken the writes of tenant {} in {DURABILITY_TIMEOUT:?}",
+                replica.tenant
+            ))),
+        }
+    }
+
     /// Stops writes until the result is dropped, and returns once every commit is in the bucket.
     /// A write transaction that outlasts `TRANSACTION_TIMEOUTS` expires once it is 5 s old.
-    pub async fn quiesce(&self, replica: &Replica) -> Result<Quiescence<'_>, RequestError> {
+    pub async fn quiesce(
+        &self,
+        node: &Arc<Node>,
+        replica: &Arc<Replica>,
+    ) -> Result<Quiescence<'_>, RequestError> {
+        self.wait_for_store(node, replica).await?;
         self.wait_for_transactions(TRANSACTION_TIMEOUTS[0], Streams::has_open_transaction)
             .await;
         let stream_guard = self.stream_gate.write().await;

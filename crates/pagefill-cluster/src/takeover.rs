@@ -302,7 +302,7 @@ impl Owner {
         replica: &Arc<Replica>,
         successor: &NodeIdentity,
     ) -> Result<(), RequestError> {
-        let _quiescence = self.quiesce(replica).await?;
+        let _quiescence = self.quiesce(node, replica).await?;
         match self.stepped_down.is_cancelled() {
             true => Ok(()),
             false => {

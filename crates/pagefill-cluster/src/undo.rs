@@ -70,6 +70,7 @@ impl Owner {
     /// Returns `None` if the epoch has ended or is ending.
     async fn stage_restore(
         &self,
+        node: &Arc<Node>,
         replica: &Arc<Replica>,
         epoch: Epoch,
         target: RestoreTarget,
@@ -82,7 +83,7 @@ impl Owner {
         loop {
             let error = match PreparedRestore::new(&replica.log, epoch, target).await {
                 Ok(restore) => {
-                    let quiescence = self.quiesce(replica).await?;
+                    let quiescence = self.quiesce(node, replica).await?;
                     // The seal of an earlier restore may be in flight, and needs the layers that it staged.
                     if self.stepped_down.is_cancelled() {
                         return Ok(None);
@@ -170,7 +171,8 @@ impl Node {
         {
             return Ok(Reply::Restored(replica.describe_restoration(txid)));
         }
-        let (mut seal, quiescence) = match owner.stage_restore(&replica, epoch, target).await {
+        let (mut seal, quiescence) = match owner.stage_restore(self, &replica, epoch, target).await
+        {
             Ok(Some(staged)) => staged,
             Ok(None) => return Ok(Reply::Refused),
             // An earlier attempt may still be running here.

@@ -581,3 +581,22 @@ async fn dead_replicated_owner_is_replaced_although_its_peers_have_no_store_writ
     cluster.insert_rows(standby, 1).await;
     assert_eq!(cluster.count_rows(standby).await.unwrap(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn drain_in_a_store_outage_does_not_delay_replicated_writes() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let [owner, _, witness] = cluster.get_group(0).await;
+    cluster.stop_store().await;
+    let owner_id = owner.to_string();
+    let writes = async {
+        for _ in 0..20 {
+            sleep(Duration::from_secs(1)).await;
+            let write = timeout(Duration::from_secs(1), cluster.insert_rows(witness, 1));
+            write.await.unwrap();
+        }
+    };
+    tokio::select! {
+        result = cluster.get_node(witness).drain_node(&owner_id) => panic!("the drain ended: {result:?}"),
+        () = writes => assert!(!cluster.get_node(owner).is_ready()),
+    }
+}
