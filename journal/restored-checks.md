@@ -63,6 +63,4 @@ Of 300 seeds each, `store-cutoff` 41 and `server-loss` 173 and 260 failed with a
 
 ## Not diagnosed
 
-- `copy_memory_grows_with_history.py` once ended with `os error 11` at 24 MiB, under its limit on the data segment and at a
-  load average of about 50. Four more runs passed.
 - One long fault run missed a file in `audit_tenant`, while the logs show a planned move.

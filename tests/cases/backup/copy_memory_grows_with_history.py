@@ -10,7 +10,6 @@ records should have a similar limit.
 """
 
 import os
-import resource
 from concurrent.futures import ThreadPoolExecutor
 
 from backup_helpers import COPY_BUCKET
@@ -34,10 +33,12 @@ def run_memory_case(cluster: Cluster, is_control: bool) -> str:
     cluster.set_store_faults(
         {"kind": "slow", "client": "copier", "method": "PUT", "key_contains": "/log/", "delay_ms": 1000}
     )
-    copier = cluster.start_process("copier", [BINARY, "copy", *cluster.store_flags, "--to", f"s3://{COPY_BUCKET}"])
+    command = [BINARY, "copy", *cluster.store_flags, "--to", f"s3://{COPY_BUCKET}"]
     if not is_control:
-        resource.prlimit(copier.pid, resource.RLIMIT_CORE, (0, 0))
-        resource.prlimit(copier.pid, resource.RLIMIT_DATA, (MEMORY_LIMIT_BYTES,) * 2)
+        # RLIMIT_DATA must be set before `exec`. Without a limit, mimalloc reserves 1 GiB at the
+        # start, and a later limit of that size fails every `mmap`, those of thread stacks included.
+        command = ["prlimit", "--core=0", f"--data={MEMORY_LIMIT_BYTES}", *command]
+    copier = cluster.start_process("copier", command)
     _, wait_status, usage = os.wait4(copier.pid, 0)
     output = (cluster.directory / "copier.log").read_text().strip()[-200:]
     result = f"exit code {os.waitstatus_to_exitcode(wait_status)} at a peak of {usage.ru_maxrss >> 10} MiB: {output}"
