@@ -1,11 +1,25 @@
-# Bug 203: throttled tenants delay the commits of an unthrottled one (open)
+# Bug 203: throttled tenants delayed the commits of an unthrottled one
 
 - **Found by:** a model-run check of recent fixes.
-- **Case:** `tests/cases/stress/throttled_tenants_delay_others.py`, an expected failure.
-- **Symptom:** while the store throttles every request of 40 tenants, another tenant's write waits up to 9.2 s, where it
-  takes 0.09 s otherwise. Nothing is lost.
-- **Cause:** a throttled request keeps its slot through 10 s of retries, and throttling lowers the limit of the whole lane.
+- **Case:** `tests/cases/stress/throttled_tenants_delay_others.py`.
+- **Symptom:** while the store throttled every request of 40 tenants, another tenant's write waited up to 9.2 s, where it
+  takes 0.09 s otherwise. Nothing was lost.
+- **Cause:** a throttled request kept its permit through 10 s of retries, and throttling lowered the limit of the whole lane.
   Before [bug 184](bug-184-throttled-retries-in-a-burst-of-opens.md)'s fix, 40 tenants caused no delay and 70 the same one.
-- **Not tried:** applying the lower limit only to throttled tenants. In a burst of opens, every tenant starts as
-  unthrottled, so that may undo bug 184's fix. That fix stays, because without it over four times as many requests
-  fail after a mass loss, and this bug only needs more tenants.
+- **Fix:**
+  - The lower limit applies only to tenants that were throttled in that lane in the last 10 s, and counts only their
+    requests. It halves with every four throttled tenants, in place of eight.
+  - While that limit is reached, a throttled request releases its permit after its backoff and queues for its retry. In a
+    burst of opens every tenant starts as unthrottled, but sends only first attempts above the limit.
+  - Time in the queue does not count toward a timeout. It does once a tenant has had 24 throttled replies in a row.
+- **Result:** the slowest write takes 0.12 s beside 40 throttled tenants, and 0.08 s beside 200. Bug 184 has the figures for bursts.
+- **Tried and failed:**
+  - Counting queue time from a tenant's first retry failed reads in the burst of 40,000 tenants.
+  - Counting a tenant as throttled whenever it retries doubled that burst's time. That now takes three throttled replies in a row.
+  - Halving with every eight or five tenants took up to 139 and 135 requests for each open, where four takes 119.
+- **Tests,** in `crates/pagefill-store/tests/scheduling/overload.rs`: `throttled_tenants_do_not_delay_other_tenants` and
+  `tenant_with_one_throttled_reply_does_not_wait_for_the_timeouts_of_others` each waited 9 s without the fix.
+  `requests_of_throttled_tenants_fail_in_time_and_at_a_bounded_rate` bounds its cost.
+- **Cost:** throttled tenants take turns on about 20 permits. With more of them, each retries less often, and a request
+  that is always throttled can take longer than 10 s to fail: under 20 s with 70 tenants, and longer with more. A tenant
+  with a single throttled reply shares those turns for 10 s, which delays a request by under 3 s beside 70 such tenants.

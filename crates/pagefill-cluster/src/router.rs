@@ -65,7 +65,7 @@ impl Rounds {
     }
 
     /// Does not count a call that was sent at `sent_at` and redirected to a later epoch. Its server
-    /// may have held it throughout a handover, which can outlast `ROUTING_TIMEOUT`.
+    /// may have held it throughout a handover or an open, which can outlast `ROUTING_TIMEOUT`.
     fn exclude_call(&mut self, sent_at: Instant) {
         self.timeout = (self.timeout + sent_at.elapsed()).min(MAX_ROUTING_TIMEOUT);
     }
@@ -407,10 +407,15 @@ impl Node {
                     self.peers.get_silence(owner) < self.peers.get_hedge_timeout(owner)
                 })
             };
-            if (needs_lookup || !find_route().is_some_and(is_usable))
-                && let Err(error) = self.request_owner(tenant, prefetch, false).await
-            {
-                break error;
+            if needs_lookup || !find_route().is_some_and(is_usable) {
+                let get_epoch = || self.get_route(tenant).map(|route| route.position.epoch);
+                let (known_epoch, sent_at) = (get_epoch(), Instant::now());
+                if let Err(error) = self.request_owner(tenant, prefetch, false).await {
+                    break error;
+                }
+                if get_epoch() > known_epoch {
+                    rounds.exclude_call(sent_at);
+                }
             }
             let Some(route) = find_route() else { continue };
             let (epoch, sent_at) = (route.position.epoch, Instant::now());

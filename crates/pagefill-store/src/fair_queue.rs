@@ -16,9 +16,15 @@ use crate::{
     window::Window,
 };
 
-/// This many throttled tenants halve a lane's connection limit. One may have exceeded the rate of
-/// its own prefix, but many have met a limit that further requests would meet too.
-const THROTTLED_FLOW_COUNT: f64 = 8.0;
+/// This many throttled tenants halve the connection limit that restricted flows share. One may have
+/// exceeded the rate of its own prefix, but many have met a limit that further requests would meet too.
+const THROTTLED_FLOW_COUNT: f64 = 4.0;
+/// A flow is restricted for this long after a throttled reply.
+const RESTRICTION_DURATION: Duration = Duration::from_secs(10);
+/// After this many throttled replies in a row, a flow counts as throttled as soon as it sends again.
+const PERSISTENT_THROTTLE_COUNT: u64 = 3;
+/// After this many throttled replies in a row, a flow counts as stalled since the first of them.
+const STALL_THROTTLE_COUNT: u64 = 24;
 /// Up to this latency a tenant keeps its whole request limit.
 const FULL_LIMIT_LATENCY: Duration = Duration::from_millis(500);
 /// So many requests with few bytes in all may always be in flight, such as a log probe or pipelined commits.
@@ -39,14 +45,24 @@ pub(crate) struct Flow {
     pub window: Option<Window>,
     pub is_paused: bool,
     /// Whether the store has throttled a request since the flow last completed one.
-    pub is_throttled: bool,
+    is_throttled: bool,
+    /// Whether the lane's reduced limit applies. It is updated when a request is throttled or ends.
+    is_restricted: bool,
     /// The latency of the latest reply, or the wait for an overdue one. It is zero if that is ordinary.
     pub latency: Duration,
     /// Since when a request has been overdue, with no reply to any other.
     pub stalled_since: Option<Instant>,
+    /// The time of the first throttled reply since the last success, and the count of them.
+    pub throttle_streak: Option<(Instant, u64)>,
 }
 
 impl Flow {
+    /// Returns whether the flow lowers the limit of restricted flows.
+    fn reduces_lane_limit(&self) -> bool {
+        let throttle_count = self.throttle_streak.map_or(0, |(_, count)| count);
+        self.is_throttled || (self.request_count > 0 && throttle_count >= PERSISTENT_THROTTLE_COUNT)
+    }
+
     /// A tenant may use half of a lane. Behind a queue, its limit falls faster than the latency
     /// rises, so that a longer queue gets fewer requests.
     fn is_below_limit(&self, lane_limit: usize) -> bool {
@@ -66,13 +82,16 @@ pub(crate) struct Ticket {
 
 pub(crate) struct FairQueue {
     flows: BTreeMap<u64, Flow>,
-    /// The bytes in flight, turn and id of each flow that has a waiter and may send.
-    ready_flows: BTreeSet<(u64, u64, u64)>,
+    /// The bytes in flight, turn and id of each flow that has a waiter and may send, by `is_restricted`.
+    ready_flows: [BTreeSet<(u64, u64, u64)>; 2],
+    /// A tenant stays restricted between its serial requests.
+    restrictions: ExpiringMap<()>,
     /// A tenant that reads in serial steps keeps its window between them.
     idle_windows: ExpiringMap<Window>,
     sequence_number: u64,
     request_limit: usize,
     throttled_flow_count: usize,
+    restricted_request_count: usize,
     pub request_count: usize,
     pub bytes_in_flight: u64,
 }
@@ -81,11 +100,13 @@ impl FairQueue {
     pub fn new(request_limit: usize) -> Self {
         Self {
             flows: BTreeMap::new(),
-            ready_flows: BTreeSet::new(),
+            ready_flows: Default::default(),
+            restrictions: ExpiringMap::new(RESTRICTION_DURATION),
             idle_windows: ExpiringMap::new(IDLE_TIMEOUT),
             sequence_number: 0,
             request_limit,
             throttled_flow_count: 0,
+            restricted_request_count: 0,
             request_count: 0,
             bytes_in_flight: 0,
         }
@@ -96,7 +117,10 @@ impl FairQueue {
     }
 
     pub fn find_stall_start(&self, flow_id: u64) -> Option<Instant> {
-        self.flows.get(&flow_id)?.stalled_since
+        let flow = self.flows.get(&flow_id)?;
+        let throttled_since = (flow.throttle_streak)
+            .and_then(|(started_at, count)| (count >= STALL_THROTTLE_COUNT).then_some(started_at));
+        flow.stalled_since.into_iter().chain(throttled_since).min()
     }
 
     /// Returns whether the flow's request limit is reduced.
@@ -109,18 +133,23 @@ impl FairQueue {
         let flow = self.flows.entry(flow_id).or_insert_with(|| Flow {
             turn: self.sequence_number,
             window: self.idle_windows.remove(flow_id),
+            is_restricted: self.restrictions.get(flow_id).is_some(),
             ..Flow::default()
         });
-        (self.ready_flows).remove(&(flow.bytes_in_flight, flow.turn, flow_id));
-        self.throttled_flow_count -= usize::from(flow.is_throttled);
+        let ready_flows = &mut self.ready_flows[usize::from(flow.is_restricted)];
+        ready_flows.remove(&(flow.bytes_in_flight, flow.turn, flow_id));
+        self.throttled_flow_count -= usize::from(flow.reduces_lane_limit());
+        self.restricted_request_count -= usize::from(flow.is_restricted) * flow.request_count;
         let output = update(flow);
-        self.throttled_flow_count += usize::from(flow.is_throttled);
+        self.restricted_request_count += usize::from(flow.is_restricted) * flow.request_count;
+        self.throttled_flow_count += usize::from(flow.reduces_lane_limit());
         let is_window_full = |window: &Window| flow.bytes_in_flight as f64 >= window.get_bytes();
         let may_send = flow.is_below_limit(self.request_limit)
             && !flow.is_paused
             && !flow.window.as_ref().is_some_and(is_window_full);
         if !flow.waiters.is_empty() && may_send {
-            (self.ready_flows).insert((flow.bytes_in_flight, flow.turn, flow_id));
+            let ready_flows = &mut self.ready_flows[usize::from(flow.is_restricted)];
+            ready_flows.insert((flow.bytes_in_flight, flow.turn, flow_id));
         } else if flow.waiters.is_empty() && flow.request_count == 0 && !flow.is_paused {
             if let Some(window) = flow.window.take() {
                 self.idle_windows.insert(flow_id, window);
@@ -141,12 +170,20 @@ impl FairQueue {
         self.update_flow(ticket.flow_id, |flow| flow.waiters.remove(&ticket.rank));
     }
 
+    /// Returns whether a restricted flow may send another request.
+    pub fn has_restricted_capacity(&self) -> bool {
+        let divisor = (self.throttled_flow_count as f64 / THROTTLED_FLOW_COUNT).exp2();
+        self.request_count < self.request_limit
+            && (self.restricted_request_count as f64) < self.request_limit as f64 / divisor
+    }
+
     /// Returns the waiter that is next, unless the lane has no free connection.
     pub fn find_first_waiter(&self) -> Option<(Ticket, &Notify)> {
-        let &(_, _, flow_id) = self.ready_flows.first()?;
+        let [unrestricted, restricted] = self.ready_flows.each_ref().map(BTreeSet::first);
+        let restricted = restricted.filter(|_| self.has_restricted_capacity());
+        let &(_, _, flow_id) = unrestricted.into_iter().chain(restricted).min()?;
         let (&rank, notify) = self.flows[&flow_id].waiters.first_key_value()?;
-        let divisor = (self.throttled_flow_count as f64 / THROTTLED_FLOW_COUNT).exp2();
-        let is_free = (self.request_count as f64) < self.request_limit as f64 / divisor;
+        let is_free = self.request_count < self.request_limit;
         is_free.then_some((Ticket { flow_id, rank }, notify))
     }
 
@@ -164,11 +201,20 @@ impl FairQueue {
         })
     }
 
+    pub fn record_throttle(&mut self, flow_id: u64) {
+        self.restrictions.insert(flow_id, ());
+        self.update_flow(flow_id, |flow| {
+            (flow.is_throttled, flow.is_restricted) = (true, true);
+            flow.throttle_streak.get_or_insert((Instant::now(), 0)).1 += 1;
+        });
+    }
+
     pub fn record_completion(&mut self, flow_id: u64, size: u64) {
         self.request_count -= 1;
         self.bytes_in_flight -= size;
+        let is_restricted = self.restrictions.get(flow_id).is_some();
         self.update_flow(flow_id, |flow| {
-            flow.is_throttled = false;
+            (flow.is_throttled, flow.is_restricted) = (false, is_restricted);
             flow.request_count -= 1;
             flow.bytes_in_flight -= size;
         });

@@ -43,7 +43,7 @@ const MAXIMUM_HEDGE_INTERVAL: Duration = Duration::from_secs(1);
 /// After this many failed attempts, a slow link no longer extends a call's timeout.
 const MAXIMUM_SLOW_FAILURE_COUNT: u32 = 3;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
-/// Bounds the delay after an outage. A call keeps its permit between retries, so the lanes'
+/// Bounds the delay after an outage. A call keeps its permit during a backoff, so the lanes'
 /// connection limits bound the rate of retries.
 const MAXIMUM_BACKOFF: Duration = Duration::from_millis(300);
 
@@ -167,6 +167,17 @@ impl Request {
         size: u64,
         is_divisible: bool,
     ) -> Result<Permit, StoreError> {
+        let permit = self.wait_for_permit(waiter, size, is_divisible).await;
+        permit.ok_or_else(|| self.report_timeout(None))
+    }
+
+    /// Like `acquire_permit`, but returns `None` at the timeout.
+    async fn wait_for_permit(
+        &self,
+        waiter: &Waiter,
+        size: u64,
+        is_divisible: bool,
+    ) -> Option<Permit> {
         loop {
             let mut deadline = self.compute_deadline();
             // Misses that arrive faster than a slow path serves them would wait without bound.
@@ -178,12 +189,12 @@ impl Request {
                 deadline = deadline.min(self.created_at + SLOW_PATH_QUEUE_TIMEOUT);
             }
             if deadline <= Instant::now() {
-                return Err(self.report_timeout(None));
+                return None;
             }
             if let Ok(permit) =
                 timeout_at(deadline, waiter.acquire_permit(size, is_divisible)).await
             {
-                return Ok(permit);
+                return Some(permit);
             }
         }
     }
@@ -250,7 +261,7 @@ impl Request {
     /// conclusive reply. A late attempt is not abandoned, since it may only be in a long queue.
     async fn race_attempts<T, F>(
         self: &Arc<Self>,
-        permit: Arc<Permit>,
+        mut permit: Arc<Permit>,
         send: impl Fn(Attempt) -> F,
     ) -> Result<T, StoreError>
     where
@@ -259,22 +270,22 @@ impl Request {
     {
         let hedging = &self.client.hedging;
         *self.progressed_at.lock() = Instant::now();
-        let start_attempt = |is_late_hedge| {
+        let start_attempt = |permit: &Arc<Permit>, is_late_hedge| {
             let reply = send(Attempt {
                 request: self.clone(),
-                permit: Arc::downgrade(&permit),
+                permit: Arc::downgrade(permit),
             });
             let sent_at = Instant::now();
             async move { (reply.await, is_late_hedge, sent_at) }
         };
         let mut deadline = self.compute_deadline() + self.get_transfer_allowance();
-        let mut attempts = FuturesUnordered::from_iter([start_attempt(false)]);
+        let mut attempts = FuturesUnordered::from_iter([start_attempt(&permit, false)]);
         if self.priority == Priority::Urgent
             && self.may_hedge_early()
             && hedging.lock().allows_immediate_hedge(&permit.load)
         {
             self.increment_counter("pagefill_store_duplicates_total", 1);
-            attempts.push(start_attempt(false));
+            attempts.push(start_attempt(&permit, false));
         }
         let late_threshold = self.get_late_threshold(permit.load.path_latency);
         let mut hedge_interval = late_threshold;
@@ -282,6 +293,7 @@ impl Request {
         let (mut backoff, mut last_cause, mut refused_at) = (INITIAL_BACKOFF, None, None);
         let (mut started_at, mut failure_count) = (Instant::now(), 0);
         let mut peak_uplink_bytes = permit.load.bytes;
+        let mut is_throttled = false;
         loop {
             let reply = tokio::select! {
                 biased;
@@ -347,7 +359,8 @@ impl Request {
                     last_cause = Some(failure.to_string());
                 }
                 Some((Err(failure), _, sent_at)) => {
-                    if now - sent_at < STALL_TIMEOUT && !matches!(failure, Failure::Throttled(_)) {
+                    is_throttled = matches!(failure, Failure::Throttled(_));
+                    if now - sent_at < STALL_TIMEOUT && !is_throttled {
                         refused_at = Some(now);
                     }
                     self.record_failure(&failure, &permit);
@@ -374,12 +387,29 @@ impl Request {
                     attempts.clear();
                     (deadline, next_attempt_at) = (now + self.get_timeout(), now);
                 }
+                // In a full lane, a throttled call would hold its permit until its timeout.
+                None if attempts.is_empty()
+                    && is_throttled
+                    && !self.client.waits_for_slow_store.load(Relaxed)
+                    && permit.is_requeue_required() =>
+                {
+                    let waiter = self.enqueue(self.size);
+                    drop(permit);
+                    permit = match self.wait_for_permit(&waiter, self.size, false).await {
+                        Some(permit) => Arc::new(permit),
+                        None => return Err(self.report_timeout(last_cause)),
+                    };
+                    is_throttled = false;
+                    let latest_deadline = self.compute_deadline() + self.get_transfer_allowance();
+                    deadline = latest_deadline.clamp(deadline, deadline + now.elapsed());
+                    *self.progressed_at.lock() = Instant::now();
+                }
                 None if attempts.is_empty() && !self.client.admit_retry() => {
                     next_attempt_at = now + INITIAL_BACKOFF.mul_f64(1.0 + 4.0 * fastrand::f64());
                 }
                 None if attempts.is_empty() => {
                     self.increment_counter("pagefill_store_retries_total", 1);
-                    attempts.push(start_attempt(false));
+                    attempts.push(start_attempt(&permit, false));
                     (hedge_interval, started_at) = (late_threshold, now);
                     next_attempt_at = now + hedge_interval;
                 }
@@ -398,7 +428,7 @@ impl Request {
                     }
                     if hedging.lock().take_late_hedge(self.size) {
                         self.increment_counter("pagefill_store_duplicates_total", 1);
-                        attempts.push(start_attempt(true));
+                        attempts.push(start_attempt(&permit, true));
                         hedge_interval = (hedge_interval * 2)
                             .min(MAXIMUM_HEDGE_INTERVAL)
                             .max(late_threshold);

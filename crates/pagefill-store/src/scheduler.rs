@@ -376,7 +376,7 @@ impl Permit {
         state.slow_paths.record_wait(self.flow_id, latency, true);
         let latency = state.slow_paths.get_delay(self.flow_id).wait;
         state.queues[self.lane as usize].update_flow(self.flow_id, |flow| {
-            (flow.latency, flow.stalled_since) = (latency, None)
+            (flow.latency, flow.stalled_since, flow.throttle_streak) = (latency, None, None)
         });
     }
 
@@ -396,10 +396,17 @@ impl Permit {
 
     pub fn record_throttle(&self, is_read: bool) {
         let mut state = self.scheduler.0.lock();
-        state.queues[self.lane as usize].update_flow(self.flow_id, |flow| flow.is_throttled = true);
+        state.queues[self.lane as usize].record_throttle(self.flow_id);
         if is_read {
             state.congestion.record_throttle();
         }
+        // The lower limit can make an unrestricted flow's waiter the first.
+        state.notify_waiters(self.lane);
+    }
+
+    /// Returns whether a throttled request must release this permit and queue for its retry.
+    pub fn is_requeue_required(&self) -> bool {
+        !(self.scheduler.0.lock().get_queue(self.lane)).has_restricted_capacity()
     }
 
     /// Reports the first-byte latency of the read to the windows that govern it. During a scan,

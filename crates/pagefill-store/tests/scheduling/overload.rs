@@ -118,3 +118,94 @@ async fn start_waits_for_a_stalled_store_but_not_for_a_refusing_one() {
         assert_eq!(result.is_err(), is_down, "{result:?}");
     }
 }
+
+async fn send_request(store: &Store, key: &str, is_write: bool) -> Result<(), StoreError> {
+    match is_write {
+        true => store.put(key, "record".into(), Commit).await.map(drop),
+        false => store.get_range(key, 0..100, Commit).await.map(drop),
+    }
+}
+
+/// Keeps `queue_depth` requests queued for each of `tenant_count` tenants under `throttled/`.
+fn start_throttled_tenants(
+    store: &Store,
+    tenant_count: usize,
+    queue_depth: usize,
+    is_write: bool,
+) -> JoinSet<()> {
+    let mut tasks = JoinSet::new();
+    for index in 0..tenant_count * queue_depth {
+        let (store, key) = (store.clone(), format!("throttled/{}", index % tenant_count));
+        tasks.spawn(async move {
+            loop {
+                _ = send_request(&store, &key, is_write).await;
+            }
+        });
+    }
+    tasks
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_tenants_do_not_delay_other_tenants() {
+    for (tenant_count, queue_depth) in [(40, 1), (70, 16), (600, 1), (3, 256)] {
+        for is_write in [true, false] {
+            let (network, stores) = create_servers(1, Tuning::default());
+            network.lock().throttled_prefix = Some("throttled/");
+            let _tasks = start_throttled_tenants(&stores[0], tenant_count, queue_depth, is_write);
+            sleep(Duration::from_secs(1)).await;
+            for index in 0..100 {
+                // Every other request is the first of its tenant.
+                let (key, started_at) = (format!("a/{}", index * (index % 2)), Instant::now());
+                let result = send_request(&stores[0], &key, is_write).await;
+                let latency = started_at.elapsed();
+                assert!(
+                    result.is_ok() && latency < Duration::from_millis(100),
+                    "{result:?} after {latency:?} beside {tenant_count} throttled tenants, is_write {is_write}"
+                );
+                sleep(Duration::from_millis(300)).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_with_one_throttled_reply_does_not_wait_for_the_timeouts_of_others() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    network.lock().throttled_prefix = Some("throttled/");
+    let _tasks = start_throttled_tenants(&stores[0], 70, 1, false);
+    for _ in 0..20 {
+        sleep(Duration::from_secs(1)).await;
+        let started_at = Instant::now();
+        network.lock().throttle_probability = 1.0;
+        let end_fault = async {
+            sleep(Duration::from_millis(10)).await;
+            network.lock().throttle_probability = 0.0;
+        };
+        let (result, ()) = tokio::join!(send_request(&stores[0], "a/a", false), end_fault);
+        let latency = started_at.elapsed();
+        assert!(
+            result.is_ok() && latency < Duration::from_secs(3),
+            "{result:?} after {latency:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_of_throttled_tenants_fail_in_time_and_at_a_bounded_rate() {
+    // Without a reader of another tenant, no request succeeds, which is an outage.
+    for (reader_count, maximum_seconds) in [(0, 11), (1, 20)] {
+        let (network, stores) = create_servers(1, Tuning::default());
+        network.lock().throttled_prefix = Some("throttled/");
+        let _reader = Reader::start(&stores[0], "a/a", Commit, reader_count);
+        let started_at = Instant::now();
+        let reads = (0..1120).map(async |index| {
+            let key = format!("throttled/{}", index % 70);
+            let error = send_request(&stores[0], &key, false).await.unwrap_err();
+            let seconds = started_at.elapsed().as_secs();
+            assert!((10..maximum_seconds).contains(&seconds), "{error}");
+        });
+        join_all(reads).await;
+        let request_count = network.lock().request_count;
+        assert!(request_count < 6000, "{request_count} requests");
+    }
+}

@@ -63,6 +63,8 @@ pub struct Network {
     pub request_limit: Link,
     /// The share of requests that are throttled below `request_limit` too.
     pub throttle_probability: f64,
+    /// Every request for a key with this prefix is throttled.
+    pub throttled_prefix: Option<&'static str>,
     pub is_long_tailed: bool,
     /// Refuses every request.
     pub is_down: bool,
@@ -79,6 +81,7 @@ impl Network {
             links: vec![Link::new(mb_per_s * 1e6)],
             request_limit: Link::new(reads_per_s),
             throttle_probability: 0.0,
+            throttled_prefix: None,
             is_long_tailed: false,
             is_down: false,
             refuses_writes: false,
@@ -138,6 +141,16 @@ impl SimulatedBackend {
         }
     }
 
+    fn check_prefix(&self, location: &Path) -> Result<()> {
+        match self.network.lock().throttled_prefix {
+            Some(prefix) if location.as_ref().starts_with(prefix) => Err(Error::Generic {
+                store: "S3",
+                source: "status code: 503 Service Unavailable".into(),
+            }),
+            _ => Ok(()),
+        }
+    }
+
     /// Queues `size` bytes on their shared link now, and on the client's once they have passed that.
     fn transmit(&self, prefix: usize, size: u64) -> JoinHandle<()> {
         let mut network = self.network.lock();
@@ -187,6 +200,7 @@ impl ObjectStore for SimulatedBackend {
         let (latency, is_throttled) = self.network.lock().admit_request();
         self.check_connection(false)?;
         sleep(latency).await;
+        self.check_prefix(location)?;
         let segment = location.as_ref().split('/').next().unwrap_or_default();
         let prefix = usize::from_str_radix(segment, 16).unwrap_or(0);
         let headers_delivery = self.transmit(prefix, 300);
@@ -223,10 +237,16 @@ impl ObjectStore for SimulatedBackend {
         })
     }
 
-    async fn put_opts(&self, _: &Path, payload: PutPayload, _: PutOptions) -> Result<PutResult> {
+    async fn put_opts(
+        &self,
+        location: &Path,
+        payload: PutPayload,
+        _: PutOptions,
+    ) -> Result<PutResult> {
         let (latency, _) = self.network.lock().admit_request();
         self.check_connection(true)?;
         sleep(latency).await;
+        self.check_prefix(location)?;
         // With one chunk in flight each, concurrent uploads get equal shares of the link.
         for _ in 0..payload.content_length().div_ceil(CHUNK_BYTES) {
             _ = self.transmit(0, CHUNK_BYTES as u64).await;
