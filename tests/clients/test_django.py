@@ -274,6 +274,41 @@ class BackendTest(DjangoTestCase):
         self.fail_request(502, b"")
         self.assertEqual(connection.cursor().execute("PRAGMA foreign_keys").fetchall(), [(0,)])
 
+    def test_failed_request_does_not_disable_json(self) -> None:
+        accounts = Account.objects.order_by("pk").values_list(functions.JSONObject(key="name"))
+        with self.fail_response("JSON", RemoteDisconnected("EOF")):
+            self.assertRaises(DatabaseError, accounts.first)
+        self.assertEqual(accounts.first(), ({"key": "a"},))
+
+    def test_failed_request_of_a_schema_change_leaves_foreign_keys_on(self) -> None:
+        connection = connections["default"]
+        for keyword in "= OFF", 'foreign_keys"', "BEGIN", "COMMIT", "= ON":
+            with self.subTest(keyword):
+                connection.close()
+                with (
+                    self.fail_response(keyword, RemoteDisconnected("EOF")),
+                    self.assertRaisesRegex(OperationalError, "OUTCOME_UNKNOWN"),
+                    connection.schema_editor(),
+                ):
+                    pass
+                self.assertRaises(IntegrityError, Account.objects.update, sponsor_id=99)
+            Account.objects.update(sponsor_id=None)
+
+    def test_refused_pragma_leaves_foreign_keys_on(self) -> None:
+        open_url = urllib.request.urlopen
+
+        def corrupt_pragma(request: Any, timeout: float) -> Any:
+            request.data = request.data.replace(b"= ON", b"= (")
+            return open_url(request, timeout=timeout)
+
+        with (
+            mock.patch("urllib.request.urlopen", corrupt_pragma),
+            self.assertRaisesRegex(OperationalError, "syntax"),
+            connections["default"].constraint_checks_disabled(),
+        ):
+            self.assertEqual(Account.objects.update(sponsor_id=98), 2)
+        self.assertRaises(IntegrityError, Account.objects.update, sponsor_id=99)
+
     def test_connection_that_loses_a_later_setting_must_be_replaced(self) -> None:
         connection = connections["default"]
         connection.cursor().execute("PRAGMA query_only = ON")
@@ -347,6 +382,33 @@ class BackendTest(DjangoTestCase):
                 Account.objects.create(name="c")
         with transaction.atomic():
             self.add_amount("b", 1)
+        self.assert_balances(100, 101)
+
+    def test_marked_block_commits_nothing_whatever_the_result_of_its_probe(self) -> None:
+        open_url = urllib.request.urlopen
+
+        def fail_probe(error: BaseException | None) -> Any:
+            def send_request(request: Any, timeout: float) -> Any:
+                if error and b"SELECT 1" in request.data:
+                    raise error
+                request.data = request.data.replace(b"SELECT 1", b"SELECT missing")
+                return open_url(request, timeout=timeout)
+
+            return mock.patch("urllib.request.urlopen", send_request)
+
+        def run_marked_block() -> None:
+            with transaction.atomic(), suppress(IntegrityError):
+                self.add_amount("a", 1)
+                Account.objects.create(name="b")
+
+        run_marked_block()
+        with fail_probe(None):
+            self.assertRaisesRegex(OperationalError, "ABORTED", run_marked_block)
+        with fail_probe(RemoteDisconnected("EOF")):
+            self.assertRaisesRegex(OperationalError, "ABORTED", run_marked_block)
+        with fail_probe(KeyboardInterrupt()):
+            self.assertRaises(KeyboardInterrupt, run_marked_block)
+        self.add_amount("b", 1)
         self.assert_balances(100, 101)
 
     def test_lost_transaction_adds_no_error_to_a_requested_rollback(self) -> None:

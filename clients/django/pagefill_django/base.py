@@ -1,9 +1,12 @@
 """Django's SQLite backend, connected to a tenant in place of a file."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from django.core.exceptions import ImproperlyConfigured
-from django.db.backends.sqlite3 import base
+from django.db import Error
+from django.db.backends.sqlite3 import base, features, schema
 
 from .connection import Connection
 from .operations import DatabaseOperations
@@ -12,8 +15,27 @@ from .operations import DatabaseOperations
 DEFAULT_TIMEOUT_SECONDS = 60
 
 
+class DatabaseFeatures(features.DatabaseFeatures):  # type: ignore[misc]
+    # Django detects this with a query, and would cache a failed request as False.
+    supports_json_field = True
+
+
+class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):  # type: ignore[misc]
+    """Django's own editor leaves foreign keys off if its BEGIN or COMMIT fails."""
+
+    def __enter__(self) -> object:
+        with self.connection.enable_constraints_on_error():
+            return super().__enter__()
+
+    def __exit__(self, *exception_info: object) -> None:
+        with self.connection.enable_constraints_on_error():
+            super().__exit__(*exception_info)
+
+
 class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
     display_name = "pagefill"
+    features_class = DatabaseFeatures
+    SchemaEditorClass = DatabaseSchemaEditor
     ops_class = DatabaseOperations
     is_marked_for_rollback = False
     # Whether the application itself has set that mark, with `set_rollback(True)`.
@@ -30,8 +52,6 @@ class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
         """
         if not self.is_marked_for_rollback or self.in_atomic_block or self.is_rollback_requested:
             return self.is_marked_for_rollback
-        if isinstance(self.connection, Connection):
-            self.connection.refresh_transaction_state()
         return not self.has_lost_transaction()
 
     @needs_rollback.setter
@@ -51,6 +71,20 @@ class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
             if autocommit and self.has_lost_transaction():
                 self.autocommit = True
                 self.rollback()
+
+    @contextmanager
+    def enable_constraints_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except BaseException:
+            with suppress(Error):
+                self.enable_constraint_checking()
+            raise
+
+    def disable_constraint_checking(self) -> bool:
+        """Django reads the setting after it has changed it, which is a second request."""
+        with self.enable_constraints_on_error():
+            return bool(super().disable_constraint_checking())
 
     def get_new_connection(self, conn_params: dict[str, Any]) -> object:
         # `manage.py test` replaces NAME with that of a database in memory.

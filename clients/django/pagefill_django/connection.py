@@ -38,8 +38,6 @@ ROLLBACK_PATTERN = re.compile(r"\s*ROLLBACK(\s+TRANSACTION)?[\s;]*", re.IGNORECA
 KEYWORD_PATTERN = re.compile(r"[\s;]*(\w*)")
 # Inside a transaction these would fail, or do nothing as `PRAGMA foreign_keys` does.
 NO_IMPLICIT_BEGIN_KEYWORDS = {"BEGIN", "PRAGMA", "VACUUM"}
-# The errors of every statement in a transaction that the server has rolled back.
-ABORT_CODES = {"TRANSACTION_ABORTED", "TRANSACTION_TIMEOUT"}
 # Django's schema editor changes this one setting, so a new stream repeats its last change.
 FOREIGN_KEYS_PATTERN = re.compile(r"PRAGMA foreign_keys = (ON|OFF)")
 # By default, the server itself rolls back a transaction that has been idle this long.
@@ -120,8 +118,10 @@ class Connection:
         self.last_baton: str | None = None
         self.is_closed = False
         self.in_transaction = False
-        # Whether the server has said that it refuses all but a ROLLBACK in the open transaction.
-        self.is_aborted = False
+        # Whether the last statement has failed, which may have aborted its transaction.
+        self.needs_probe = False
+        # The error of the last statement, if that was the probe of `has_lost_transaction`.
+        self.probe_error: str | None = None
         # Whether a SAVEPOINT began the open transaction, so that a RELEASE may commit it.
         self.is_savepoint_transaction = False
         # The error of the open transaction's last statement, if that was a commit.
@@ -141,7 +141,7 @@ class Connection:
     def isolation_level(self, level: str | None) -> None:
         self._isolation_level = level
         # A second error would replace the exception that the failed commit has raised.
-        if level is None and not (self.has_lost_transaction() and self.commit_error):
+        if level is None and not (self.commit_error and self.has_lost_transaction()):
             self.commit()
 
     def send_requests(self, requests: list[Json], timeout_seconds: float) -> list[Json]:
@@ -166,13 +166,22 @@ class Connection:
         return self.baton is not None or not self.has_later_state
 
     def has_lost_transaction(self) -> bool:
-        return self.in_transaction and (self.baton is None or self.is_aborted)
+        """Asks the server after a failed statement, whose error code does not reveal an abort."""
+        if self.in_transaction and self.baton is not None and self.needs_probe:
+            self.probe_transaction()
+        return self.in_transaction and (self.baton is None or self.probe_error is not None)
 
-    def refresh_transaction_state(self) -> None:
-        """The statement that aborts a transaction has its own error, so this sends another."""
-        if self.in_transaction and not self.has_lost_transaction():
-            with suppress(sqlite3.Error):
-                self.send_statement({"sql": "SELECT 1"})
+    def probe_transaction(self) -> None:
+        """The server refuses every query in a transaction that it has rolled back."""
+        try:
+            self.send_statement({"sql": "SELECT 1"})
+        except sqlite3.Error as error:
+            self.needs_probe, self.probe_error = False, str(error)
+        except BaseException:
+            # Turning autocommit on must neither commit nor replace this exception.
+            self.baton = None
+            self.commit_error = self.commit_error or "TRANSACTION_ABORTED: a query was interrupted"
+            raise
 
     def open_stream(self) -> None:
         if not self.is_usable():
@@ -204,10 +213,20 @@ class Connection:
             if is_commit:
                 self.commit_error = message
             raise sqlite3.OperationalError(f"{message}; roll the transaction back")
-        if self.baton is None:
-            self.open_stream()
-        self.commit_error = None
-        result = self.send_commit(statement) if is_commit else self.send_statement(statement)
+        if is_commit and self.probe_error:
+            # The transaction was reported as lost, even if the probe has failed for another reason.
+            self.commit_error = f"TRANSACTION_ABORTED: a query failed with {self.probe_error}"
+            raise sqlite3.OperationalError(self.commit_error)
+        try:
+            if self.baton is None:
+                self.open_stream()
+            self.commit_error = None
+            result = self.send_commit(statement) if is_commit else self.send_statement(statement)
+        except BaseException:
+            if statement["sql"] == "PRAGMA foreign_keys = ON" and not self.in_transaction:
+                # Django does not repeat this statement, so the next stream runs it.
+                self.baton, self.foreign_keys_commands = None, [statement["sql"]]
+            raise
         if not FOREIGN_KEYS_PATTERN.fullmatch(statement["sql"]):
             self.has_later_state |= bool(STATE_PATTERN.match(sql))
         elif not self.in_transaction:
@@ -229,7 +248,7 @@ class Connection:
             self.timeout_seconds,
         )
         error = result.get("error") or state.get("error")
-        self.is_aborted = error is not None and error["code"] in ABORT_CODES
+        self.needs_probe, self.probe_error = error is not None, None
         if error:
             # Only the application ends a transaction that an error has rolled back.
             if self.in_transaction != state.get("response", {}).get("is_autocommit", True):
