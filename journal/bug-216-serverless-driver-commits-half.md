@@ -8,4 +8,4 @@
 - **Fix:** its requests that have a baton get their error in a 200 response, with the same baton. The server recognizes them by their trailing check for autocommit mode. A `ROLLBACK` still gets the HTTP error, after which the driver opens a new stream.
 - **Open:** the driver also drops its baton after a network error or a proxy's error, which no server sees, and after a refused token or body, whose baton the server has not read. Its next request equals one outside a transaction.
 - **Test:** `client_patterns::serverless_driver_keeps_its_baton_until_it_rolls_back`.
-- **Cost:** other clients' requests of the same form get the error in the same way. A connection of that driver whose pragmas have expired fails until it sends `ROLLBACK` with `exec`, or reconnects.
+- **Cost:** other clients' requests of the same form get the error in the same way. A connection of that driver whose pragmas have expired fails until it sends `ROLLBACK` or reconnects.
