@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{IncrementalImport, StorageError, TenantBucket, finish_deletion, read_object};
 
-#[derive(Default, Serialize, Deserialize)]
+pub(crate) const CUTOVER_RECORD_PREFIX: &str = "cutovers";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct CutoverRecord {
     is_undone: bool,
     /// The tenant and the reservation of each import that may activate.
@@ -29,7 +31,7 @@ async fn update_record(
     cutover_id: u64,
     change: impl Fn(&mut CutoverRecord),
 ) -> Result<CutoverRecord, StorageError> {
-    let key = format!("cutovers/{cutover_id:016x}");
+    let key = format!("{CUTOVER_RECORD_PREFIX}/{cutover_id:016x}");
     // Writes are stopped meanwhile, so the first attempt assumes that there is no record.
     let (mut record, mut version) = (CutoverRecord::default(), None);
     while !record.is_undone {
@@ -42,6 +44,38 @@ async fn update_record(
         (record, version) = (current.unwrap_or_default(), current_version);
     }
     Ok(record)
+}
+
+/// Adds the claims and the undo of the record at `key` in `source` to that in `destination`, which
+/// never loses either. `check_claim` is awaited between the read and the compare-and-swap.
+pub(crate) async fn merge_cutover_record<F: Future<Output = Result<(), StorageError>>>(
+    source: &Store,
+    destination: &Store,
+    key: &str,
+    check_claim: impl Fn() -> F,
+) -> Result<(), StorageError> {
+    let read_record = |store| read_object::<CutoverRecord>(store, key, Priority::Bulk);
+    let Some((original, _)) = read_record(source).await? else {
+        return Ok(());
+    };
+    loop {
+        let (copied, version) = read_record(destination).await?.unzip();
+        let mut merged = copied.clone().unwrap_or_default();
+        merged.is_undone |= original.is_undone;
+        for claim in &original.claims {
+            if !merged.claims.contains(claim) {
+                merged.claims.push(claim.clone());
+            }
+        }
+        if Some(&merged) == copied.as_ref() {
+            return Ok(());
+        }
+        check_claim().await?;
+        let write = destination.replace(key, merged.encode(), version.as_ref(), Priority::Commit);
+        if write.await?.is_some() {
+            return Ok(());
+        }
+    }
 }
 
 impl IncrementalImport {

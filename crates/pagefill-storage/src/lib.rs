@@ -42,7 +42,7 @@ pub use activation_fence::list_existing_tenants;
 pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants, read_object};
 pub use collection::{Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
-pub use copy::{BucketCopy, CopyError, CopyReport, end_copy};
+pub use copy::{BucketCopy, CopyError, CopyReport, check_not_copy, end_copy};
 pub use creation::{
     create_empty_tenant, import_database, import_temporary_database, is_store_in_use,
 };

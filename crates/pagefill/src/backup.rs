@@ -10,8 +10,8 @@ use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use pagefill_format::TenantName;
 use pagefill_storage::{
-    BackupReport, Progress, StorageError, TenantBucket, fork_tenant, list_all_names,
-    restore_database, verify_shipped_state, verify_tenant,
+    BackupReport, Progress, StorageError, TenantBucket, check_not_copy, fork_tenant,
+    list_all_names, restore_database, verify_shipped_state, verify_tenant,
 };
 use pagefill_store::{Priority, Store, StoreOptions, Tuning};
 use serde_json::json;
@@ -140,6 +140,7 @@ impl ForkArgs {
             options,
         } = self;
         let fork = async |store: &Store, _: Progress<'_>| {
+            check_not_copy(store).await?;
             Ok(fork_tenant(store, &source, &tenant, target.resolve_target(store).await?).await?)
         };
         options

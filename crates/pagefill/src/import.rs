@@ -6,11 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use clap::Args;
 use futures::{StreamExt, stream::FuturesUnordered};
 use indicatif::{ProgressBar, ProgressFinish};
 use pagefill_format::TenantName;
-use pagefill_storage::{BackupReport, Progress, StorageError, TenantBucket, finish_deletion};
+use pagefill_storage::{
+    BackupReport, Progress, StorageError, TenantBucket, check_not_copy, finish_deletion,
+};
 use pagefill_store::{Store, Tuning};
 use serde_json::json;
 use tokio::sync::Semaphore;
@@ -59,6 +62,10 @@ pub struct ImportArgs {
     #[arg(long)]
     copy: bool,
 
+    /// The servers' --max-value-size; a database with a larger row is refused
+    #[arg(long, env = "PAGEFILL_MAX_VALUE_SIZE", default_value = "16MiB")]
+    max_value_size: ByteSize,
+
     #[command(flatten)]
     source_options: SourceOptions,
 
@@ -104,9 +111,10 @@ impl<'a> Importer<'a> {
             bail!(StorageError::TenantExists(tenant.clone()));
         }
         let (source_path, is_copy_forced) = (path.clone(), self.arguments.copy);
+        let max_value_size = self.arguments.max_value_size;
         let image = tokio::task::spawn_blocking(move || {
             let mut image = StableImage::create(&source_path, is_copy_forced)?;
-            image.check().map(|()| image)
+            image.check(max_value_size).map(|()| image)
         })
         .await?
         .with_context(|| format!("cannot import {}", path.display()))?;
@@ -122,24 +130,46 @@ impl<'a> Importer<'a> {
         report_following: impl FnOnce(u64),
     ) -> Result<BackupReport> {
         let permit = self.permits.acquire().await?;
+        let max_value_size = self.arguments.max_value_size;
         let replica = match source {
             Source::File(path) if self.arguments.follow => bail!(
                 "--follow needs a Litestream replica, but {} is not a directory or an s3:// URL; a file takes --cutover",
                 path.display()
             ),
             Source::File(path) if self.arguments.cutover => {
-                return import_with_cutover(self.store, tenant, path, self.activator, progress)
-                    .await;
+                return import_with_cutover(
+                    self.store,
+                    tenant,
+                    path,
+                    max_value_size,
+                    self.activator,
+                    progress,
+                )
+                .await;
             }
             Source::Replica(_) if self.arguments.cutover => {
                 bail!("--cutover needs the database file; a replica takes --follow")
             }
             Source::File(path) => return self.import_file(tenant, path, progress).await,
             Source::Replica(replica) => replica,
+            Source::LegacyReplica => {
+                let is_absent = finish_deletion(&TenantBucket::new(self.store, tenant)).await?;
+                ensure!(is_absent, StorageError::TenantExists(tenant.clone()));
+                bail!(
+                    "it is a replica of Litestream 0.3, which is not supported; import its database, or the file that `litestream restore` writes"
+                )
+            }
         };
         let awaits_cutover = self.arguments.follow;
-        let mut follower =
-            Follower::start(self.store, tenant, replica, awaits_cutover, progress).await?;
+        let mut follower = Follower::start(
+            self.store,
+            tenant,
+            replica,
+            awaits_cutover,
+            max_value_size,
+            progress,
+        )
+        .await?;
         if awaits_cutover {
             follower.write_checkpoint(progress).await?;
             drop(permit);
@@ -157,6 +187,7 @@ impl ImportArgs {
     async fn import_all(&self, location: &Path, activator: &Activator<'_>) -> Result<()> {
         let start_time = Instant::now();
         let store = Store::connect(&self.options.store, Tuning::default())?;
+        check_not_copy(&store).await?;
         let sources = (self
             .source_options
             .list_sources(location, &self.options.store)
@@ -231,6 +262,7 @@ impl ImportArgs {
         };
         let source = (self.source_options).resolve_source(location, &self.options.store)?;
         let import = async |store: &Store, progress: Progress<'_>| {
+            check_not_copy(store).await?;
             let report_following = |txid| eprintln!("\n{}", format_following(tenant, txid));
             let importer = Importer::new(self, store, activator, 1);
             (importer.import_source(tenant, source, progress, report_following)).await

@@ -1,8 +1,9 @@
-//! Refuses a database that is corrupt, or that needs an extension which the servers lack.
+//! Refuses a database that is corrupt, needs an extension which the servers lack, or exceeds their row size limit.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use pagefill_hrana::{Access, Limits, Session, register_math_functions};
 use rusqlite::{Connection, Params, types::ValueRef};
 use serde_json::{Value, json};
@@ -259,7 +260,29 @@ pub fn check_pages(connection: &Connection) -> Result<()> {
     Ok(result?)
 }
 
-pub fn check_database(connection: &Connection) -> Result<()> {
+/// Fails if a row or an index entry exceeds `max_value_size`. A server with that limit could not
+/// update it, or read a value of that size. The database must have passed `check_pages`.
+pub fn check_row_sizes(connection: &Connection, max_value_size: ByteSize) -> Result<()> {
+    let query_pragma =
+        |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0).map(u64::from));
+    if query_pragma("page_count")? * query_pragma("page_size")? <= max_value_size.as_u64() {
+        return Ok(());
+    }
+    connection.execute_batch("CREATE VIRTUAL TABLE temp.page_statistics USING dbstat(main)")?;
+    let sql = "SELECT name || ' has a row of ' || mx_payload || ' bytes'
+        FROM temp.page_statistics WHERE mx_payload > ? LIMIT 1";
+    let findings = query_texts(connection, sql, [max_value_size.as_u64().cast_signed()])?;
+    connection.execute_batch("DROP TABLE temp.page_statistics")?;
+    ensure!(
+        findings.is_empty(),
+        "{}, above --max-value-size of {max_value_size}; raise that for every server and for the import",
+        findings.concat()
+    );
+    Ok(())
+}
+
+pub fn check_database(connection: &Connection, max_value_size: ByteSize) -> Result<()> {
     check_schema(connection)?;
-    check_pages(connection)
+    check_pages(connection)?;
+    check_row_sizes(connection, max_value_size)
 }

@@ -11,7 +11,7 @@ use pagefill_format::TenantName;
 use pagefill_store::{Credentials, Store, StoreOptions, Tuning, remove_userinfo};
 
 use crate::import_source::DATABASE_MAGIC;
-use crate::litestream::{Replica, list_bucket_replicas};
+use crate::litestream::{LEGACY_DIRECTORY, PrefixKind, Replica, list_bucket_replicas};
 
 const DATABASE_EXTENSIONS: [&str; 3] = [".db", ".sqlite", ".sqlite3"];
 const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-shm", "-journal"];
@@ -19,6 +19,8 @@ const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-shm", "-journal"];
 pub enum Source {
     File(PathBuf),
     Replica(Replica),
+    /// A replica of Litestream 0.3, which `--all` reports as a failure.
+    LegacyReplica,
 }
 
 #[derive(Args)]
@@ -67,6 +69,8 @@ fn list_directory_sources(directory: &Path) -> Result<Vec<(String, Source)>> {
             // Litestream keeps its own LTX files in a hidden directory beside each database.
         } else if Replica::is_replica_directory(&path) {
             sources.push((name, Source::Replica(Replica::Directory(path))));
+        } else if path.join(LEGACY_DIRECTORY).is_dir() {
+            sources.push((name, Source::LegacyReplica));
         } else if path.is_file() && is_database()? {
             sources.push((name, Source::File(path)));
         } else if !AUXILIARY_SUFFIXES
@@ -138,23 +142,41 @@ impl SourceOptions {
         location: &Path,
         store: &StoreOptions,
     ) -> Result<BTreeMap<TenantName, Source>> {
-        let named_sources = match self.connect_bucket(location, store)? {
+        let mut named_sources = match self.connect_bucket(location, store)? {
             None => list_directory_sources(&strip_file_scheme(location))?,
             Some(bucket) => (list_bucket_replicas(&bucket).await?.into_iter())
-                .map(|name| {
-                    let prefix = format!("{name}/");
-                    let replica = self.describe_bucket_replica(bucket.clone(), location, &prefix);
-                    (name, Source::Replica(replica))
+                .filter_map(|(name, kind)| match kind {
+                    PrefixKind::Other => {
+                        eprintln!("warning: {name} is not a replica, and is ignored");
+                        None
+                    }
+                    PrefixKind::LegacyReplica => Some((name, Source::LegacyReplica)),
+                    PrefixKind::Replica => {
+                        let prefix = format!("{name}/");
+                        let replica =
+                            self.describe_bucket_replica(bucket.clone(), location, &prefix);
+                        Some((name, Source::Replica(replica)))
+                    }
                 })
                 .collect(),
         };
+        let is_legacy = |source: &Source| matches!(source, Source::LegacyReplica);
+        // A replica that cannot be imported must not take the name of a source that can.
+        named_sources.sort_by_key(|(_, source)| is_legacy(source));
         let mut sources = BTreeMap::new();
         for (name, source) in named_sources {
             let stem = DATABASE_EXTENSIONS
                 .iter()
                 .find_map(|end| name.strip_suffix(end));
-            let tenant: TenantName = (stem.unwrap_or(&name).parse())
-                .with_context(|| format!("cannot name a tenant after {name}"))?;
+            let tenant = stem.unwrap_or(&name).parse::<TenantName>();
+            let is_name_free = tenant
+                .as_ref()
+                .is_ok_and(|name| !sources.contains_key(name));
+            if is_legacy(&source) && !is_name_free {
+                eprintln!("warning: {name} is a replica of Litestream 0.3, and is ignored");
+                continue;
+            }
+            let tenant = tenant.with_context(|| format!("cannot name a tenant after {name}"))?;
             ensure!(
                 sources.insert(tenant.clone(), source).is_none(),
                 "{name} and another source would both be tenant {tenant}"

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
@@ -97,11 +98,13 @@ impl StableImage {
         }
     }
 
-    /// Fails if the image is corrupt, or needs an extension.
-    pub fn check(&mut self) -> Result<()> {
+    /// Fails if the image is corrupt, needs an extension, or has a row above `max_value_size`.
+    pub fn check(&mut self, max_value_size: ByteSize) -> Result<()> {
         match self {
-            Self::Original { connection, .. } => check_database(connection),
-            Self::Copy(copy) => copy.use_connection(|connection| check_database(&connection)),
+            Self::Original { connection, .. } => check_database(connection, max_value_size),
+            Self::Copy(copy) => {
+                copy.use_connection(|connection| check_database(&connection, max_value_size))
+            }
         }
     }
 

@@ -11,14 +11,18 @@ mod tenant;
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream};
-use pagefill_format::{ClusterSettings, CopyState, LayerId, Manifest, TenantLifecycle, TenantName};
+use pagefill_format::{
+    ClusterSettings, CopyState, FormatError, LayerId, Manifest, TenantLifecycle, TenantName,
+};
 use pagefill_store::{Priority, Store};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{
     COLLECTION_GRACE, Garbage, RestoreTarget, StorageError, TenantBucket,
+    bucket::{report_corruption, retry_corrupt_read},
     collection::{Inventory, find_released_pins},
+    cutover_record::{CUTOVER_RECORD_PREFIX, merge_cutover_record},
     deletion::{unregister_tenant, withdraw_sweep_request},
     list_all_names, list_deleted_tenants,
     reachability::Reachability,
@@ -30,6 +34,8 @@ use crate::{
 pub(crate) use lineage::may_be_copied_tombstone;
 
 const TENANT_CONCURRENCY: usize = 256;
+/// The records share one key prefix, and so one rate limit.
+const CUTOVER_RECORD_CONCURRENCY: usize = 128;
 /// The write version and the retired keys, which `pagefill-cluster` defines.
 const CLUSTER_RECORD_KEYS: [&str; 2] = ["cluster/version", "cluster/keys"];
 
@@ -49,6 +55,10 @@ pub enum CopyError {
         "tenant {0} in the source does not continue the history of its copy, which is left unchanged"
     )]
     Diverged(TenantName),
+    #[error(
+        "--store is a copy of {0}, which only `pagefill copy` may change until a server has started on it"
+    )]
+    ReadOnlyCopy(String),
 }
 
 /// The outcome of one round. A tenant that failed keeps its previous copy.
@@ -96,6 +106,14 @@ pub async fn end_copy(store: &Store) -> Result<(), StorageError> {
     };
     wait_for_fence(store, &update_cluster_settings(store, clear_copy).await?).await;
     Ok(())
+}
+
+/// Fails if `store` is a copy. A command calls this before it changes a bucket without a server.
+pub async fn check_not_copy(store: &Store) -> Result<(), StorageError> {
+    match read_cluster_settings(store, Priority::Commit).await?.copy {
+        Some(copy) => Err(CopyError::ReadOnlyCopy(copy.source).into()),
+        None => Ok(()),
+    }
 }
 
 impl BucketCopy {
@@ -187,6 +205,7 @@ impl BucketCopy {
         (update_cluster_settings(&self.destination, copy_retention).await).map(drop)
     }
 
+    /// The object has no checksum, so it is written only if two replies of the source agree.
     async fn copy_object(&self, key: &str) -> Result<(), StorageError> {
         let (source, copied) = tokio::try_join!(
             biased;
@@ -195,6 +214,11 @@ impl BucketCopy {
         )?;
         let (copied_bytes, version) = copied.map(|copied| (copied.bytes, copied.version)).unzip();
         if let Some(source) = source.filter(|source| Some(&source.bytes) != copied_bytes.as_ref()) {
+            let confirmation = self.source.get(key, Priority::Commit).await?;
+            if confirmation.is_none_or(|confirmation| confirmation.bytes != source.bytes) {
+                let cause = FormatError::malformed("cluster record", "two reads of it differ");
+                return Err(report_corruption(key)(cause));
+            }
             self.check_claim().await?;
             (self
                 .destination
@@ -202,6 +226,28 @@ impl BucketCopy {
             .await?;
         }
         Ok(())
+    }
+
+    /// A corrupt record fails it only after the others have been copied.
+    async fn copy_cutover_records(&self) -> Result<(), StorageError> {
+        let entries = self
+            .source
+            .list(CUTOVER_RECORD_PREFIX, Priority::Bulk)
+            .await?;
+        let mut results = stream::iter(entries)
+            .map(|entry| async move {
+                let check_claim = || self.check_claim();
+                merge_cutover_record(&self.source, &self.destination, &entry.key, check_claim).await
+            })
+            .buffer_unordered(CUTOVER_RECORD_CONCURRENCY);
+        let mut outcome = Ok(());
+        while let Some(result) = results.next().await {
+            match result {
+                Err(StorageError::Corrupt { .. }) => outcome = result,
+                result => result?,
+            }
+        }
+        outcome
     }
 
     /// Returns only objects that no later round can need, because the deletion may arrive after one.
@@ -271,7 +317,7 @@ impl BucketCopy {
     pub async fn run_round(&self) -> Result<CopyReport, StorageError> {
         self.copy_retention(false).await?;
         for key in CLUSTER_RECORD_KEYS {
-            self.copy_object(key).await?;
+            retry_corrupt_read(|| self.copy_object(key)).await?;
         }
         self.verified_layers.lock().clear();
         let (mut tenants, copied_tenants) = tokio::try_join!(biased; list_all_names(&self.source), list_all_names(&self.destination))?;
@@ -303,6 +349,9 @@ impl BucketCopy {
             .collect();
         let failures = self.collect_garbage(collected, &failed_tenants).await;
         report.failures.extend(failures);
+        // A claim precedes its tenant, so this finds those of all copied tenants. It is last, so that
+        // a damaged record does not stop their copy or collection.
+        self.copy_cutover_records().await?;
         report.copied_bytes = std::mem::take(&mut self.copied_bytes.lock());
         Ok(report)
     }

@@ -9,7 +9,7 @@ use pagefill_store::StoreOptions;
 
 use super::checksums::PageChecksums;
 use super::fence;
-use super::live_database::{LiveDatabase, open_database};
+use super::live_database::{LiveDatabase, check_no_page_checksums, open_database};
 use super::source_process::{cancel_preparation, prepare_litestream, wait_for_litestream};
 use super::undo::undo_all;
 use crate::output::print_line;
@@ -76,8 +76,10 @@ pub fn describe_failure(path: &Path) -> String {
 
 impl CutoverArgs {
     fn check_source(path: &Path) -> Result<()> {
+        let connection = open_database(path)?;
+        check_no_page_checksums(&connection)?;
         ensure!(
-            fence::is_replicated(&open_database(path)?)?,
+            fence::is_replicated(&connection)?,
             "Litestream has never replicated it; `pagefill import --cutover` needs no replica"
         );
         Ok(())

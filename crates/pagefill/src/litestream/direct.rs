@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use pagefill_format::TenantName;
 use pagefill_storage::{BackupReport, IncrementalImport, Progress, StorageError, run_blocking};
 use pagefill_store::Store;
 
 use super::fence::{add_activation, install_fence, is_fenced, remove_activation};
-use super::live_database::{LiveDatabase, open_database};
+use super::live_database::{LiveDatabase, check_no_page_checksums, open_database};
 use super::mirror::Mirror;
 use crate::import_activation::Activator;
 use crate::import_check::check_database;
@@ -19,13 +20,17 @@ pub async fn import_with_cutover(
     store: &Store,
     tenant: &TenantName,
     path: PathBuf,
+    max_value_size: ByteSize,
     activator: &Activator<'_>,
     progress: Progress<'_>,
 ) -> Result<BackupReport> {
     let name = path.display().to_string();
     // A wrong path does not supersede a running import.
-    let was_fenced = (open_database(&path).and_then(|connection| is_fenced(&connection)))
-        .with_context(|| format!("cannot import {name}"))?;
+    let was_fenced = (open_database(&path).and_then(|connection| {
+        check_no_page_checksums(&connection)?;
+        is_fenced(&connection)
+    }))
+    .with_context(|| format!("cannot import {name}"))?;
     let result = IncrementalImport::start(store, tenant).await;
     // `--all` would report it as done.
     ensure!(
@@ -37,7 +42,7 @@ pub async fn import_with_cutover(
     let source_path = path.clone();
     let read_file = move || {
         let database = LiveDatabase::read_file(&source_path, &mut mirror)?;
-        check_database(&database.reader)?;
+        check_database(&database.reader, max_value_size)?;
         anyhow::Ok((database, mirror))
     };
     let (database, mut mirror) =

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, ensure};
+use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_format::TenantName;
 use pagefill_storage::{
@@ -21,7 +22,7 @@ use super::mirror::Mirror;
 use super::replica::{FileDeleted, FileEntry, Replica};
 use super::source_clock::estimate_source_time;
 use crate::import_activation::Activator;
-use crate::import_check::{check_pages, check_schema};
+use crate::import_check::{check_pages, check_row_sizes, check_schema};
 
 const DOWNLOAD_CONCURRENCY: usize = 8;
 /// Other polls list only the new files of level 0.
@@ -53,6 +54,7 @@ pub struct Follower {
     tenant: TenantName,
     replica: Replica,
     location: String,
+    max_value_size: ByteSize,
     import: IncrementalImport,
     mirror: Arc<Mutex<Mirror>>,
     /// What the mirror holds. `None` if that is unknown, or nothing.
@@ -89,6 +91,7 @@ impl Follower {
         tenant: &TenantName,
         replica: Replica,
         awaits_cutover: bool,
+        max_value_size: ByteSize,
         progress: Progress<'_>,
     ) -> Result<Self> {
         let (location, start_timestamp_ms) = (replica.format_location()?, get_unix_time_ms());
@@ -106,6 +109,7 @@ impl Follower {
             tenant: tenant.clone(),
             replica,
             location,
+            max_value_size,
             import,
             mirror: Arc::new(mirror.into()),
             cursor,
@@ -265,6 +269,7 @@ impl Follower {
                 (self.checked_cursor).is_none_or(|checked| checked.snapshot != cursor.snapshot);
             let (tenant, stale_fence_timestamp_ms) =
                 (self.tenant.clone(), self.stale_fence_timestamp_ms);
+            let max_value_size = self.max_value_size;
             let check_mirror = move |mirror: &Mirror, connection: &Connection| {
                 // Checking the pages reads all of them, which a cutover cannot wait for.
                 if is_new_snapshot {
@@ -273,6 +278,7 @@ impl Follower {
                         "the replica is damaged; if its database is intact, Litestream has lost \
                          commits, and `pagefill import TENANT FILE --cutover` needs no replica",
                     )?;
+                    check_row_sizes(connection, max_value_size)?;
                 }
                 let Some(Marker {
                     timestamp_ms,

@@ -9,14 +9,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pagefill_format::{PageNumber, PageSize};
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, OpenFlags, ffi};
 
 use super::checksums::PageSink;
+use super::fence::is_fenced;
 use crate::import_source::{BUSY_TIMEOUT, append_suffix};
 
 const WAL_HEADER_BYTES: usize = 32;
 const WAL_SALTS_OFFSET: usize = 16;
 const WAL_FRAME_HEADER_BYTES: usize = 24;
+const RESERVED_BYTE_COUNT_OFFSET: usize = 20;
+/// SQLite's checksum VFS is active for a database with exactly this many reserved bytes in each page.
+const PAGE_CHECKSUM_BYTES: u8 = 8;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 pub struct LiveDatabase {
@@ -39,6 +43,45 @@ pub fn open_database(path: &Path) -> Result<Connection> {
         "its journal_mode is {mode}, but a cutover needs WAL"
     );
     Ok(connection)
+}
+
+/// Reads page 1 of the database file through the descriptor of `connection`, since closing another
+/// descriptor would release the POSIX locks of this process.
+fn read_first_file_page(connection: &Connection) -> Result<Vec<u8>> {
+    let page_size: i32 = connection.pragma_query_value(None, "page_size", |row| row.get(0))?;
+    let mut page = vec![0u8; page_size as usize];
+    let mut file: *mut ffi::sqlite3_file = std::ptr::null_mut();
+    // SAFETY: only this thread uses the connection. SQLITE_FCNTL_FILE_POINTER stores a pointer to its
+    // main file, which lives as long as the connection, and `page` has room for `page_size` bytes.
+    let status = unsafe {
+        let (operation, argument) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), operation, argument);
+        let read = (file.as_ref().and_then(|file| file.pMethods.as_ref()?.xRead))
+            .context("its file is not open")?;
+        read(file, page.as_mut_ptr().cast(), page_size, 0)
+    };
+    ensure!(
+        status == ffi::SQLITE_OK,
+        "cannot read page 1: {}",
+        ffi::Error::new(status)
+    );
+    Ok(page)
+}
+
+/// Fails if the checksum VFS has written the database, and so would reject the pages of a fence.
+/// A database that already has a fence passes, so that its cutover can be finished.
+pub fn check_no_page_checksums(connection: &Connection) -> Result<()> {
+    if is_fenced(connection)? {
+        return Ok(());
+    }
+    let page = read_first_file_page(connection)?;
+    ensure!(
+        page[RESERVED_BYTE_COUNT_OFFSET] != PAGE_CHECKSUM_BYTES
+            || page.ends_with(&[0; PAGE_CHECKSUM_BYTES as usize]),
+        "it has the page checksums of SQLite's checksum VFS, which could not read it after a cutover; \
+         stop its writers, and run `pagefill import TENANT FILE` without --cutover"
+    );
+    Ok(())
 }
 
 /// Returns a connection whose read transaction keeps every later commit in the WAL.

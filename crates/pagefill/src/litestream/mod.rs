@@ -18,5 +18,5 @@ mod write_version;
 pub use cutover::CutoverArgs;
 pub use direct::import_with_cutover;
 pub use follower::Follower;
-pub use replica::{Replica, list_bucket_replicas};
+pub use replica::{LEGACY_DIRECTORY, PrefixKind, Replica, list_bucket_replicas};
 pub use write_version::{WAL_WRITE_VERSION, WRITE_VERSION_OFFSET};

@@ -1,6 +1,6 @@
 //! Lists and reads the LTX files of a replica, in a directory or a bucket.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
@@ -11,12 +11,14 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_scratch::VerifiedFile;
 use pagefill_storage::run_blocking;
-use pagefill_store::{Priority, Store, StoreError};
+use pagefill_store::{ListEntry, Priority, Store, StoreError};
 
 use super::ltx::{HEADER_BYTES, Header};
 
 /// Level 0 has one file for each TXID, levels 1 to 8 are compactions, and this one has snapshots.
 pub const SNAPSHOT_LEVEL: u8 = 9;
+/// Litestream 0.3 keeps all files of a replica in this directory.
+pub const LEGACY_DIRECTORY: &str = "generations/";
 const RANGE_BYTES: u64 = 4 << 20;
 const RANGE_CONCURRENCY: usize = 16;
 
@@ -104,16 +106,40 @@ fn list_directory(root: &Path, last_level: u8) -> io::Result<Vec<FileEntry>> {
     Ok(files)
 }
 
-/// Returns the key prefix of each replica in `store`, without its final slash.
-pub async fn list_bucket_replicas(store: &Store) -> Result<BTreeSet<String>> {
-    let mut prefixes = BTreeSet::new();
+/// A prefix with objects of several kinds has the greatest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PrefixKind {
+    Other,
+    LegacyReplica,
+    Replica,
+}
+
+/// Returns the prefix of the replica of an LTX file, or else the first segment of the key.
+fn classify_object(entry: &ListEntry) -> (&str, PrefixKind) {
+    if let Some(prefix) = entry.key.rsplitn(3, '/').nth(2)
+        && FileEntry::parse(&entry.key[prefix.len() + 1..], entry.size, entry.modified).is_some()
+    {
+        return (
+            prefix.strip_suffix("/ltx").unwrap_or(prefix),
+            PrefixKind::Replica,
+        );
+    }
+    let (name, rest) = entry.key.split_once('/').unwrap_or((&entry.key, ""));
+    match rest.starts_with(LEGACY_DIRECTORY) {
+        true => (name, PrefixKind::LegacyReplica),
+        false => (name, PrefixKind::Other),
+    }
+}
+
+/// Returns key prefixes, without a final slash, that cover every object in `store`.
+pub async fn list_bucket_replicas(store: &Store) -> Result<BTreeMap<String, PrefixKind>> {
+    let mut prefixes = BTreeMap::new();
     let mut pages = store.list_pages("", None, Priority::Bulk);
     while let Some(page) = pages.try_next().await? {
-        prefixes.extend(page.iter().filter_map(|entry| {
-            let (prefix, _) = entry.key.rsplit_once('/')?.0.rsplit_once('/')?;
-            FileEntry::parse(&entry.key[prefix.len() + 1..], entry.size, entry.modified)?;
-            Some(prefix.strip_suffix("/ltx").unwrap_or(prefix).to_owned())
-        }));
+        for (prefix, kind) in page.iter().map(classify_object) {
+            let known_kind = prefixes.entry(prefix.to_owned()).or_insert(kind);
+            *known_kind = kind.max(*known_kind);
+        }
     }
     Ok(prefixes)
 }

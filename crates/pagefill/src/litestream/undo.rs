@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use pagefill_format::TenantName;
-use pagefill_storage::{is_store_in_use, undo_cutover};
+use pagefill_storage::{check_not_copy, is_store_in_use, undo_cutover};
 use pagefill_store::{Store, StoreOptions, Tuning};
 
 use super::cutover::describe_failure;
@@ -31,6 +31,7 @@ async fn cancel_followers(cutover_ids: &[u64], options: &StoreOptions) -> Result
     );
     let cancel = async {
         let (store, mut tenants) = (Store::connect(options, Tuning::default())?, Vec::new());
+        check_not_copy(&store).await?;
         for cutover_id in cutover_ids {
             tenants.extend(undo_cutover(&store, *cutover_id).await?);
         }

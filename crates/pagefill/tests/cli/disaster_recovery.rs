@@ -2,6 +2,8 @@
 
 use std::os::unix::process::CommandExt;
 
+use pagefill_s3sim::{Fault, FaultKind};
+use pagefill_store::{Priority, Store, StoreOptions};
 use pagefill_testkit::{HranaClient, Server, StoreLocation, wait_until};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
@@ -95,4 +97,45 @@ async fn copy_runs_under_a_data_limit_of_1_gib() {
     // SAFETY: `set_limit` makes one system call, and neither allocates nor locks.
     unsafe { command.pre_exec(set_limit) };
     expect_success(command).await;
+}
+
+#[tokio::test]
+async fn corrupt_reply_does_not_reach_the_cluster_records_of_a_copy() {
+    let fixture = Fixture::new().await;
+    create_database(&fixture.get_path("acme.db"), "", 10);
+    expect_success(fixture.build_store_command("import", &["acme", "acme.db"])).await;
+    let [source, destination] = ["s3://test", "s3://copy"].map(|url| {
+        let options = StoreOptions::for_stand_in(url, &fixture.location.endpoint);
+        Store::connect(&options, Default::default()).unwrap()
+    });
+    for (key, record) in [
+        (
+            "cluster/keys",
+            r#"{"revision":1,"successions":[],"retired":["0000abcd"]}"#,
+        ),
+        ("cluster/version", r#"{"revision":1,"write_version":2}"#),
+    ] {
+        (source.put(key, record.into(), Priority::Commit).await).unwrap();
+        let fault = Fault::new(FaultKind::CorruptBody)
+            .with_method("GET")
+            .with_client("test");
+        (fixture.store).set_faults(vec![fault.with_key_contains(key).with_count(1)]);
+        let mut command = fixture.build_store_command("copy", &["--to", "s3://copy"]);
+        command.args([
+            "--to-access-key-id",
+            "copy",
+            "--to-secret-access-key",
+            "any",
+        ]);
+        expect_success(command).await;
+        assert!(
+            fixture
+                .store
+                .get_faults()
+                .iter()
+                .all(|fault| fault.count == Some(0))
+        );
+        let copied = destination.get(key, Priority::Commit).await.unwrap();
+        assert_eq!(copied.unwrap().bytes, record);
+    }
 }

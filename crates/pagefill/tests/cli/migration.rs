@@ -1057,3 +1057,144 @@ async fn import_of_a_directory_reports_failures_and_resumes() {
         );
     }
 }
+
+/// Creates a replicated WAL-mode `source.db` with 8 reserved bytes, which are `trailer` in page 1.
+fn create_source_with_page_trailer(fixture: &Fixture, trailer: [u8; 8]) -> Vec<u8> {
+    let path = fixture.get_path("source.db");
+    (Connection::open(&path).unwrap())
+        .execute_batch("PRAGMA page_size = 4096; PRAGMA journal_mode = WAL")
+        .unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    // The reserved byte count, and the start of the empty page's cell content area.
+    bytes[20] = 8;
+    bytes[105..107].copy_from_slice(&4088u16.to_be_bytes());
+    fs::write(&path, bytes).unwrap();
+    create_database(&path, "CREATE TABLE _litestream_seq (id, seq)", 10);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[4088..4096].copy_from_slice(&trailer);
+    fs::write(&path, &bytes).unwrap();
+    bytes
+}
+
+#[tokio::test]
+async fn cutover_refuses_a_source_with_page_checksums_and_leaves_it_unchanged() {
+    let fixture = Fixture::new().await;
+    let bytes = create_source_with_page_trailer(&fixture, *b"checksum");
+    for command in [
+        fixture.build_store_command("import", &DIRECT_IMPORT),
+        fixture.build_store_command("cutover", &["source.db"]),
+    ] {
+        expect_failure(command, "checksum VFS").await;
+        assert!(fs::read(fixture.get_path("source.db")).unwrap() == bytes);
+    }
+    assert!(fs::read(fixture.round_trip("acme", "source.db").await).unwrap() == bytes);
+
+    let fixture = Fixture::new().await;
+    create_source_with_page_trailer(&fixture, [0; 8]);
+    expect_success(fixture.build_store_command("import", &DIRECT_IMPORT)).await;
+}
+
+#[tokio::test]
+async fn each_import_method_refuses_a_row_above_max_value_size() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    // The table hides the eponymous virtual table of that name.
+    writer.commit("CREATE TABLE dbstat AS SELECT zeroblob(17000000) AS body");
+    let sources: [&[&str]; 4] = [
+        &["file", "source.db"],
+        &["copied", "source.db", "--copy"],
+        &["replicated", "replica"],
+        &DIRECT_IMPORT,
+    ];
+    for arguments in sources {
+        let build_import = || fixture.build_store_command("import", arguments);
+        expect_failure(build_import(), "dbstat has a row of 17000005 bytes").await;
+        assert!(accepts_writes(&fixture, "source.db"));
+        let mut command = build_import();
+        command.args(["--max-value-size", "17000005"]);
+        expect_success(command).await;
+    }
+}
+
+#[tokio::test]
+async fn import_of_all_sources_fails_for_a_replica_of_litestream_0_3() {
+    for location in ["s3://replicas/all", "all"] {
+        let fixture = Fixture::new().await;
+        let writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+        let bytes = fs::read(writer.write_file(0, 1, 1)).unwrap();
+        let snapshot_name = "generations/0123456789abcdef/snapshots/00000000.snapshot.lz4";
+        for key in [
+            format!("all/upgraded/0000/{:016x}-{:016x}.ltx", 1, 1),
+            format!("all/upgraded/{snapshot_name}"),
+            format!("all/upgraded.db/{snapshot_name}"),
+            format!("all/archive/nested/{snapshot_name}"),
+            format!("all/legacy/{snapshot_name}"),
+        ] {
+            let path = fixture.get_path(&key);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, &bytes).unwrap();
+            let endpoint = fixture.location.endpoint.trim_end_matches('/');
+            let request = build_http_client(TIMEOUT).put(format!("{endpoint}/replicas/{key}"));
+            let response = request.body(bytes.clone()).send().await;
+            response.unwrap().error_for_status().unwrap();
+        }
+        let build_import = || fixture.build_store_command("import", &["--all", location, "--json"]);
+        expect_failure(
+            build_import(),
+            "tenant legacy: it is a replica of Litestream 0.3",
+        )
+        .await;
+        expect_failure(build_import(), "warning: archive is ").await;
+        expect_success(fixture.build_store_command("import", &["legacy", "source.db"])).await;
+        let report = expect_json(build_import()).await;
+        assert_eq!(report["skipped_tenants"], json!(["legacy", "upgraded"]));
+    }
+}
+
+#[tokio::test]
+async fn recovered_cluster_has_the_claim_and_the_undo_of_a_cutover() {
+    for is_undone in [true, false] {
+        let mut fixture = Fixture::new().await;
+        let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+        expect_success(fixture.build_store_command("import", &["other", "replica"])).await;
+        run_cutover(&fixture, "source.db", &mut writer).await;
+        expect_success(match is_undone {
+            true => build_undo(&fixture, &[]),
+            false => fixture.build_store_command("import", &IMPORT),
+        })
+        .await;
+        expect_success(fixture.build_store_command("copy", &["--to", "s3://copy"])).await;
+        fixture.location.bucket = "copy".to_owned();
+        let _cluster = fixture.start_cluster(1, &["--wal-size", "8MiB"]).await;
+        let import = fixture.build_store_command("import", &IMPORT);
+        match is_undone {
+            true => expect_failure(import, "a cutover that has been undone").await,
+            false => expect_failure(build_undo(&fixture, &[]), "has created tenant acme").await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn copy_refuses_forks_imports_and_undos_until_a_server_starts() {
+    let mut fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    create_database(&fixture.get_path("other.db"), "", 10);
+    expect_success(fixture.build_store_command("import", &IMPORT)).await;
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    let [first_round, second_round] =
+        [(); 2].map(|()| fixture.build_store_command("copy", &["--to", "s3://copy"]));
+    expect_success(first_round).await;
+    fixture.location.bucket = "copy".to_owned();
+    for (subcommand, arguments) in [
+        ("fork", ["acme", "fork"]),
+        ("import", ["other", "other.db"]),
+        ("import", ["--all", "."]),
+        ("cutover", ["--undo", "source.db"]),
+    ] {
+        let command = fixture.build_store_command(subcommand, &arguments);
+        expect_failure(command, "--store is a copy of s3://test").await;
+    }
+    expect_success(second_round).await;
+    let _cluster = fixture.start_cluster(1, &["--wal-size", "8MiB"]).await;
+    expect_success(fixture.build_store_command("fork", &["acme", "fork"])).await;
+}

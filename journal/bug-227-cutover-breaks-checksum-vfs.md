@@ -1,0 +1,13 @@
+# Bug 227: a cutover made a database of the checksum VFS unreadable
+
+- **Found by:** a model-run check of migration.
+- **Symptom:** after `cutover` or `import --cutover`, a connection with SQLite's `cksumvfs` extension failed with "disk
+  I/O error", also after `cutover --undo`.
+- **Cause:** the fence and its checkpoint wrote pages without that VFS, so the 8 reserved bytes of each kept their old
+  checksum.
+- **Fix:** both commands refuse, before any write, a file whose page 1 has 8 reserved bytes that are not all zero.
+  Computing the checksums was not tried: Litestream writes to the file without them too. A file that already has a fence
+  passes, so that its cutover can be finished. A plain `import` still works.
+- **Tests:** `migration::cutover_refuses_a_source_with_page_checksums_and_leaves_it_unchanged`. The symptom and the
+  refusal were also run with the real extension.
+- **Cost:** such a database needs its writes stopped for the whole import.
