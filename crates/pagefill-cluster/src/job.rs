@@ -177,8 +177,9 @@ impl Job {
                     .has_discarded_transaction
                     .then_some((Epoch::default(), RequestId::NIL))),
         });
+        let is_autocommit = !session.is_in_transaction() && !session.has_discarded_transaction;
         let response = PipelineResponse {
-            baton: baton.as_ref().map(Baton::encode),
+            baton: baton.map(|baton| baton.encode(is_autocommit)),
             base_url: None,
             results: execution.results,
         };

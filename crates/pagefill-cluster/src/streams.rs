@@ -57,9 +57,19 @@ impl Baton {
         })
     }
 
-    pub fn encode(&self) -> String {
-        BASE64_URL_SAFE_NO_PAD.encode(encode_message(self))
+    /// `is_autocommit` is a trailing byte, which `decode` ignores in every release.
+    pub fn encode(&self, is_autocommit: bool) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(match self.get_stream_id() {
+            Some(_) => encode_message(&(self, is_autocommit)),
+            None => encode_message(self),
+        })
     }
+}
+
+/// Returns whether `baton` names a stream that had no transaction when it was issued.
+pub fn has_autocommit_flag(baton: &str) -> bool {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(baton).unwrap_or_default();
+    matches!(postcard::take_from_bytes::<Baton>(&bytes), Ok((_, [1])))
 }
 
 pub(crate) fn report_expired_stream() -> RequestError {

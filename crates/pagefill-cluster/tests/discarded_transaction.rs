@@ -44,3 +44,23 @@ async fn writes_after_a_discarded_savepoint_fail_until_rollback_however_late() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn baton_of_a_stream_with_settings_records_autocommit_mode() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let mut baton = Value::Null;
+    for (sql, expected) in [
+        ("PRAGMA defer_foreign_keys = ON", true),
+        ("BEGIN", false),
+        ("INSERT INTO item VALUES (1)", false),
+        ("COMMIT", true),
+    ] {
+        let request = json!({"baton": baton, "requests": [{"type": "sequence", "sql": sql}]});
+        let request = serde_json::from_value(request).unwrap();
+        let body = (cluster.get_node(0)).execute(&cluster.tenant, request, Access::ReadWrite);
+        let mut response: Value = serde_json::from_slice(&body.await.unwrap()).unwrap();
+        baton = response["baton"].take();
+        let is_autocommit = pagefill_cluster::has_autocommit_flag(baton.as_str().unwrap());
+        assert_eq!(is_autocommit, expected, "{sql}");
+    }
+}

@@ -7,12 +7,12 @@ use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use pagefill_cluster::Grant;
+use pagefill_cluster::{Grant, has_autocommit_flag};
 use pagefill_format::TenantName;
 use pagefill_hrana::{
     Batch, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse, StreamRequest,
-    StreamResult, answer_expired_stream, find_discarded_state, has_autocommit_probe,
-    has_comma_limit, must_keep_baton, restrict_lone_setting,
+    StreamResponse, StreamResult, answer_expired_stream, answer_rollback, find_discarded_state,
+    has_autocommit_probe, has_comma_limit, must_keep_baton, restrict_lone_setting,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -28,6 +28,8 @@ use crate::request_body::read_body;
 use crate::{ApiError, AppState, get_bearer_token};
 
 const BODY_CHUNK_BYTES: usize = 64 << 10;
+/// Follows a baton that was returned with `OUTCOME_UNKNOWN`. The backend never sees it.
+const UNKNOWN_OUTCOME_SUFFIX: &str = ".unknown";
 
 /// A request whose token was checked before and after its body was read.
 pub(super) struct Authorized<T> {
@@ -72,13 +74,54 @@ fn is_libsql_package(headers: &HeaderMap) -> bool {
         .is_some_and(|version| version.as_bytes().starts_with(b"libsql-remote-"))
 }
 
+fn strip_baton_suffix(baton: &str) -> String {
+    baton.trim_end_matches(UNKNOWN_OUTCOME_SUFFIX).to_owned()
+}
+
+/// Returns the baton that the serverless driver keeps after `error`, or `None` for an HTTP error.
+/// Outside a transaction it sends no ROLLBACK, so nothing else would end an expired stream.
+fn select_kept_baton(baton: Option<String>, error: &ApiError) -> Option<String> {
+    let stripped_baton = strip_baton_suffix(baton.as_deref()?);
+    match error.code {
+        "STREAM_EXPIRED" if has_autocommit_flag(&stripped_baton) => None,
+        "OUTCOME_UNKNOWN" => Some(stripped_baton + UNKNOWN_OUTCOME_SUFFIX),
+        _ => baton,
+    }
+}
+
+/// If `request` is that driver's ROLLBACK after `OUTCOME_UNKNOWN`, returns the response for the case
+/// that it fails, as the driver would throw only the second error. Without a baton, nothing more can commit.
+fn answer_rollback_after_unknown_outcome(request: &PipelineRequest) -> Option<PipelineResponse> {
+    (request.baton.as_ref()?).strip_suffix(UNKNOWN_OUTCOME_SUFFIX)?;
+    let [
+        rollback @ StreamRequest::Sequence(_),
+        StreamRequest::GetAutocommit,
+    ] = &request.requests[..]
+    else {
+        return None;
+    };
+    let responses = [
+        answer_rollback(rollback)?,
+        StreamResponse::GetAutocommit {
+            is_autocommit: true,
+        },
+    ];
+    Some(PipelineResponse {
+        baton: None,
+        base_url: None,
+        results: responses
+            .map(|response| StreamResult::Ok { response })
+            .into(),
+    })
+}
+
 pub(super) async fn serve_pipeline(
     State(state): State<AppState>,
     headers: HeaderMap,
     Authorized {
         tenant,
         grant,
-        body,
+        mut body,
         _reservations,
     }: Authorized<PipelineRequest>,
 ) -> Result<impl IntoResponse, ApiError> {
@@ -103,6 +146,8 @@ pub(super) async fn serve_pipeline(
         _ => None,
     };
     let expired_answer = answer_expired_stream(&body);
+    let rollback_answer = answer_rollback_after_unknown_outcome(&body);
+    body.baton = body.baton.as_deref().map(strip_baton_suffix);
     let json = match (
         state.backend.execute(&tenant, body, grant).await,
         discarded_state,
@@ -116,15 +161,17 @@ pub(super) async fn serve_pipeline(
             }
             attach_reservation(encode_response(&response), reservation)
         }
-        (Err(error), _) if kept_baton.is_some() => encode_response(&PipelineResponse {
-            baton: kept_baton,
-            base_url: None,
-            results: vec![Err(Error::from(error)).into(); request_count],
+        (Err(error), _) => encode_response(&match select_kept_baton(kept_baton, &error) {
+            baton @ Some(_) => PipelineResponse {
+                baton,
+                base_url: None,
+                results: vec![Err(Error::from(error)).into(); request_count],
+            },
+            None => {
+                let answer = expired_answer.filter(|_| error.code == "STREAM_EXPIRED");
+                answer.or(rollback_answer).ok_or(error)?
+            }
         }),
-        (Err(error), _) => {
-            let answer = expired_answer.filter(|_| error.code == "STREAM_EXPIRED");
-            encode_response(&answer.ok_or(error)?)
-        }
     };
     Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
@@ -154,7 +201,7 @@ pub(super) async fn serve_cursor(
     let mut stream = BackendStream {
         backend: state.backend,
         tenant,
-        baton: body.baton.clone(),
+        baton: body.baton.as_deref().map(strip_baton_suffix),
     };
     let kept_baton = body.baton.filter(|_| has_autocommit_probe(&body.batch));
     let setting_error = match is_libsql_package(&headers) {
@@ -164,11 +211,14 @@ pub(super) async fn serve_cursor(
     let request = StreamRequest::SpoolBatch { batch: body.batch };
     let cursor = match (stream.open_cursor(request, grant).await, setting_error) {
         (Ok(cursor), Some(error)) if cursor.byte_count == 0 => create_failed_cursor(error),
-        (Err(error), _) if kept_baton.is_some() => {
-            stream.baton = kept_baton;
+        (Err(error), _) => {
+            stream.baton = select_kept_baton(kept_baton, &error);
+            if stream.baton.is_none() {
+                return Err(error);
+            }
             create_failed_cursor(error.into())
         }
-        (result, _) => result?,
+        (Ok(cursor), _) => cursor,
     };
     let first_line = format!(
         "{}\n",

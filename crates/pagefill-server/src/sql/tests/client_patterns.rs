@@ -108,3 +108,44 @@ async fn serverless_driver_keeps_its_baton_until_it_rolls_back() {
         assert_eq!(server.post(path, headers, request).await.0, 400);
     }
 }
+
+#[tokio::test]
+async fn serverless_driver_drops_an_expired_baton_without_a_transaction() {
+    let server = Server::start(Authenticator::disabled());
+    // Default counters, no stream id, and the autocommit flag.
+    let baton = json!("AAAAAAAB");
+    let probe = json!({"stmt": {"sql": "SELECT 1"}, "condition": {"type": "is_autocommit"}});
+    let steps = json!([{"stmt": {"sql": "SELECT 2"}}, probe]);
+    for (path, request) in [
+        (PIPELINE, create_script_request(&baton, "SELECT 2")),
+        (CURSOR, json!({"baton": baton, "batch": {"steps": steps}})),
+    ] {
+        *server.backend.next_error.lock() = Some(ErrorKind::Unavailable);
+        assert_eq!(server.post(path, &[], &request).await.1[0]["baton"], baton);
+        assert_eq!(server.post(path, &[], &request).await.0, 400);
+    }
+}
+
+#[tokio::test]
+async fn serverless_rollback_succeeds_after_an_unknown_outcome() {
+    let server = Server::start(Authenticator::disabled());
+    for rollback_error in [
+        None,
+        Some(ErrorKind::StreamExpired),
+        Some(ErrorKind::Unavailable),
+    ] {
+        let commit = create_script_request(&begin_transaction(&server).await, "COMMIT");
+        *server.backend.next_error.lock() = Some(ErrorKind::OutcomeUnknown);
+        let (_, lines) = server.post(PIPELINE, &[], commit).await;
+        assert_eq!(lines[0]["results"][0]["error"]["code"], "OUTCOME_UNKNOWN");
+        *server.backend.next_error.lock() = rollback_error;
+        let rollback = create_script_request(&lines[0]["baton"], "ROLLBACK");
+        let (status, lines) = server.post(PIPELINE, &[], rollback).await;
+        assert_eq!(
+            (status, &lines[0]["results"][0]["type"]),
+            (200, &json!("ok"))
+        );
+        assert_eq!(lines[0]["results"][1]["response"]["is_autocommit"], true);
+        assert_eq!(lines[0]["baton"].is_null(), rollback_error.is_some());
+    }
+}
