@@ -1,10 +1,14 @@
-# Bug 222: a transaction on local pages queues behind other requests' misses (open)
+# Bug 222: a transaction on local pages queues behind other requests' misses
 
 - **Found by:** a model-run check of the core.
-- **Case:** `tests/cases/pages/local_transaction_queues_behind_misses.py`, an expected failure.
+- **Case:** `tests/cases/pages/local_transaction_queues_behind_misses.py`.
 - **Symptom:** GETs of layers stall while 400 requests miss pages. `BEGIN`, a read of a local page and `COMMIT` then take
   40 s, and the same read outside a transaction 0.02 s. No answer is wrong.
 - **Cause:** a job on an open stream cannot be aborted at a miss. So on an incomplete tenant `run_job` takes one of the 96
   cold-thread permits in advance, unless the stream holds the write lock.
-- **Not tried:** taking the permit at the first miss. The job then already occupies a thread, so waiting for the permit
-  would use up the threads of local requests. It would have to fail its statement, which needs a hook in the VFS.
+- **Fix:** a job that finds no such permit gets one run-ahead pass. If that predicts no miss, it takes one of 16 reserve
+  permits. The prediction selects only the permit, so a wrong one cannot change a result. The transaction takes 0.04 s.
+- **Rejected:** taking the permit at the first miss. The job then already occupies a thread, and would have to fail its statement.
+- **Test:** `local_transaction_runs_while_misses_hold_every_cold_thread` in pagefill-cluster's `cold_requests`.
+- **Cost:** that pass. A job that misses a page after all, such as a pragma that run-ahead skips, keeps its reserve permit
+  while it waits. So 16 of a tenant's 128 threads can never block on a page, where 32 could not before.

@@ -5,6 +5,8 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use futures::FutureExt;
+use pagefill_sqlite::Workload;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{ErrorKind, Node, RequestError, replica::Replica};
@@ -21,6 +23,8 @@ pub(crate) struct RequestLimits {
     threads: Arc<Semaphore>,
     /// The threads that may block on a missing page.
     cold_threads: Arc<Semaphore>,
+    /// More such threads, for jobs of which run-ahead predicts no miss.
+    reserve_threads: Arc<Semaphore>,
 }
 
 impl RequestLimits {
@@ -30,6 +34,7 @@ impl RequestLimits {
             cold_requests: Semaphore::new(request_count * 3 / 4).into(),
             threads: Semaphore::new(thread_count).into(),
             cold_threads: Semaphore::new(thread_count * 3 / 4).into(),
+            reserve_threads: Semaphore::new(thread_count / 8).into(),
         }
     }
 
@@ -108,7 +113,22 @@ impl Node {
     }
 
     /// Must precede `acquire_thread` for a job that may block on a missing page.
-    pub(crate) async fn acquire_cold_thread(&self, replica: &Replica) -> Permits {
-        (self.acquire_permits(replica, |limits| &limits.cold_threads)).await
+    pub(crate) async fn acquire_cold_thread(
+        &self,
+        replica: &Replica,
+        workload: &Arc<Workload>,
+    ) -> Permits {
+        let mut cold = std::pin::pin!(self.acquire_permits(replica, |limits| &limits.cold_threads));
+        // Tokio's cooperative yield must not cause a run-ahead pass.
+        if let Some(permits) = tokio::task::unconstrained(&mut cold).now_or_never() {
+            return permits;
+        }
+        let reserve = async {
+            if replica.database.predicts_miss(workload).await {
+                std::future::pending::<()>().await;
+            }
+            (self.acquire_permits(replica, |limits| &limits.reserve_threads)).await
+        };
+        tokio::select! { biased; permits = cold => permits, permits = reserve => permits }
     }
 }

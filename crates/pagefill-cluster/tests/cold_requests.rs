@@ -6,8 +6,10 @@ use std::{sync::Arc, time::Duration};
 
 use pagefill_cluster::{ErrorKind, Node, Operation};
 use pagefill_format::TenantName;
+use pagefill_hrana::Access;
 use pagefill_storage::import_database;
 use pagefill_store::Store;
+use serde_json::{Value, json};
 use support::{Network, execute_sql, start_cluster};
 use tokio::task::JoinSet;
 
@@ -116,4 +118,42 @@ async fn cold_write_leaves_an_owner_that_has_lost_the_store() {
     let sql = "SELECT version FROM item WHERE id = 9000";
     let response = execute_sql(router, &tenant, sql).await.unwrap();
     assert!(response.contains(r#""value":"3""#), "{response}");
+}
+
+/// Runs `statements` on one stream, each in a request of its own.
+async fn execute_on_stream(node: &Node, tenant: &TenantName, statements: &[&str]) {
+    let mut baton = Value::Null;
+    for sql in statements {
+        let request =
+            json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+        let request = serde_json::from_value(request).unwrap();
+        let body = node.execute(tenant, request, Access::ReadWrite).await;
+        let mut response: Value = serde_json::from_slice(&body.unwrap()).unwrap();
+        assert_eq!(response["results"][0]["type"], "ok", "{response}");
+        baton = response["baton"].take();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn local_transaction_runs_while_misses_hold_every_cold_thread() {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 1).await;
+    let tenant = open_sparse_tenant(directory.path(), &network, &nodes[0]).await;
+    // Virtual time would not advance while the threads are blocked.
+    tokio::time::resume();
+    set_read_latency(&network, Duration::from_secs(8));
+    let mut cold_streams = JoinSet::new();
+    for index in 0..120 {
+        let (node, tenant) = (nodes[0].clone(), tenant.clone());
+        let sql = format!("SELECT version FROM item WHERE id = {}", 1000 + 150 * index);
+        cold_streams
+            .spawn(async move { execute_on_stream(&node, &tenant, &["BEGIN", &sql]).await });
+    }
+    for _ in 0..10 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        execute_on_stream(&nodes[0], &tenant, &["BEGIN", HOT_READ, "COMMIT"]).await;
+    }
+    assert!(cold_streams.try_join_next().is_none());
+    set_read_latency(&network, Duration::ZERO);
+    cold_streams.join_all().await;
 }

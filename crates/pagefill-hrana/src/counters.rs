@@ -123,8 +123,9 @@ impl Executor {
             return run(self);
         }
         let counters = self.counter_offsets.lock().get_counters(&self.connection);
-        self.counter_offsets.lock().is_count_ambiguous =
-            counters.change_count != self.connection.changes();
+        let is_count_ambiguous = counters.change_count != self.connection.changes();
+        let has_pending_deferral = is_count_ambiguous && self.has_pending_deferral()?;
+        self.counter_offsets.lock().is_count_ambiguous = is_count_ambiguous;
         let (was_autocommit, row_counts) = (self.connection.is_autocommit(), self.row_counts.get());
         let result = run(self);
         let has_refused_count = {
@@ -136,7 +137,7 @@ impl Executor {
         {
             return result;
         }
-        let result = self.set_change_count(counters.change_count);
+        let result = self.set_change_count(counters.change_count, has_pending_deferral);
         (self.counter_offsets.lock()).set_counters(&self.connection, counters);
         self.row_counts.set(row_counts);
         result.and_then(|()| run(self))
@@ -156,9 +157,13 @@ impl Executor {
         {
             return Ok(());
         }
-        let result = self.set_change_count(1);
+        let result = self.set_change_count(1, self.has_pending_deferral()?);
         (self.counter_offsets.lock()).set_counters(&self.connection, counters);
-        result
+        match result {
+            // `query_only` refuses the DELETE too.
+            Err(error) if error.code == "SQLITE_READONLY" => Ok(()),
+            result => result,
+        }
     }
 
     /// Records that `sql` has started and then failed with `error`. SQLite then sets the count of a row
@@ -172,10 +177,14 @@ impl Executor {
     }
 
     /// Replaces one temporary row `count` times, since only a write sets the connection's count.
-    fn set_change_count(&self, count: u64) -> Result<(), Error> {
-        let (was_modified, commit_count) = {
+    fn set_change_count(&self, count: u64, has_pending_deferral: bool) -> Result<(), Error> {
+        let (was_modified, had_temporary_objects, commit_count) = {
             let sandbox = self.sandbox.lock();
-            (sandbox.is_connection_modified, sandbox.commit_count)
+            (
+                sandbox.is_connection_modified,
+                sandbox.has_temporary_objects,
+                sandbox.commit_count,
+            )
         };
         let sql = format!(
             "CREATE TEMP TABLE IF NOT EXISTS pagefill_changes (id INTEGER PRIMARY KEY);
@@ -186,7 +195,12 @@ impl Executor {
         let result = self.run_queries(|connection| Ok(connection.execute_batch(&sql)?));
         let mut sandbox = self.sandbox.lock();
         sandbox.is_connection_modified = was_modified || result.is_err();
+        sandbox.has_temporary_objects = had_temporary_objects || result.is_err();
         sandbox.commit_count = commit_count;
+        drop(sandbox);
+        if has_pending_deferral {
+            self.restore_deferral()?;
+        }
         result
     }
 }

@@ -58,6 +58,8 @@ pub(crate) struct Sandbox {
     pub denial_reason: Option<String>,
     /// Set by temporary objects and by settings that the session cannot restore.
     pub is_connection_modified: bool,
+    /// Whether the stream has ever created a temporary object.
+    pub has_temporary_objects: bool,
     /// Whether the request has run a statement that can depend on the database size or the freelist.
     pub depends_on_allocation: bool,
     /// How many commits the connection has begun.
@@ -177,7 +179,7 @@ impl Sandbox {
             }
             // Creating a temporary object inserts into the temporary schema table.
             (ffi::SQLITE_INSERT, [.., Some("temp")]) if self.activity != Activity::Describe => {
-                self.is_connection_modified = true;
+                (self.is_connection_modified, self.has_temporary_objects) = (true, true);
             }
             _ => {}
         }

@@ -201,7 +201,9 @@ impl Executor {
                 ..
             }
         );
-        let is_repeatable = !(has_written("main") || (is_setting && has_written("temp")));
+        // `set_change_count` writes to `temp` too.
+        let has_temporary_write = has_written("temp") && self.sandbox.lock().has_temporary_objects;
+        let is_repeatable = !(has_written("main") || (is_setting && has_temporary_write));
         let step_count = self.sandbox.lock().pacer.step_count - first_step;
         self.transaction.read_log = match &result {
             _ if !is_repeatable => None,

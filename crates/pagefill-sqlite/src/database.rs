@@ -10,7 +10,7 @@ use pagefill_hrana::{
     Access, HeapReserveScope, Limits, Session, StreamResult, set_temporary_file_tenant,
 };
 use pagefill_storage::run_blocking;
-use pagefill_volume::{Change, Volume};
+use pagefill_volume::{Change, Snapshot, Volume};
 use parking_lot::Mutex;
 use rusqlite::ErrorCode;
 use tokio::{sync::OwnedMutexGuard, time::Instant};
@@ -130,6 +130,8 @@ pub struct Database {
     pub volume: Arc<Volume>,
     options: DatabaseOptions,
     run_ahead: Arc<RunAhead>,
+    /// The `LiveFile::pre_commit_snapshot` of the request that holds the write lock.
+    published_snapshot: Arc<Mutex<Weak<Snapshot>>>,
     idle_connections: Mutex<Vec<Connection>>,
     /// Whether a connection was opened since the idle ones were last dropped.
     has_connection: AtomicBool,
@@ -164,6 +166,7 @@ impl Database {
             volume,
             options,
             run_ahead,
+            published_snapshot: Arc::default(),
             idle_connections: Mutex::default(),
             has_connection: AtomicBool::new(false),
         })
@@ -193,6 +196,12 @@ impl Database {
             }
         }
         statistics
+    }
+
+    /// Returns whether run-ahead finds a page that `workload` would wait for. It fetches nothing.
+    pub async fn predicts_miss(&self, workload: &Arc<Workload>) -> bool {
+        let misses = self.run_ahead.run_pass(workload).await;
+        misses.scan.is_some() || !misses.list_missed_pages().is_empty()
     }
 
     /// Opens the first connection in the background, while its request waits for the store.
@@ -225,6 +234,7 @@ impl Database {
             self.volume.clone(),
             misses,
             self.options.max_transaction_bytes,
+            self.published_snapshot.clone(),
         )));
         let take_failure = {
             let file = file.clone();

@@ -82,6 +82,10 @@ pub(crate) struct LiveFile {
     pub lock_state: LockState,
     changes: Vec<Arc<Change>>,
     change_page_count: u64,
+    /// The state before the first of `changes` that changed page 1, or else before the last of them.
+    pre_commit_snapshot: Option<Arc<Snapshot>>,
+    /// Shared by the database's connections.
+    published_snapshot: Arc<Mutex<Weak<Snapshot>>>,
     pub dependency: Dependency,
     /// Whether SQLite may use the pages that it cached before the current transaction.
     keeps_page_cache: bool,
@@ -98,7 +102,12 @@ pub(crate) struct LiveFile {
 }
 
 impl LiveFile {
-    pub fn new(volume: Arc<Volume>, misses: MissResolver, max_transaction_bytes: u64) -> Self {
+    pub fn new(
+        volume: Arc<Volume>,
+        misses: MissResolver,
+        max_transaction_bytes: u64,
+        published_snapshot: Arc<Mutex<Weak<Snapshot>>>,
+    ) -> Self {
         Self {
             handle: Weak::new(),
             find_overdue_cause: Box::new(|| None),
@@ -120,6 +129,8 @@ impl LiveFile {
             lock_state: LockState::Kept,
             changes: Vec::new(),
             change_page_count: 0,
+            pre_commit_snapshot: None,
+            published_snapshot,
             dependency: Dependency::default(),
             keeps_page_cache: false,
             cache_emptied_at: Instant::now(),
@@ -162,9 +173,46 @@ impl LiveFile {
         }
     }
 
-    /// Returns the newest state, unless its schema differs from the pinned one.
+    /// Returns the newest state, or the one before a running request's change of page 1. Every read
+    /// depends on that page, and so would wait until that request ends and submits its changes.
+    ///
+    /// No client has seen those changes, so the result is the same as if they were committed later.
+    fn begin_visible_snapshot(&self) -> Arc<Snapshot> {
+        // In this order, since a writer publishes before it commits.
+        let newest = self.volume.begin_snapshot();
+        let published = self.published_snapshot.lock().upgrade();
+        let published = published.filter(|published| {
+            self.write_guard.is_none()
+                && published.generation == newest.generation
+                && published.txid < newest.header_txid
+        });
+        published.unwrap_or_else(|| newest.into())
+    }
+
+    /// Must precede a commit on `snapshot`.
+    fn publish_snapshot(&mut self, snapshot: Arc<Snapshot>) {
+        if (self.pre_commit_snapshot.as_ref())
+            .is_none_or(|earlier| snapshot.header_txid <= earlier.txid)
+        {
+            *self.published_snapshot.lock() = Arc::downgrade(&snapshot);
+            self.pre_commit_snapshot = Some(snapshot);
+        }
+    }
+
+    /// Must precede the submission of `changes`, and the release of the write lock.
+    fn unpublish_snapshot(&mut self) {
+        if let Some(snapshot) = self.pre_commit_snapshot.take() {
+            let mut published = self.published_snapshot.lock();
+            // The writer of a later generation may have replaced it.
+            if published.as_ptr() == Arc::as_ptr(&snapshot) {
+                *published = Weak::new();
+            }
+        }
+    }
+
+    /// Returns the newest visible state, unless its schema differs from the pinned one.
     fn select_snapshot(&mut self) -> Arc<Snapshot> {
-        let mut snapshot = Arc::new(self.volume.begin_snapshot());
+        let mut snapshot = self.begin_visible_snapshot();
         if let Some((version, pinned_snapshot)) = self.pinned_schema.take() {
             if self.read_schema_version(&snapshot) != Some(version) {
                 snapshot = pinned_snapshot;
@@ -192,6 +240,7 @@ impl LiveFile {
     }
 
     pub fn take_changes(&mut self) -> Vec<Arc<Change>> {
+        self.unpublish_snapshot();
         self.change_page_count = 0;
         std::mem::take(&mut self.changes)
     }
@@ -328,7 +377,10 @@ impl DatabaseFile for LiveFile {
         let mut unlocked = None;
         let transaction = match &self.transaction {
             Some(transaction) => transaction,
-            None => unlocked.insert(Transaction::begin(&self.volume)),
+            None => unlocked.insert(Transaction::begin_on(
+                &self.volume,
+                self.begin_visible_snapshot(),
+            )),
         };
         let result = transaction.read(offset, buffer, |snapshot, page_number, page| {
             self.misses.observe_read(page_number);
@@ -426,10 +478,12 @@ impl DatabaseFile for LiveFile {
         self.check_size_quota(length)?;
         self.acquire_write_lock(WriteStage::Commit)?;
         let transaction = require_transaction(&mut self.transaction)?;
-        let change = transaction.snapshot.commit(
-            std::mem::take(&mut transaction.written_pages),
-            transaction.page_count,
-        )?;
+        let pages = std::mem::take(&mut transaction.written_pages);
+        let (snapshot, page_count) = (transaction.snapshot.clone(), transaction.page_count);
+        self.publish_snapshot(snapshot.clone());
+        let change = snapshot
+            .commit(pages, page_count)
+            .inspect_err(|_| self.unpublish_snapshot())?;
         self.change_page_count += change.pages.len() as u64;
         let pages = change.pages.iter().map(|(page_number, _)| *page_number);
         let pages = pages

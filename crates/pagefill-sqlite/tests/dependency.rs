@@ -587,3 +587,91 @@ async fn foreign_keys_that_are_deferred_before_begin_stay_so_for_one_transaction
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn setting_the_change_count_has_no_other_effect() {
+    const DEFER: &str = "PRAGMA defer_foreign_keys = ON";
+    for (prefix, script) in [
+        (DEFER, "DROP TABLE node"),
+        (DEFER, "REPLACE INTO node VALUES (1, NULL, changes())"),
+        ("PRAGMA query_only = ON", "DROP TABLE IF EXISTS absent"),
+        (
+            "BEGIN; DROP TABLE IF EXISTS absent; PRAGMA defer_foreign_keys = ON",
+            "INSERT INTO node (id) VALUES (3); COMMIT",
+        ),
+    ] {
+        run_on_tenant(move |tenant| {
+            let (other, connection) = (&mut tenant.connect(), &mut tenant.connect());
+            let setup = "PRAGMA foreign_keys = ON;
+                CREATE TABLE node (id INTEGER PRIMARY KEY, parent REFERENCES node ON DELETE RESTRICT, value);
+                INSERT INTO node (id, parent) VALUES (1, NULL), (2, 1)";
+            assert_eq!(tenant.execute(other, setup).get_code(), "OK");
+            (connection.session).set_counters(other.session.get_counters());
+            assert_eq!(tenant.execute(connection, prefix).get_code(), "OK");
+            tenant.execute(other, "UPDATE b SET value = 1");
+            assert_eq!(tenant.execute(connection, script).get_code(), "OK", "{script}");
+        })
+        .await;
+    }
+}
+
+/// Calls its function on another thread whenever a write transaction begins.
+struct BeginHook<F>(F);
+
+impl<F: Fn() + Send + Sync> WriteAdmission for BeginHook<F> {
+    fn admit_write(&self, stage: WriteStage) -> Result<(), FileError> {
+        if stage == WriteStage::Begin {
+            let runtime = tokio::runtime::Handle::current();
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    let _guard = runtime.enter();
+                    self.0()
+                });
+            });
+        }
+        Ok(())
+    }
+
+    fn get_size_quota(&self) -> Option<u64> {
+        None
+    }
+
+    fn submit_overdue_changes(&self, _: Vec<Arc<Change>>) {
+        unreachable!("no statement is overdue");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn schema_change_is_invisible_until_its_request_ends() {
+    run_on_tenant(|tenant| {
+        const QUERY: &str = "SELECT * FROM b WHERE id = 1";
+        let (tenant, (sender, receiver)) = (Arc::new(tenant), mpsc::channel());
+        let reader = Arc::new(std::sync::Mutex::new(tenant.connect()));
+        let initial = tenant.execute(&mut reader.lock().unwrap(), QUERY);
+        let hook = BeginHook({
+            let (tenant, reader) = (tenant.clone(), reader.clone());
+            move || {
+                for connection in [&mut reader.lock().unwrap(), &mut tenant.connect()] {
+                    sender.send(tenant.execute(connection, QUERY)).unwrap();
+                }
+            }
+        });
+        let writer = Tenant {
+            database: tenant.database.clone(),
+            write_access: tenant.write_access.with_admission(Arc::new(hook)),
+        };
+        let script = "UPDATE a SET value = 1; ALTER TABLE b ADD c; UPDATE b SET c = 1, value = 1;
+            ALTER TABLE b ADD d; UPDATE b SET d = c";
+        writer.expect(&mut tenant.connect(), script, ("OK", 5));
+        let outcomes: Vec<_> = receiver.try_iter().collect();
+        assert_eq!(outcomes.len(), 10);
+        for outcome in outcomes {
+            assert_eq!(
+                (outcome.dependency, &outcome.results),
+                (0, &initial.results)
+            );
+        }
+        tenant.expect(&mut reader.lock().unwrap(), "SELECT d FROM b", ("OK", 5));
+    })
+    .await;
+}

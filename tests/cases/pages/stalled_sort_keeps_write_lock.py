@@ -1,7 +1,7 @@
 """A write that waits for a stalled TMPDIR keeps the write lock, so the tenant's other writes fail.
 
 Trigger: TMPDIR is on the data disk, as in deploy/. The disk is frozen (`fsfreeze`), and one client sends a CREATE INDEX
-whose sort exceeds SQLite's cache, or with `--vacuum` a VACUUM.
+whose sort exceeds SQLite's cache, or with `--vacuum` a VACUUM. With `--repeated`, three clients send it.
 
 Expected: "Writes to the disk fail or stall: reads and commits go on". The stalled write is applied only if it succeeds.
 
@@ -36,7 +36,10 @@ def check_writes(cluster: Cluster, is_control: bool) -> str:
         errors, latencies = [], []
         run_command("fsfreeze", "--freeze", disk)
         try:
-            stalled = ThreadPoolExecutor().submit(cluster.execute_sql, "acme", "SELECT 1" if is_control else sql)
+            stalled = [
+                ThreadPoolExecutor().submit(cluster.execute_sql, "acme", "SELECT 1" if is_control else sql)
+                for _ in range(3 if "--repeated" in sys.argv else 1)
+            ]
             deadline = time.monotonic() + 45
             while (started_at := time.monotonic()) < deadline:
                 try:
@@ -47,7 +50,7 @@ def check_writes(cluster: Cluster, is_control: bool) -> str:
                 time.sleep(0.2)
         finally:
             run_command("fsfreeze", "--unfreeze", disk)
-        stalled_error = stalled.exception()
+        stalled_error = stalled[0].exception() if all(future.exception() for future in stalled) else None
         if errors:
             raise BugFound(f"expected commits to go on; {len(latencies)} did, and {len(errors)} failed: {set(errors)}")
         is_applied = cluster.execute_sql("acme", "PRAGMA schema_version") != schema_version
