@@ -39,3 +39,35 @@ I rejected a design without a cost for writes, in which a peer that has confirme
 **Tests:** `standby_does_not_show_a_write_absent_that_its_partitioned_owner_applies` and `standby_does_not_show_a_write_absent_that_only_its_owners_log_holds` fail without the fix. `read_needs_no_seal_if_the_owner_was_idle_or_there_is_none` covers the reads that must stay fast. The case's `--unknown` variant now gets `UNAVAILABLE`, since the write never runs, and then requires that the row is absent. `migrate/rolling_upgrade_under_load.py` passes with `2c31e40`.
 
 **Cost.** A write that follows 10 ms without one takes one more LAN round trip, and four more calls. So does any other request with a read-write token that is not read-only, such as `BEGIN`, which after a takeover also waits for the fence. If an owner fails while it is writing, reads wait for the takeover, and fail while the store takes no writes. That is every failure of a tenant with over about 100 writes a second. docs/performance.md has the latency of a commit with all fixes together.
+
+## A dead router whose connection is still open
+
+**Found by** a model-run check of the core promises.
+
+**Case:** `tests/cases/history/killed_router_write_commits_after_read.py`.
+
+**Symptom.** A killed router's queued writes committed after a read had shown them absent: in 1 to 3 of 12 rounds if the owner paused for 30 ms, and in all 12 if the router's TCP resets were lost. Deletions and restores did the same.
+
+**Cause.** A lease ended early only once the owner had processed the closing of its connection. Nothing ordered that before a read on another connection.
+
+**Fix** (`request_lease/confirmation.rs`).
+
+- A forwarded request that may commit suspends the peers' reads, registers with the owner, and then needs proof that its router is still alive. So a write that was in transit or in a socket during the read never runs.
+- Every request on the owner waits until each write that was registered before it has finished, has lost its lease, or has a new proof. A lease that it finds ended is revoked for that run, since a renewal may be in transit. A live router retries.
+- A proof is the response to a later ping, which follows the request's path through any relay. Concurrent requests share pings. A renewal whose deadline is over 2 s after the start of the check also counts, so writes go on if the owner cannot connect to the router.
+
+In my first version every unconfirmed write waited 2 s more for a renewal. A dead router's writes then kept their admission permits, and the case's next round got `OVERLOADED`. Now only a request in a stream waits.
+
+I rejected a check by reads alone, which misses a write that the owner has not yet taken from its socket. Closing with FIN instead of RST would repair only the lost packet, and only after a retransmission.
+
+**A router that is its own relay.** A standby that cannot reach the owner relays through itself. It took those attempts for local calls, and reported `OUTCOME_UNKNOWN` 245 ms after it had granted a lease of 2 s. It now waits for 2 s. This was found by reading; no late commit was observed.
+
+**Tests,** in `late_requests.rs`: the five `read_settles_a_dead_routers_*` and `standby_that_relays_its_own_write_waits_for_the_lease_to_expire` fail without their fixes. `read_does_not_wait_for_a_live_routers_queued_write` and `renewal_admits_a_write_whose_router_accepts_no_calls_from_the_owner` bound the waits.
+
+**Cost,** not benchmarked.
+
+- One more LAN round trip for each forwarded request that may commit, including each statement of a write transaction. Any other request that meets one waits for its end or for one or two round trips to its router.
+- If a router falls silent while one of its writes is registered, the tenant's requests wait for up to 2 s.
+- If the owner cannot connect to the router, each of those waits lasts until a renewal, about 0.5 s.
+
+A router of `2c31e40` grants no leases, and is not checked.

@@ -524,7 +524,7 @@ impl Node {
         self: &Arc<Self>,
         tenant: &TenantName,
         attempt: Attempt,
-        lease: &RequestLease,
+        lease: &Arc<RequestLease>,
     ) -> Result<Reply, RequestError> {
         let (replica, owner) = match self.find_owner_of_epoch(tenant, attempt.epoch) {
             Ok(found) => found,
@@ -545,7 +545,12 @@ impl Node {
             result => result?,
         };
         let reply = owner
-            .write_final_seal(&replica, Seal::new(Successor::Deleted), None, Some(lease))
+            .write_final_seal(
+                &replica,
+                Seal::new(Successor::Deleted),
+                None,
+                Some((&self.peers, lease)),
+            )
             .await;
         if let Reply::Done = reply {
             // The tombstone unlists the tenant and revokes its tokens, so success needs it.

@@ -249,6 +249,7 @@ impl Node {
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RunError> {
         self.check_grant(replica, pipeline.grant)?;
+        owner.settle_forwarded_writes(&self.peers).await;
         owner.wait_for_abandoned_writer().await?;
         let (job, transaction_start) =
             create_owner_job(replica, owner, pipeline, request_id, lease).await?;
@@ -274,17 +275,24 @@ impl Node {
             Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
             result => result?,
         };
+        let is_in_stream = pipeline.baton.stream.is_some();
+        let forwarded_write = match lease.filter(|_| may_commit) {
+            Some(lease) => match owner.register_write(&self.peers, lease, is_in_stream).await {
+                None => return Ok(None),
+                registration => registration,
+            },
+            None => None,
+        };
         let confirm = || replica.driver.confirm_read(replica);
         let confirm_early = OptionFuture::from(is_read_only.then(confirm));
         let run = async { (self.run_with_prefetch(job, pipeline).await, Instant::now()) };
         let (confirmation, (outcome, executed_at)) = tokio::join!(biased; confirm_early, run);
-        drop(writer_guard);
+        // A revocation ends with the registration.
+        let has_lease_ended = lease.is_some_and(|lease| !lease.is_valid());
+        drop((writer_guard, forwarded_write));
         let outcome = match outcome {
             Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
-            Err(error)
-                if error.kind == ErrorKind::Unavailable
-                    && lease.is_some_and(|lease| !lease.is_valid()) =>
-            {
+            Err(error) if error.kind == ErrorKind::Unavailable && has_lease_ended => {
                 return Ok(None);
             }
             // A writer that was ahead of it in the queue has filled the memory.

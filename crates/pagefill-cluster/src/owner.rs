@@ -23,7 +23,7 @@ use crate::{
     maintenance::{DeferredMerge, FillState},
     replica::Replica,
     replication::Replication,
-    request_lease::RequestLease,
+    request_lease::{ForwardedWrites, RequestLease},
     streams::Streams,
 };
 
@@ -52,6 +52,7 @@ pub(crate) struct Owner {
     pub predecessor: Option<NodeIdentity>,
     pub write_access: WriteAccess,
     pub writers: WriterQueue,
+    pub forwarded_writes: ForwardedWrites,
     /// The lease of the running request that has begun to commit.
     pub committing_lease: watch::Sender<Option<Arc<RequestLease>>>,
     pub stepped_down: CancellationToken,
@@ -99,6 +100,7 @@ impl Node {
             predecessor: predecessor.filter(|owner| owner.id != self.identity.id),
             write_access: WriteAccess::new(&replica.volume),
             writers: Default::default(),
+            forwarded_writes: Default::default(),
             committing_lease: Default::default(),
             stepped_down: replica.closing.child_token(),
             durable_txid: watch::Sender::new(durable_txid),

@@ -72,7 +72,7 @@ struct Detection {
 }
 
 pub(crate) struct Peers {
-    identity: NodeIdentity,
+    pub identity: NodeIdentity,
     versions: VersionRange,
     node: Weak<Node>,
     transport: Arc<dyn Transport>,
@@ -149,7 +149,7 @@ impl Peers {
         };
         loop {
             let bytes = match header.version >= LEASE_VERSION {
-                true => encode_message(&(header, message, term, message.get_token_key_id())),
+                true => encode_message(&(header, message, &term, message.get_token_key_id())),
                 false => encode_message(&(header, message)),
             };
             let bytes = self.transport.call(&peer.address, lane, bytes).await?;

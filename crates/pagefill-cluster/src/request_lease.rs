@@ -8,12 +8,14 @@
 //! The clocks need not agree. Each response carries a reading of the receiver's clock, from which
 //! the sender computes a lower bound of its present value.
 
+mod confirmation;
+
 use std::{
     collections::{BTreeMap, HashMap, hash_map::Entry},
     future::pending,
     sync::{
         Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -28,6 +30,8 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
+pub(crate) use self::confirmation::ForwardedWrites;
+use self::confirmation::{ReturnPath, RouterProbe};
 use crate::{
     CallError, ErrorKind, Lane, RequestError,
     message::{Reply, Request},
@@ -45,19 +49,22 @@ fn report_expired_lease() -> RequestError {
 }
 
 /// What a sender grants with one message.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct LeaseOffer {
     pub request_id: RequestId,
     /// On the sender's clock.
     pub expires_at: Instant,
+    return_path: ReturnPath,
 }
 
 /// A `LeaseOffer` as it is sent.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LeaseTerm {
     request_id: RequestId,
     /// On the receiver's `LeaseClock`.
     deadline: Duration,
+    /// Absent in a call of a server to itself.
+    return_path: Option<ReturnPath>,
 }
 
 /// The time since the server's start, including any suspension of its host. It never decreases.
@@ -90,6 +97,8 @@ pub(crate) struct LeaseTable {
     readings: Mutex<HashMap<u64, ClockReading>>,
     leases: Mutex<HashMap<RequestId, Weak<RequestLease>>>,
     delivery_count: AtomicU64,
+    /// One for each return path of a lease.
+    probes: Mutex<Vec<Weak<RouterProbe>>>,
 }
 
 impl LeaseTable {
@@ -99,6 +108,7 @@ impl LeaseTable {
             readings: Mutex::default(),
             leases: Mutex::default(),
             delivery_count: AtomicU64::new(0),
+            probes: Mutex::default(),
         })
     }
 
@@ -127,6 +137,7 @@ impl LeaseTable {
             deadline: reading.map_or(Duration::ZERO, |reading| {
                 reading.get_min_time(offer.expires_at)
             }),
+            return_path: Some(offer.return_path),
         }
     }
 
@@ -140,22 +151,24 @@ impl LeaseTable {
         let create_lease = || {
             Arc::new(RequestLease {
                 table: self.clone(),
-                request_id: term.map(|term| term.request_id),
+                request_id: term.as_ref().map(|term| term.request_id),
                 state: watch::Sender::default(),
             })
         };
-        let lease = term.map_or_else(create_lease, |term| {
+        let lease = term.as_ref().map_or_else(create_lease, |term| {
             let mut leases = self.leases.lock();
             let entry = leases.entry(term.request_id).or_default();
             let lease = entry.upgrade().unwrap_or_else(create_lease);
             *entry = Arc::downgrade(&lease);
             lease
         });
-        let deadline = term.map_or(Duration::MAX, |term| term.deadline);
+        let deadline = term.as_ref().map_or(Duration::MAX, |term| term.deadline);
+        let probe = term.and_then(|term| Some(self.get_probe(term.return_path?)));
         let delivery_index = self.delivery_count.fetch_add(1, Relaxed);
         lease.state.send_modify(|state| {
             state.deadline = state.deadline.max(deadline);
             state.senders.insert(delivery_index, sender);
+            state.probe = probe;
         });
         Delivery(lease, delivery_index)
     }
@@ -186,12 +199,18 @@ struct LeaseState {
     /// The sender's incarnation for each attempt that can still be answered, by delivery index.
     senders: BTreeMap<u64, u64>,
     is_cancelled: bool,
+    /// For the return path of the last attempt, if it has one.
+    probe: Option<Arc<RouterProbe>>,
+    /// The number of this lease's entries in `ForwardedWrites`.
+    run_count: usize,
+    /// A read has relied on the lease's end, so nothing renews it until `run_count` is 0.
+    is_revoked: bool,
 }
 
 impl LeaseState {
     /// Returns the deadline, which is in the past if no sender waits.
     fn get_effective_deadline(&self) -> Duration {
-        match self.is_cancelled || self.senders.is_empty() {
+        match self.is_cancelled || self.is_revoked || self.senders.is_empty() {
             true => Duration::ZERO,
             false => self.deadline,
         }
@@ -286,6 +305,8 @@ pub(crate) struct LeaseGrantor {
     receivers: Mutex<BTreeMap<u64, NodeIdentity>>,
     call_count: AtomicU64,
     last_expiry: Mutex<Instant>,
+    /// Whether this server was the relay of an attempt. `last_expiry` omits that relay's offers.
+    has_local_relay: AtomicBool,
 }
 
 impl LeaseGrantor {
@@ -297,6 +318,7 @@ impl LeaseGrantor {
             receivers: Mutex::default(),
             call_count: AtomicU64::new(0),
             last_expiry: Instant::now().into(),
+            has_local_relay: false.into(),
         }
     }
 
@@ -314,7 +336,9 @@ impl LeaseGrantor {
             received.get_remaining_time().min(LEASE_DURATION)
         });
         *self.last_expiry.lock() = now + duration;
+        let received_probe = self.received.as_ref().and_then(|lease| lease.get_probe());
         LeaseOffer {
+            return_path: ReturnPath::new(&self.peers.identity, received_probe.as_deref()),
             request_id: self.request_id,
             expires_at: now + duration,
         }
@@ -336,10 +360,13 @@ impl LeaseGrantor {
         self.receivers.lock().insert(call_index, peer.clone());
         let (message, peers) = (Message::Request(request), &self.peers);
         let response = if peers.is_self(peer) {
+            let is_relay = matches!(message, Message::Request(Request::Relay(..)));
+            self.has_local_relay.fetch_or(is_relay, Relaxed);
             // The lease ends when this call is dropped.
             let term = LeaseTerm {
                 request_id: self.request_id,
                 deadline: Duration::MAX,
+                return_path: None,
             };
             peers.send_to_self(message, Some(term)).await
         } else {
@@ -388,8 +415,13 @@ impl LeaseGrantor {
 
     /// Returns once no attempt that went unanswered can change anything any more.
     pub async fn wait_for_expiry(self) {
-        let is_pending = (self.receivers.lock().values()).any(|peer| !self.peers.is_self(peer));
-        let last_expiry = *self.last_expiry.lock();
+        let has_local_relay = self.has_local_relay.load(Relaxed);
+        let is_pending = (self.receivers.lock().values())
+            .any(|peer| has_local_relay || !self.peers.is_self(peer));
+        let last_expiry = match has_local_relay {
+            true => Instant::now() + LEASE_DURATION,
+            false => *self.last_expiry.lock(),
+        };
         drop(self);
         if is_pending {
             sleep_until(last_expiry).await;

@@ -15,6 +15,7 @@ use crate::{
     ErrorKind, Failover, Mechanism, Node, RequestError,
     message::{Reply, Route, TenantRequest},
     owner::{DURABILITY_TIMEOUT, Owner},
+    peers::Peers,
     placement::{GroupPeers, Load},
     replica::Replica,
     request_lease::RequestLease,
@@ -323,12 +324,20 @@ impl Owner {
         replica: &Replica,
         seal: Seal,
         expected_epoch: Option<Epoch>,
-        lease: Option<&RequestLease>,
+        lease: Option<(&Peers, &Arc<RequestLease>)>,
     ) -> Reply {
         let suspension = OptionFuture::from(lease.map(|_| self.suspend_peer_reads()));
         let Ok(_writer_guard) = suspension.await.transpose() else {
             return Reply::Refused;
         };
+        let _forwarded_write = match lease {
+            Some((peers, lease)) => match self.register_write(peers, lease, false).await {
+                None => return Reply::Refused,
+                registration => registration,
+            },
+            None => None,
+        };
+        let lease = lease.map(|(_, lease)| &**lease);
         let seal = async {
             // The machine writes one seal at a time, and the owner may be changing its group.
             while !self.stepped_down.is_cancelled() {

@@ -157,7 +157,7 @@ impl Node {
         tenant: &TenantName,
         attempt: Attempt,
         target: RestoreTarget,
-        lease: &RequestLease,
+        lease: &Arc<RequestLease>,
     ) -> Result<Reply, RequestError> {
         let Attempt {
             epoch, request_id, ..
@@ -196,7 +196,7 @@ impl Node {
             ..Commit::default()
         });
         let reply = owner
-            .write_final_seal(&replica, seal, Some(epoch), Some(lease))
+            .write_final_seal(&replica, seal, Some(epoch), Some((&self.peers, lease)))
             .await;
         drop(quiescence);
         let Reply::Done = reply else { return Ok(reply) };

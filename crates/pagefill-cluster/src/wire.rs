@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout_at;
 
 use crate::{
-    CallError, ErrorKind, KeyId, Node, RequestError, VersionRange,
+    CallError, ErrorKind, KeyId, Lane, Node, RequestError, VersionRange,
     membership::Standing,
     message::{Reply, Request, TenantRequest},
     placement::Load,
@@ -77,6 +77,8 @@ pub(crate) enum Message {
     CancelLease(RequestId),
     /// The sender, a relay, can no longer answer for its attempts of this request. Other attempts may follow.
     EndDeliveries(RequestId),
+    /// Asks a relay to ping this router, and to return its response.
+    PingRouter(NodeIdentity),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -239,7 +241,9 @@ impl Node {
                 Response::Reply(handler.await.unwrap_or(Reply::Interrupted))
             }
             Message::RenewLease => {
-                term.inspect(|term| self.peers.leases.renew_lease(*term));
+                if let Some(term) = term {
+                    self.peers.leases.renew_lease(term);
+                }
                 Response::Done
             }
             Message::CancelLease(request_id) => {
@@ -249,6 +253,16 @@ impl Node {
             Message::EndDeliveries(request_id) => {
                 self.peers.leases.end_deliveries(sender, request_id);
                 Response::Done
+            }
+            Message::PingRouter(router) => {
+                match self
+                    .peers
+                    .exchange(&router, &Message::Ping, Lane::Control)
+                    .await
+                {
+                    Ok(Ok(response)) => response,
+                    _ => Response::Reply(Reply::Refused),
+                }
             }
             Message::ListKeys => Response::Keys(self.list_key_ids()),
             Message::ReloadKeys => match self.reload_keys().await {

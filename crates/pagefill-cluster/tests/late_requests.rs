@@ -605,3 +605,138 @@ async fn failed_status_does_not_deny_the_change_before_it() {
         .get_status_after_change(&cluster.tenant);
     assert_eq!(status.await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
 }
+
+#[derive(Clone, Copy, Debug)]
+enum Command {
+    Write,
+    Deletion,
+    Restore,
+}
+
+impl Scenario {
+    /// Sends `command` through the router, and crashes it after `delay`. No connection closes.
+    async fn crash_router_during(&self, command: Command, delay: Duration) {
+        let (cluster, router) = (&self.cluster, self.router);
+        let request = async {
+            sleep(SECOND / 100).await;
+            let node = cluster.get_node(router);
+            match command {
+                Command::Write => cluster.execute(router, INSERT).await.map(drop),
+                Command::Deletion => node.delete_tenant(&cluster.tenant).await,
+                Command::Restore => self.restore(router, self.empty_txid).await.map(drop),
+            }
+        };
+        let crash_router = async {
+            sleep(delay).await;
+            cluster.crash_servers(&[router]);
+        };
+        _ = tokio::join!(timeout(10 * SECOND, request), crash_router);
+    }
+
+    async fn count_rows_after(&self, delay: Duration) -> Result<u64, ErrorKind> {
+        sleep(delay).await;
+        (self.cluster.count_rows(self.owner).await).map_err(|error| error.kind)
+    }
+
+    async fn check_read_settles_queued_command(&self, command: Command) {
+        let ((), (), first_result) = tokio::join!(
+            self.hold_write_lock(SECOND / 2),
+            self.crash_router_during(command, SECOND / 4),
+            self.count_rows_after(SECOND / 3),
+        );
+        assert_eq!(self.count_rows_after(SETTLING_TIME).await, first_result);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_settles_a_dead_routers_queued_write() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    (scenario.check_read_settles_queued_command(Command::Write)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_settles_a_dead_routers_queued_deletion() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    (scenario.check_read_settles_queued_command(Command::Deletion)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_settles_a_dead_routers_queued_restore() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    (scenario.check_read_settles_queued_command(Command::Restore)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_settles_a_dead_routers_write_whose_relay_is_alive() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    scenario.start_relay().await;
+    (scenario.check_read_settles_queued_command(Command::Write)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_settles_a_dead_routers_write_that_is_still_in_transit() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let address = scenario.cluster.processes[scenario.router].address.clone();
+    (scenario.cluster.network.stall_ends.lock()).insert(address, Instant::now() + SECOND / 2);
+    let ((), first_result) = tokio::join!(
+        scenario.crash_router_during(Command::Write, SECOND / 80),
+        scenario.count_rows_after(SECOND / 3),
+    );
+    assert_eq!(scenario.count_rows_after(SETTLING_TIME).await, first_result);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_does_not_wait_for_a_live_routers_queued_write() {
+    for has_relay in [false, true] {
+        let scenario = Scenario::start(Durability::Bucket).await;
+        if has_relay {
+            scenario.start_relay().await;
+        }
+        let write = async {
+            sleep(SECOND / 100).await;
+            scenario.cluster.insert_rows(scenario.router, 1).await
+        };
+        let read = timeout(SECOND / 3, scenario.count_rows_after(SECOND / 4));
+        let ((), (), result) = tokio::join!(scenario.hold_write_lock(3 * SECOND), write, read);
+        assert_eq!(result, Ok(Ok(1 + u64::from(has_relay))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn renewal_admits_a_write_whose_router_accepts_no_calls_from_the_owner() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, router) = (&scenario.cluster, scenario.router);
+    let link = [scenario.owner, router].map(|index| cluster.processes[index].address.clone());
+    cluster.network.reset_links.send_replace([link].into());
+    let reads = join_all((0..40).map(|index| scenario.count_rows_after(SECOND / 20 * index)));
+    let (write, results) = tokio::join!(timeout(SECOND, cluster.insert_rows(router, 1)), reads);
+    write.unwrap();
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_that_relays_its_own_write_waits_for_the_lease_to_expire() {
+    let Scenario { cluster, owner, .. } = Scenario::start(Durability::Bucket).await;
+    let [_, standby, _] = cluster.get_group(owner).await;
+    let mut last_sent_at = None;
+    let observe_attempts = async {
+        loop {
+            sleep(SECOND / 100).await;
+            for (address, message) in cluster.network.messages.lock().drain(..) {
+                if address == cluster.processes[owner].address
+                    && String::from_utf8_lossy(&message).contains(INSERT)
+                {
+                    last_sent_at = Some(Instant::now() - SECOND / 100);
+                }
+            }
+        }
+    };
+    cluster.crash_servers(&[standby]);
+    let error = tokio::select! {
+        result = cluster.execute(standby, INSERT) => result.unwrap_err(),
+        never = observe_attempts => never,
+    };
+    assert_eq!(error.kind, ErrorKind::OutcomeUnknown, "{error}");
+    let lease_age = last_sent_at.unwrap().elapsed();
+    assert!(lease_age >= 2 * SECOND, "{lease_age:?}: {error}");
+}

@@ -1,0 +1,230 @@
+//! Lets a read settle the writes of a router that died before the read began.
+//!
+//! The owner may learn of that death late, and until then the router's leases are valid. So a
+//! forwarded write is first registered, and runs only if its router is confirmed to be alive after
+//! that. Every request then waits until each write that was registered before it has finished, has
+//! lost its lease, or has a router that is confirmed again.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use pagefill_format::NodeIdentity;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::{LEASE_DURATION, LeaseTable, RENEWAL_INTERVAL, RequestLease};
+use crate::{
+    Lane,
+    owner::Owner,
+    peers::Peers,
+    wire::{Message, Response},
+};
+
+const PING_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// How the receiver of a request reaches the server to which the client sent it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct ReturnPath {
+    router: NodeIdentity,
+    relay: Option<NodeIdentity>,
+}
+
+impl ReturnPath {
+    /// `received_probe` is that of the lease which `sender` relays for another server.
+    pub fn new(sender: &NodeIdentity, received_probe: Option<&RouterProbe>) -> Self {
+        Self {
+            router: (received_probe.map_or(sender, |probe| &probe.path.router)).clone(),
+            relay: received_probe.map(|_| sender.clone()),
+        }
+    }
+}
+
+/// Pings one router. Concurrent requests share the pings.
+pub(super) struct RouterProbe {
+    path: ReturnPath,
+    ping_lock: tokio::sync::Mutex<()>,
+    sent_count: AtomicU64,
+    /// The value of `sent_count` that includes the last answered ping.
+    confirmed_count: AtomicU64,
+}
+
+impl RouterProbe {
+    /// Returns once the router has answered a ping that followed the first `sent_count`.
+    async fn wait_for_response(&self, peers: &Peers, sent_count: u64) {
+        let _guard = self.ping_lock.lock().await;
+        while self.confirmed_count.load(SeqCst) <= sent_count {
+            let (receiver, message) = match &self.path.relay {
+                Some(relay) => (relay, Message::PingRouter(self.path.router.clone())),
+                None => (&self.path.router, Message::Ping),
+            };
+            let ping_index = self.sent_count.fetch_add(1, SeqCst);
+            let ping = peers.exchange(receiver, &message, Lane::Control);
+            match timeout(RENEWAL_INTERVAL, ping).await {
+                Ok(Ok(Ok(Response::Load(_)))) => self.confirmed_count.store(ping_index + 1, SeqCst),
+                _ => sleep(PING_RETRY_DELAY).await,
+            }
+        }
+    }
+}
+
+impl LeaseTable {
+    pub(super) fn get_probe(&self, path: ReturnPath) -> Arc<RouterProbe> {
+        let mut probes = self.probes.lock();
+        if let Some(probe) =
+            (probes.iter().filter_map(Weak::upgrade)).find(|probe| probe.path == path)
+        {
+            return probe;
+        }
+        let probe = Arc::new(RouterProbe {
+            path,
+            ping_lock: Default::default(),
+            sent_count: 0.into(),
+            confirmed_count: 0.into(),
+        });
+        probes.retain(|probe| probe.strong_count() > 0);
+        probes.push(Arc::downgrade(&probe));
+        probe
+    }
+}
+
+/// A check that the router of `lease` is alive at some time after the check's creation.
+struct RouterCheck {
+    lease: Arc<RequestLease>,
+    probe: Arc<RouterProbe>,
+    sent_count: u64,
+    /// No term that the router granted before the check's creation has a later deadline.
+    max_old_deadline: Duration,
+}
+
+impl RouterCheck {
+    /// `now` is on the `LeaseClock`. Returns `None` if `lease` has no return path.
+    fn new(lease: &Arc<RequestLease>, now: Duration) -> Option<Self> {
+        lease.get_probe().map(|probe| Self {
+            lease: lease.clone(),
+            sent_count: probe.sent_count.load(SeqCst),
+            probe,
+            max_old_deadline: now + LEASE_DURATION,
+        })
+    }
+
+    /// Returns true after a ping or a renewal has confirmed the router, and false if the lease ends first.
+    async fn confirm_router(&self, peers: &Peers) -> bool {
+        if self.probe.confirmed_count.load(SeqCst) > self.sent_count {
+            return true;
+        }
+        let wait_for_renewal = async {
+            let mut state = self.lease.state.subscribe();
+            while state.borrow_and_update().deadline <= self.max_old_deadline {
+                let remaining_time = self.lease.get_remaining_time();
+                if remaining_time.is_zero() {
+                    return false;
+                }
+                _ = timeout(remaining_time, state.changed()).await;
+            }
+            true
+        };
+        tokio::select! {
+            biased;
+            is_renewed = wait_for_renewal => is_renewed,
+            () = Box::pin(self.probe.wait_for_response(peers, self.sent_count)) => true,
+        }
+    }
+}
+
+impl RequestLease {
+    pub(super) fn get_probe(&self) -> Option<Arc<RouterProbe>> {
+        self.state.borrow().probe.clone()
+    }
+}
+
+/// An owner's running requests from other servers that may commit, or delete or restore the tenant.
+#[derive(Default)]
+pub(crate) struct ForwardedWrites {
+    /// By registration index. The token is cancelled when the run has finished.
+    entries: Mutex<BTreeMap<u64, (Arc<RequestLease>, CancellationToken)>>,
+    registration_count: AtomicU64,
+}
+
+/// Removes the entry with this index when it is dropped. A lease without a return path has none.
+pub(crate) struct WriteRegistration<'a>(&'a ForwardedWrites, Option<u64>);
+
+impl ForwardedWrites {
+    fn insert_lease(&self, lease: &Arc<RequestLease>) -> WriteRegistration<'_> {
+        let index = self.registration_count.fetch_add(1, SeqCst);
+        lease.state.send_modify(|state| state.run_count += 1);
+        (self.entries.lock()).insert(index, (lease.clone(), CancellationToken::new()));
+        WriteRegistration(self, Some(index))
+    }
+}
+
+impl Drop for WriteRegistration<'_> {
+    fn drop(&mut self) {
+        let entry = self
+            .1
+            .and_then(|index| self.0.entries.lock().remove(&index));
+        if let Some((lease, finished)) = entry {
+            lease.state.send_modify(|state| {
+                state.run_count -= 1;
+                state.is_revoked &= state.run_count > 0;
+            });
+            finished.cancel();
+        }
+    }
+}
+
+impl Owner {
+    /// Lets a request commit until the result is dropped. The caller has suspended the peers' reads.
+    /// Returns `None` if `lease` ends or this owner steps down before the router is confirmed.
+    /// If `is_in_stream`, a retry cannot run the request, so an ended lease gets time for a renewal.
+    pub async fn register_write(
+        &self,
+        peers: &Peers,
+        lease: &Arc<RequestLease>,
+        is_in_stream: bool,
+    ) -> Option<WriteRegistration<'_>> {
+        if lease.get_probe().is_none() {
+            return Some(WriteRegistration(&self.forwarded_writes, None));
+        }
+        let register = async {
+            while lease.is_valid() || (is_in_stream && lease.wait_until_valid().await) {
+                let registration = self.forwarded_writes.insert_lease(lease);
+                let check = RouterCheck::new(lease, peers.leases.read_time())?;
+                if check.confirm_router(peers).await && lease.is_valid() {
+                    return Some(registration);
+                }
+            }
+            None
+        };
+        self.stepped_down.run_until_cancelled(register).await?
+    }
+
+    /// Returns once no write whose router died before this call can begin to commit, or this owner
+    /// has stepped down.
+    pub async fn settle_forwarded_writes(&self, peers: &Peers) {
+        let entries = Vec::from_iter(self.forwarded_writes.entries.lock().values().cloned());
+        if entries.is_empty() {
+            return;
+        }
+        let now = peers.leases.read_time();
+        let create_check = |(lease, finished)| Some((RouterCheck::new(&lease, now)?, finished));
+        for (check, finished) in Vec::from_iter(entries.into_iter().filter_map(create_check)) {
+            tokio::select! {
+                biased;
+                () = finished.cancelled() => {}
+                is_confirmed = check.confirm_router(peers) => if !is_confirmed {
+                    // A renewal or another attempt may still be in transit.
+                    (check.lease.state).send_modify(|state| state.is_revoked = state.run_count > 0);
+                },
+                () = self.stepped_down.cancelled() => return,
+            }
+        }
+    }
+}
