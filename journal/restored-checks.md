@@ -58,6 +58,8 @@ A model that had not written these changes compared each with its earlier versio
 | Bug 190's case (`c4cba4f`) | It lacks its finder's bound of 70 layers. One run reached 131 | None: without disk space, large merges still stop |
 | The simulation's `rebuild.rs` (`757b619`) | It waits 1 s for a whole group before its first loss. The checks for loss are unchanged | None |
 | `limits.rs` (`c7299e9`) | It checks the second rollback's result, and no longer the first's | None |
+| `replaced_owner_does_not_report_its_old_status` (`ba67008`) | As strict about an old status, and stricter in that a wrong `closed` now fails. It no longer requires an answer from the isolated server, which [bug 165](bug-165-stale-status.md) records | None |
+| `isolated_server_accepts_loss_of_live_group.py` (`ba67008`) | As strict: every server must still have all 20 rows. The command now ends at its status request. In one run the added call reached the server's own refusal, with 6 commits not yet in the bucket. On `2c31e40` that call alone lost rows in both of two runs | None |
 
 Of 300 seeds each, `store-cutoff` 41 and `server-loss` 173 and 260 failed with and without those changes; see bugs 197 and 143.
 
