@@ -294,6 +294,30 @@ class BackendTest(DjangoTestCase):
                 self.assertRaises(IntegrityError, Account.objects.update, sponsor_id=99)
             Account.objects.update(sponsor_id=None)
 
+    def test_failed_end_of_a_schema_change_rolls_it_back_and_leaves_atomic(self) -> None:
+        connection = connections["default"]
+        with (
+            self.fail_response("foreign_key_check", RemoteDisconnected("EOF")),
+            self.assertRaisesRegex(OperationalError, "OUTCOME_UNKNOWN"),
+            connection.schema_editor(),
+        ):
+            pass
+        self.assertFalse(connection.in_atomic_block)
+        self.add_amount("a", 1)
+        with self.assertRaises(OperationalError), connection.schema_editor() as editor:
+            self.add_amount("b", 1)
+            editor.deferred_sql.append("CREATE INDEX tags_name ON missing_table (name)")
+        self.add_amount("a", 1)
+        self.assertRaises(IntegrityError, Account.objects.update, sponsor_id=99)
+        self.assert_balances(102, 100)
+
+    def test_write_after_a_schema_change_with_an_orphan_is_stored(self) -> None:
+        with self.assertRaises(IntegrityError), connections["default"].schema_editor():
+            Account.objects.update(sponsor_id=99, balance=0)
+        self.add_amount("a", 1)
+        self.assert_balances(101, 100)
+        self.assertRaises(IntegrityError, Account.objects.update, sponsor_id=99)
+
     def test_refused_pragma_leaves_foreign_keys_on(self) -> None:
         open_url = urllib.request.urlopen
 

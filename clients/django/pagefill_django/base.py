@@ -29,7 +29,13 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):  # type: ignore[misc]
 
     def __exit__(self, *exception_info: object) -> None:
         with self.connection.enable_constraints_on_error():
-            super().__exit__(*exception_info)
+            try:
+                super().__exit__(*exception_info)
+            except BaseException as error:
+                # Django stays in its `atomic()` if the foreign key check or deferred SQL raises.
+                if self.atomic_migration and self.atomic in self.connection.atomic_blocks:
+                    self.atomic.__exit__(type(error), error, error.__traceback__)
+                raise
 
 
 class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
