@@ -70,8 +70,10 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    socket2::SockRef::from(stream)
-        .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE_TIME))
+    let socket = socket2::SockRef::from(stream);
+    // Both ends need it: only the accepting one can detect that replies alone are dropped.
+    socket.set_tcp_user_timeout(Some(DATA_USER_TIMEOUT))?;
+    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE_TIME))
 }
 
 /// A ping succeeds on either lane, so its timeout never closes a connection that fails alone.
@@ -84,8 +86,7 @@ fn set_lane_timeouts(stream: &TcpStream, lane: Lane) -> io::Result<()> {
     let keepalive = socket2::TcpKeepalive::new()
         .with_time(DATA_KEEPALIVE_TIME)
         .with_interval(DATA_KEEPALIVE_INTERVAL);
-    socket.set_tcp_keepalive(&keepalive)?;
-    socket.set_tcp_user_timeout(Some(DATA_USER_TIMEOUT))
+    socket.set_tcp_keepalive(&keepalive)
 }
 
 /// Sends each numbered message of `outgoing`, and passes each incoming one to `receive`, until either side ends.
@@ -442,6 +443,19 @@ mod tests {
             call_slow_server(PacketLoss::AfterRequest).await,
             Err(CallError::Lost)
         );
+    }
+
+    #[tokio::test]
+    async fn accepted_connection_ends_if_its_reply_is_not_acknowledged() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let caller = (TcpStream::connect(listener.local_addr().unwrap()).await).unwrap();
+        let (mut stream, _) = listener.accept().await.unwrap();
+        configure_stream(&stream).unwrap();
+        drop_incoming_packets(&caller);
+        stream.write_all(b"reply").await.unwrap();
+        let result = timeout(Duration::from_secs(30), stream.read_u8()).await;
+        let error = result.expect("the connection stays open").unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
     }
 
     #[tokio::test]
