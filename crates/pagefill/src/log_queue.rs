@@ -57,9 +57,9 @@ impl LogQueue {
         }
     }
 
-    /// Waits up to `DRAIN_TIMEOUT` for the queued lines, unless the queue is full.
-    pub fn drain_lines(&self) {
-        self.push_line(&[], DRAIN_TIMEOUT);
+    /// Queues `last_line` and waits up to `DRAIN_TIMEOUT` for all lines, unless the queue is full.
+    pub fn drain_lines(&self, last_line: &str) {
+        self.push_line(last_line.as_bytes(), DRAIN_TIMEOUT);
     }
 }
 

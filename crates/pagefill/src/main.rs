@@ -163,7 +163,7 @@ fn main() -> ExitCode {
             | Command::Copy(_)
     );
     match process.run(is_daemon, may_run_sql, command.run()) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(exit_code) => exit_code,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE

@@ -2,6 +2,7 @@
 
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
@@ -61,12 +62,13 @@ enum LogFormat {
 
 impl ProcessOptions {
     /// Configures the process and runs `command` on the calling thread.
+    /// A daemon's error goes to its log queue, so that a stalled reader cannot prevent the exit.
     pub fn run(
         self,
         is_daemon: bool,
         may_run_sql: bool,
         command: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
+    ) -> Result<ExitCode> {
         let log_queue = is_daemon.then(|| LogQueue::new(io::stderr())).transpose()?;
         match &log_queue {
             Some(queue) => self.initialize_logging("info", BoxMakeWriter::new(queue.clone()))?,
@@ -105,10 +107,15 @@ impl ProcessOptions {
         let result = runtime.block_on(command);
         // Dropping the runtime would wait for blocking threads, which may be waiting for the store.
         runtime.shutdown_background();
-        if let Some(queue) = log_queue {
-            queue.drain_lines();
-        }
-        result
+        let Some(queue) = log_queue else {
+            return result.map(|()| ExitCode::SUCCESS);
+        };
+        let (last_line, exit_code) = match result {
+            Ok(()) => (String::new(), ExitCode::SUCCESS),
+            Err(error) => (format!("error: {error:#}\n"), ExitCode::FAILURE),
+        };
+        queue.drain_lines(&last_line);
+        Ok(exit_code)
     }
 
     fn initialize_logging(&self, default_filter: &str, writer: BoxMakeWriter) -> Result<()> {

@@ -298,3 +298,19 @@ async fn added_servers_take_their_share_without_failing_a_request() {
     (wait_until("each server owns 3 tenants", TIMEOUT, check).await).unwrap();
     join_all(writers.into_iter().map(Writer::stop)).await;
 }
+
+#[tokio::test]
+async fn fatal_error_ends_a_server_whose_standard_error_is_full() {
+    use std::io::Write;
+
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    let fixture = Fixture::new().await;
+    let command = fixture.build_store_command("serve", &["--key-file", "missing.key"]);
+    let mut command = tokio::process::Command::from(command);
+    command.args(["--data-dir", "data"]).kill_on_drop(true);
+    let status = tokio::time::timeout(TIMEOUT, command.stderr(writer).status()).await;
+    assert_eq!(status.expect("the server hangs").unwrap().code(), Some(1));
+}
