@@ -1,4 +1,4 @@
-# Bug 203: throttled tenants delayed the commits of an unthrottled one
+# Bug 203: throttled tenants delayed the commits of an unthrottled one (narrowed)
 
 - **Found by:** a model-run check of recent fixes.
 - **Case:** `tests/cases/stress/throttled_tenants_delay_others.py`.
@@ -22,4 +22,9 @@
   `requests_of_throttled_tenants_fail_in_time_and_at_a_bounded_rate` bounds its cost.
 - **Cost:** throttled tenants take turns on about 20 permits. With more of them, each retries less often, and a request
   that is always throttled can take longer than 10 s to fail: under 20 s with 70 tenants, and longer with more. A tenant
-  with a single throttled reply shares those turns for 10 s, which delays a request by under 3 s beside 70 such tenants.
+  with a single throttled reply shares those turns for 10 s, which delays a store request by under 3 s beside 70 such tenants.
+  The slowest SQL write of four writers then took 4.0 to 5.5 s in three runs, and 0.10 s in the control.
+- **What remains:** a later model-run check throttled or stalled four scanning tenants, and another tenant's scan of 54 MB
+  took 9.7 to 10.9 s in place of 0.4 s. Their prefetches fill the server's one prefetch window until their 10 s timeout.
+  `expected_failure_of_bug_203_throttled_prefetches_delay_another_tenants_prefetch` shows it. Leaving their bytes out of
+  `has_room` for other tenants was not tried.

@@ -209,3 +209,18 @@ async fn requests_of_throttled_tenants_fail_in_time_and_at_a_bounded_rate() {
         assert!(request_count < 6000, "{request_count} requests");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_203_throttled_prefetches_delay_another_tenants_prefetch() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    network.lock().throttled_prefix = Some("throttled/");
+    let mut tasks = JoinSet::new();
+    for index in 0..128 {
+        let (store, key) = (stores[0].clone(), format!("throttled/{}", index % 4));
+        tasks.spawn(async move { store.get_range(&key, 0..READ_BYTES, Prefetch).await });
+    }
+    sleep(Duration::from_secs(1)).await;
+    let read = stores[0].get_range("a/a", 0..READ_BYTES, Prefetch);
+    let result = tokio::time::timeout(Duration::from_secs(5), read).await;
+    assert!(result.is_err(), "the prefetch ended within 5 s");
+}
