@@ -7,4 +7,10 @@
 - **Fix:** for a replicated group, `quiesce` first waits until the store takes a test write and has the commits so far.
   Handovers, deletions and restores all pass there. An outage that begins just after that check still stops writes once.
 - **Test:** `drain_in_a_store_outage_does_not_delay_replicated_writes`.
+- **Failing reads:** a later model-run check let the store take PUTs and fail GETs or listings
+  (`drain_without_store_reads_stops_tenant.py`). The standby ended a working group's epoch, and could not finish the
+  takeover. `wait_until_writable` now also needs a successful read of the log on a standby or a draining server, and a
+  peer's test write comes with a GET and a listing. Its tests are `drain_without_store_reads_does_not_stop_a_replicated_tenant`
+  and `stalled_owner_is_not_replaced_without_store_reads`. `owner_that_alone_has_no_listings_is_drained` bounds the check.
+  A handover without a drain can still hold the write lock for the 12 s after which the standby declines.
 - **Cost:** one test write, at most one more log record and one store round trip, during which writes go on.

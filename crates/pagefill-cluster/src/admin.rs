@@ -39,6 +39,8 @@ const READER_TIMEOUT: Duration = Duration::from_secs(10);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the search for the owner that the log names.
 const OWNER_STATUS_TIMEOUT: Duration = Duration::from_secs(30);
+/// Bounds the wait for a replicated group's next owner, since `accept-data-loss` needs a status if there can be none.
+const SUCCESSOR_STATUS_TIMEOUT: Duration = Duration::from_secs(20);
 const STATUS_RETRY_DELAY: Duration = Duration::from_millis(250);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 const PEER_RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -177,6 +179,15 @@ impl Node {
         )
     }
 
+    /// Returns whether the group of `route` is replicated, and one of its members answers a ping.
+    async fn has_live_replicated_member(&self, route: &Route) -> bool {
+        let probes = (route.ownership.iter())
+            .filter(|ownership| ownership.is_replicated)
+            .flat_map(|ownership| ownership.iter_members())
+            .map(|member| self.peers.probe(member, FAILURE_TIMEOUT));
+        join_all(probes).await.iter().any(Option::is_some)
+    }
+
     /// Follows `log` until it names an owner that answers, one that has stopped, or none.
     /// Returns `None` if the owner is running and gives no status.
     async fn request_status_by_log(
@@ -184,7 +195,8 @@ impl Node {
         tenant: &TenantName,
         log: &Log,
     ) -> Result<Option<TenantStatus>, RequestError> {
-        let mut running_checks = BTreeMap::new();
+        let (mut running_checks, mut stopped_owners) = (BTreeMap::new(), BTreeSet::new());
+        let successor_deadline = Instant::now() + SUCCESSOR_STATUS_TIMEOUT;
         loop {
             log.read_to_end(Priority::Commit).await?;
             let (route, closed_status) = match &*log.lock_head() {
@@ -207,10 +219,23 @@ impl Node {
             if status.is_some() {
                 return Ok(status);
             }
+            if stopped_owners.contains(&owner.incarnation) {
+                // `closed_status` lacks the unshipped commits that a live member is about to store.
+                if Instant::now() >= successor_deadline
+                    || !self.has_live_replicated_member(&route).await
+                {
+                    return Ok(Some(closed_status));
+                }
+                sleep(STATUS_RETRY_DELAY).await;
+                continue;
+            }
             // As a task, the check deletes its probe object even if this request ends first.
             let running_check = (running_checks.entry(owner.incarnation))
                 .or_insert_with(|| self.spawn(self.clone().is_process_running(owner.clone())));
             match timeout(STATUS_RETRY_DELAY, running_check).await {
+                Ok(Ok(Some(Ok(false)))) if closed_status.is_replicating => {
+                    stopped_owners.insert(owner.incarnation);
+                }
                 Ok(Ok(Some(is_running))) => return Ok((!is_running?).then_some(closed_status)),
                 Ok(_) => return Ok(None),
                 Err(_) => {}
@@ -237,7 +262,8 @@ impl Node {
         result.unwrap_or(Ok(None))?.ok_or_else(|| {
             let route = Route::from(&log.lock_head().state);
             ErrorKind::Unavailable.with_message(format!(
-                "the status of tenant {tenant} is unknown: its owner ({}) does not answer server {},                  or cannot confirm that it is still the owner",
+                "the status of tenant {tenant} is unknown: its owner ({}) does not answer server {}, \
+                 or cannot confirm that it is still the owner",
                 route.get_owner().map_or("unknown", |owner| &owner.id),
                 self.identity.id
             ))

@@ -11,7 +11,7 @@ use std::{
 
 use futures::future::{OptionFuture, join, join_all};
 use pagefill_format::{NodeIdentity, TenantName, Txid};
-use pagefill_storage::TenantBucket;
+use pagefill_storage::{StorageError, TenantBucket};
 use pagefill_store::{Priority, Store};
 use tokio::{
     task::JoinHandle,
@@ -49,6 +49,17 @@ async fn probe_write(store: &Store, tenant: &TenantName, probe_timeout: Duration
     )
 }
 
+/// Returns whether a GET and a listing, which a takeover needs, succeed within `CHECK_INTERVAL`.
+async fn probe_prefix_reads(store: &Store, tenant: &TenantName) -> bool {
+    let key = format_probe_key(store, tenant);
+    let prefix = format!("{key}/");
+    let reads = join(
+        store.get(&key, Priority::Commit),
+        store.list(&prefix, Priority::Commit),
+    );
+    matches!(timeout(CHECK_INTERVAL, reads).await, Ok((Ok(_), Ok(_))))
+}
+
 impl Replica {
     /// Returns whether this server's commits or its seal have waited long for the store.
     fn is_stalled(&self) -> bool {
@@ -81,10 +92,14 @@ impl Node {
         self.bucket_lease.is_live() && !self.is_cut_off()
     }
 
-    /// Returns `Reply::Done` if the tenant's commits would be prompt on this server.
+    /// Returns `Reply::Done` if the tenant's takeover and commits would be prompt on this server.
     pub(crate) async fn answer_write_probe(&self, tenant: &TenantName) -> Reply {
+        let probes = join(
+            probe_write(&self.store, tenant, CHECK_INTERVAL),
+            probe_prefix_reads(&self.store, tenant),
+        );
         let is_prompt = !self.store.is_overloaded()
-            && probe_write(&self.store, tenant, CHECK_INTERVAL).await
+            && probes.await == (true, true)
             && !self.store.is_overloaded();
         match is_prompt {
             true => Reply::Done,
@@ -93,7 +108,8 @@ impl Node {
     }
 
     /// Returns once the store takes writes to the tenant's prefix from this server, or from a peer
-    /// to which it can pass the tenant on. Concurrent calls share their requests.
+    /// to which it can pass the tenant on. On a standby or a draining server, where a takeover
+    /// follows, the store must also answer reads. Concurrent calls share their requests.
     pub(crate) async fn wait_until_writable(self: &Arc<Self>, replica: &Arc<Replica>) {
         let create_wait = || {
             let (node, replica) = (self.clone(), replica.clone());
@@ -112,8 +128,13 @@ impl Node {
                     }
                 };
                 // A standby's seal follows a read of the log's end, which shares this round trip.
-                let is_standby = replica.is_current_standby(&node.identity);
-                let read = OptionFuture::from(is_standby.then(|| replica.probe_log()));
+                let needs_reads = replica.is_current_standby(&node.identity) || node.is_draining();
+                let read_log = async || match replica.probe_log().await {
+                    Err(error @ StorageError::Store(_)) => Err(error),
+                    // Waiting repairs no damaged log.
+                    _ => Ok(()),
+                };
+                let read = OptionFuture::from(needs_reads.then(|| replica.retry_forever(read_log)));
                 tokio::select! {
                     biased;
                     _ = join(write, read) => {}

@@ -11,7 +11,7 @@ use std::time::Duration;
 use crashes::{Cluster, SETTLING_TIME, STALL_DURATION};
 use futures::future::join_all;
 use pagefill_cluster::{ErrorKind, TenantState};
-use pagefill_format::{Durability, LogState};
+use pagefill_format::{Durability, LogState, Txid};
 use pagefill_storage::{Log, TenantBucket};
 use pagefill_store::{Priority, Store};
 use tokio::time::{Instant, sleep, timeout};
@@ -29,6 +29,25 @@ impl Cluster {
     async fn stop_store(&self) {
         (0..self.processes.len()).for_each(|index| self.set_store_delay(index, STALL_DURATION));
         sleep(SETTLING_TIME).await;
+    }
+
+    /// Stalls every server's listings if `is_listing`, and otherwise its GETs.
+    fn stall_store_reads(&self, is_listing: bool) {
+        for store in self.network.stores.lock().values() {
+            store.config_mut(|config| match is_listing {
+                true => config.wait_list_per_call = STALL_DURATION,
+                false => config.wait_get_per_call = STALL_DURATION,
+            });
+        }
+    }
+
+    /// Writes through the server `index` for 20 s, with a timeout of 1 s for each write.
+    async fn assert_prompt_writes(&self, index: usize) {
+        for _ in 0..20 {
+            sleep(Duration::from_secs(1)).await;
+            let write = timeout(Duration::from_secs(1), self.insert_rows(index, 1));
+            write.await.unwrap();
+        }
     }
 
     /// Like `crash_servers`, but calls to the servers fail at once.
@@ -599,4 +618,69 @@ async fn drain_in_a_store_outage_does_not_delay_replicated_writes() {
         result = cluster.get_node(witness).drain_node(&owner_id) => panic!("the drain ended: {result:?}"),
         () = writes => assert!(!cluster.get_node(owner).is_ready()),
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_without_store_reads_does_not_stop_a_replicated_tenant() {
+    for is_listing in [false, true] {
+        let cluster = Cluster::start(4, Durability::Replicated).await;
+        let [owner, _, witness] = cluster.get_group(0).await;
+        cluster.stall_store_reads(is_listing);
+        let owner_id = owner.to_string();
+        tokio::select! {
+            result = cluster.get_node(witness).drain_node(&owner_id) => panic!("the drain ended: {result:?}"),
+            () = cluster.assert_prompt_writes(witness) => assert!(!cluster.get_node(owner).is_ready()),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_owner_is_not_replaced_without_store_reads() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let [owner, _, witness] = cluster.get_group(0).await;
+    cluster.stall_store_reads(false);
+    cluster.stall_server(owner, Duration::from_secs(4));
+    cluster.insert_rows(witness, 1).await;
+    cluster.assert_prompt_writes(witness).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_that_alone_has_no_listings_is_drained() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    cluster.network.stores.lock()[&cluster.processes[owner].address]
+        .config_mut(|config| config.wait_list_per_call = STALL_DURATION);
+    let (node, owner_id) = (cluster.get_node(witness).clone(), owner.to_string());
+    tokio::spawn(async move { node.drain_node(&owner_id).await });
+    sleep(SETTLING_TIME).await;
+    let status = cluster.get_status(witness).await;
+    assert_eq!(status.owner, Some(standby.to_string()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_waits_for_the_successor_of_a_restarted_owner() {
+    let (before, after) = read_txids_around_restart(Duration::from_secs(4)).await;
+    assert_eq!(after, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_165_status_during_a_long_takeover_lacks_an_unshipped_commit() {
+    let (before, after) = read_txids_around_restart(STALL_DURATION).await;
+    assert_eq!(after + 1, before);
+}
+
+/// Returns the status's `txid` before and after the restart of an owner with one unshipped commit.
+async fn read_txids_around_restart(put_delay: Duration) -> (Txid, Txid) {
+    let mut cluster = Cluster::start(3, Durability::Replicated).await;
+    let group @ [owner, _, witness] = cluster.get_group(0).await;
+    for member in group {
+        cluster.set_put_delay(member, put_delay);
+    }
+    cluster.set_put_delay(owner, STALL_DURATION);
+    cluster.insert_rows(owner, 1).await;
+    let before = cluster.get_status(owner).await.txid;
+    cluster.kill_servers(&[owner]);
+    cluster.start_server(owner, None).await;
+    cluster.set_put_delay(owner, put_delay);
+    (before, cluster.get_status(witness).await.txid)
 }
