@@ -310,7 +310,9 @@ async fn fatal_error_ends_a_server_whose_standard_error_is_full() {
     let fixture = Fixture::new().await;
     let command = fixture.build_store_command("serve", &["--key-file", "missing.key"]);
     let mut command = tokio::process::Command::from(command);
-    command.args(["--data-dir", "data"]).kill_on_drop(true);
+    command
+        .args(["--data-dir", "data", "--node-id", "a"])
+        .kill_on_drop(true);
     let status = tokio::time::timeout(TIMEOUT, command.stderr(writer).status()).await;
     assert_eq!(status.expect("the server hangs").unwrap().code(), Some(1));
 }
