@@ -22,9 +22,10 @@
 
 ## An unreadable old file
 
-- **Symptom:** a 403 on a file that the import does not need, such as an archived object, failed the follower's start. So
-  did a corrupt header.
-- **Fix:** the estimate omits such a file, like a deleted one, and samples again among the newer files. It fails if it
-  can read none, or if the store is unavailable.
-- **Tests:** `migration::follower_estimates_the_clock_without_unreadable_old_files`.
-- **Cost:** up to 33 header reads for each further sample.
+- **Symptom:** a 403 or a corrupt header in a sampled file fails the follower's start, even if the import does not need
+  that file's pages. The error names the file, and the source still accepts writes.
+- **Tried and undone:** omitting such files from the estimate. A model-run check of that change denied the only file that
+  had been uploaded promptly. A late file then set the bound, and the follower accepted an undone cutover and lost a
+  commit. An unread header can have any time, so no rule can omit one safely. No release has that change.
+- **Tests:** `migration::follower_fails_if_a_file_of_the_clock_estimate_is_unreadable`, which replaces the test of the
+  omission, and `tests/cases/migrate/denied_header_revives_undone_cutover.py`.

@@ -60,10 +60,6 @@ impl FileEntry {
 #[error("{0} was deleted after it was listed")]
 pub struct FileDeleted(String);
 
-#[derive(Debug, thiserror::Error)]
-#[error("{0} is corrupt")]
-pub struct CorruptHeader(String);
-
 #[derive(Clone)]
 pub enum Replica {
     Directory(PathBuf),
@@ -209,6 +205,6 @@ impl Replica {
         let mut bytes = [0; HEADER_BYTES];
         let header =
             (file.read_exact(&mut bytes).map_err(Into::into)).and_then(|()| Header::parse(&bytes));
-        header.with_context(|| CorruptHeader(entry.name.clone()))
+        header.with_context(|| format!("{} is corrupt", entry.name))
     }
 }

@@ -4,15 +4,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::io;
 use std::time::{Instant, SystemTime};
 
-use anyhow::{Error, Result};
+use anyhow::{Context, Result};
 use futures::future::join_all;
-use pagefill_store::StoreError;
 
 use super::fence::get_unix_time_ms;
-use super::replica::{CorruptHeader, FileDeleted, Replica};
+use super::replica::{FileDeleted, Replica};
 
 const MAX_SAMPLE_COUNT: usize = 32;
 
@@ -27,14 +25,8 @@ pub struct SourceTime {
     pub disagreement_ms: u64,
 }
 
-/// Returns whether every read of the file would fail with `error`, as for an archived object.
-fn is_unreadable(error: &Error) -> bool {
-    error.is::<CorruptHeader>()
-        || matches!(error.downcast_ref(), Some(StoreError::Rejected { .. }))
-        || error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::PermissionDenied)
-}
-
-/// Estimates the source's time at `instant`. Unreadable files are an error only if all sampled ones are.
+/// Estimates the source's time at `instant`. Fails if a sampled file is unreadable, since omitting it
+/// could lower the estimate, and the follower would then accept an undone cutover.
 pub async fn estimate_source_time(replica: &Replica, instant: Instant) -> Result<SourceTime> {
     let mut files = replica.list_files(None).await?;
     let now_ms = match replica {
@@ -56,36 +48,23 @@ pub async fn estimate_source_time(replica: &Replica, instant: Instant) -> Result
     let last_index = (0..files.len())
         .filter(|index| files[*index].level == 0)
         .max_by_key(|index| files[*index].max_txid);
-    let (mut max_time_ms, mut last_time_ms, mut read_error) = (None, None, None);
-    let mut candidate_count = Some(files.len());
-    // Each further round samples the files that are newer than every unreadable one.
-    while let Some(file_count) = candidate_count.take() {
-        // After an outage, all of the newest files are late.
-        let step = file_count.div_ceil(MAX_SAMPLE_COUNT).max(1);
-        let indexes: BTreeSet<_> = (0..file_count).step_by(step).chain(last_index).collect();
-        let estimates = join_all(indexes.iter().map(read_estimate)).await;
-        for (index, estimate) in std::iter::zip(indexes, estimates) {
-            match estimate {
-                Ok(time_ms) => {
-                    max_time_ms = max_time_ms.max(Some(time_ms));
-                    if Some(index) == last_index {
-                        last_time_ms = Some(time_ms);
-                    }
-                }
-                Err(error) if error.is::<FileDeleted>() => {}
-                Err(error) if is_unreadable(&error) => {
-                    if step > 1 && index < file_count {
-                        candidate_count.get_or_insert(index);
-                    }
-                    read_error = Some(error);
-                }
-                Err(error) => return Err(error),
-            }
+    // After an outage, all of the newest files are late.
+    let step = files.len().div_ceil(MAX_SAMPLE_COUNT).max(1);
+    let indexes: BTreeSet<_> = (0..files.len()).step_by(step).chain(last_index).collect();
+    let estimates = join_all(indexes.iter().map(read_estimate)).await;
+    let (mut max_time_ms, mut last_time_ms) = (0, None);
+    for (index, estimate) in std::iter::zip(indexes, estimates) {
+        let time_ms = match estimate {
+            Err(error) if error.is::<FileDeleted>() => continue,
+            estimate => estimate.with_context(|| {
+                format!("cannot read the source's clock from {}", files[index].name)
+            })?,
+        };
+        max_time_ms = time_ms.max(max_time_ms);
+        if Some(index) == last_index {
+            last_time_ms = Some(time_ms);
         }
     }
-    let Some(max_time_ms) = max_time_ms else {
-        return read_error.map_or(Ok(SourceTime::default()), Err);
-    };
     Ok(SourceTime {
         max_time_ms,
         disagreement_ms: last_time_ms.map_or(0, |time_ms| max_time_ms - time_ms),

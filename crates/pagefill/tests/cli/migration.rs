@@ -518,7 +518,7 @@ async fn late_newest_file_neither_revives_a_cutover_nor_blocks_the_next() {
 }
 
 #[tokio::test]
-async fn follower_estimates_the_clock_without_unreadable_old_files() {
+async fn follower_fails_if_a_file_of_the_clock_estimate_is_unreadable() {
     let fixture = Fixture::new().await;
     let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
     let client = build_http_client(TIMEOUT);
@@ -529,23 +529,20 @@ async fn follower_estimates_the_clock_without_unreadable_old_files() {
         let response = request.body(body).send().await;
         response.unwrap().error_for_status().unwrap();
     };
-    // Each of these is corrupt, and the store refuses to read those of level 1.
-    for index in 0..40 {
-        let txid = writer.record_state("");
-        upload_file(index / 20, txid, txid, b"LTX1".to_vec()).await;
-    }
-    let fault = Fault::new(FaultKind::AccessDenied).with_key_contains("acme/0001/");
-    // Only the snapshot shows the offset, and a sample of every second file omits it.
-    for (level, clock_offset_ms) in [(9, 3_600_000), (0, 0)] {
+    // Only the first file shows the offset, and the snapshot replaces it in the chain.
+    for (level, clock_offset_ms) in [(1, 3_600_000), (9, 0)] {
         writer.clock_offset_ms = clock_offset_ms;
         let txid = writer.record_state("");
-        let min_txid = if level == 9 { 1 } else { txid };
-        let body = fs::read(writer.write_file(level, min_txid, txid)).unwrap();
-        upload_file(level, min_txid, txid, body).await;
+        let body = fs::read(writer.write_file(level, 1, txid)).unwrap();
+        upload_file(level, 1, txid, body).await;
     }
+    let fault = Fault::new(FaultKind::AccessDenied).with_key_contains("acme/0001/0");
     fixture.store.set_faults(vec![fault]);
     let mut follower = FollowProcess::spawn(&fixture, &["acme", "s3://replicas/acme", "--follow"]);
-    follower.wait_for_output("delaying `Following`").await;
+    follower
+        .wait_for_output("cannot read the source's clock")
+        .await;
+    assert!(!follower.wait_for_exit().await);
 }
 
 #[tokio::test]
