@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use pagefill_format::{
-    ForkPin, LayerDescriptor, LogRecord, Manifest, PageSize, Position, SEGMENT_BYTES, Slot,
-    TenantLifecycle, Timeline, envelope::Envelope,
+    ForkPin, LayerDescriptor, LogRecord, LogState, Manifest, PageSize, Position, SEGMENT_BYTES,
+    Slot, TenantLifecycle, Timeline, envelope::Envelope,
 };
 use pagefill_store::{ListEntry, Priority, Store, StoreError};
 use tokio::sync::Semaphore;
@@ -93,6 +93,30 @@ async fn has_recent_seal(
         }
     }
     Ok(false)
+}
+
+/// Fails if the log has a record in `expected..position`, which the listing of `range` has omitted.
+/// Returns `expected`, or the start of the next epoch if `expected` follows a seal.
+async fn check_log_gap(
+    source: &TenantBucket,
+    state: &LogState,
+    range: &Range<Position>,
+    mut expected: Position,
+    position: Position,
+) -> Result<Position, StorageError> {
+    // If `state` has dropped this epoch's end, only its records show whether the gap follows the seal.
+    if position > expected
+        && expected.epoch < range.end.epoch
+        && find_next_position(state, expected).is_none()
+        && has_recent_seal(source, range.start..expected).await?
+    {
+        expected = expected.get_next_epoch();
+    }
+    if position > expected {
+        let key = source.format_record_key(expected);
+        return Err(StoreError::NotFound { key }.into());
+    }
+    Ok(expected)
 }
 
 impl BucketCopy {
@@ -279,34 +303,11 @@ impl BucketCopy {
         let present = destination.list_record_entries(range.clone(), Priority::Bulk);
         let present: BTreeMap<_, _> = present.try_concat().await?.into_iter().collect();
         let mut expected = range.start;
-        // Moves `expected` to `position`, unless a record before that is missing.
-        let advance = |expected: &mut Position, position: Position| {
-            // `state` has dropped this epoch's end, so the listing decides where it is.
-            let may_have_ended =
-                expected.slot > Slot::ZERO && find_next_position(state, *expected).is_none();
-            if may_have_ended && position == expected.get_next_epoch() {
-                *expected = position;
-            }
-            let key = source.format_record_key(*expected);
-            match position > *expected {
-                true => Err(StorageError::from(StoreError::NotFound { key })),
-                false => Ok(()),
-            }
-        };
         let mut pages = source.list_record_entries(range.clone(), Priority::Bulk);
         while let Some(records) = pages.try_next().await? {
             let mut absent = Vec::new();
             for (position, entry) in records {
-                // `state` has dropped this epoch's end, so only its records show whether a gap follows the seal.
-                if position > expected
-                    && position.epoch == expected.epoch
-                    && position.epoch < range.end.epoch
-                    && find_next_position(state, expected).is_none()
-                    && has_recent_seal(source, range.start..expected).await?
-                {
-                    expected = expected.get_next_epoch();
-                }
-                advance(&mut expected, position)?;
+                expected = check_log_gap(source, state, &range, expected, position).await?;
                 // Any other record follows the seal of its epoch.
                 if position == expected {
                     expected = find_next_position(state, position).unwrap_or(position.add_slots(1));
@@ -322,7 +323,8 @@ impl BucketCopy {
                 |(position, size)| self.copy_record(destination, page_size, position, size);
             (stream::iter(absent).try_for_each_concurrent(RECORD_CONCURRENCY, copy_record)).await?;
         }
-        advance(&mut expected, range.end)
+        check_log_gap(source, state, &range, expected, range.end).await?;
+        Ok(())
     }
 
     /// Copies the records that `manifest` retains and `copied` does not.

@@ -111,6 +111,16 @@ async fn gap_after_the_seal_of_an_epoch_that_the_history_has_dropped_is_no_loss(
     let app = app.start_successor().await;
     app.compact(CompactionGoal::Tail).await;
     let copy = claim_copy(&app.store, &destination).await.unwrap();
+    // The loss of the epoch's end leaves no gap within the epoch.
+    let (keys, mut records) = (app.list_keys("log/00000001").await, Vec::new());
+    for key in &keys[1..] {
+        records.push((key, read_bytes(&app.store, key).await));
+    }
+    app.store.delete(&keys[1..], PRIORITY).await.unwrap();
+    expect_failure(&copy, "does not exist").await;
+    for (key, bytes) in records {
+        app.store.put(key, bytes, PRIORITY).await.unwrap();
+    }
     // The loss of either commit, or of the seal, is still a failure.
     for key in app.list_keys("log/00000001").await.into_iter().take(3) {
         let bytes = read_bytes(&app.store, &key).await;
