@@ -1,4 +1,4 @@
-# Bug 229: `import` accepted rows that servers cannot read
+# Bug 229: `import` accepted rows that servers cannot read (narrowed)
 
 - **Found by:** a model-run check of migration.
 - **Symptom:** a database with a blob of 17 MB was imported, and cut over. Reading the blob or updating its row then
@@ -10,3 +10,5 @@
 - **Tests:** `migration::each_import_method_refuses_a_row_above_max_value_size`.
 - **Cost:** one more pass over a database that is larger than the limit. Three imports of 216 MB took 1.6 to 2.8 s in a
   development build, and 1.1 to 2.2 s in a release build without the check, on a busy machine.
+- **Open:** the late row. `tests/cases/migrate/late_oversized_row_is_imported.py` is an expected failure. A check of only
+  the changed pages was not built: it must tell B-tree pages from free and overflow pages, which have no type.

@@ -39,6 +39,6 @@ By reading, none loses data or gives a wrong answer.
 | A 307 on PUT fails | True, with a proxy that redirects every request: `serve` and `import` exit at once with `PutObject: HTTP 307`. Left as it is, since the error is clear and `--store-endpoint` can name the target |
 | A restore in place fails with "object does not exist" during rapid compactions | Seen once, and not in 54 restores to the latest txid under six writers. By reading, it retries once if a compaction releases its layers, and then returns `UNAVAILABLE` without an effect |
 | A tenant's writes do not maintain the page checksums of SQLite's checksum VFS | True in a run: that VFS fails to read the restored file until `PRAGMA checksum_verification = OFF; VACUUM`, after which it has every row |
-| A row above `--max-value-size` is written between an import's check and its cutover | Accepted, by reading; see bug 229 |
+| A row above `--max-value-size` is written between an import's check and its cutover | True in a run; the open remainder of bug 229 |
 | A copy has the claim of a cutover, but not yet its tenant's manifest | By reading, that takes an import that starts during the last round. `cutover --undo` against the recovered cluster may then need `--force` |
 | Delete markers time listings out | Not tried. By reading, empty pages do not count as progress, so 10 s of them fail a listing. docs/bucket.md gives a lifecycle rule for versioned buckets |
