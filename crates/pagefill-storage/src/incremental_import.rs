@@ -303,7 +303,7 @@ impl IncrementalImport {
 
     /// Fences the process that has `reservation`, and with it an activation that is still in flight.
     /// Its checkpoint remains. Returns whether that process has created the present tenant, or fails
-    /// with `TenantExists` if an import that took over from it may have.
+    /// with `TenantExists` if another creation or an undeletion may have.
     pub async fn cancel_activation(
         bucket: &TenantBucket,
         reservation: (Epoch, u64),
@@ -312,7 +312,7 @@ impl IncrementalImport {
         let replace_nonce = |manifest: &mut Manifest| {
             let state = &mut manifest.state;
             match manifest.lifecycle {
-                TenantLifecycle::Active if state.first_epoch == reservation.0 => {
+                TenantLifecycle::Active => {
                     *creator_nonce.lock() = find_creator_nonce(state);
                     Err(StorageError::TenantExists(bucket.tenant.clone()))
                 }

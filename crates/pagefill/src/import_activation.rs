@@ -108,7 +108,7 @@ impl<'a> Activator<'a> {
                     if matches!(error.downcast_ref(), Some(StorageError::TenantExists(_))) =>
                 {
                     eprintln!(
-                        "error: tenant {tenant} exists, but another import may have created it"
+                        "error: tenant {tenant} exists, but another import or an undeletion may have created it"
                     )
                 }
                 Err(error) => eprintln!(

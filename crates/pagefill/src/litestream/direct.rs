@@ -1,6 +1,6 @@
 //! `pagefill import --cutover`: moves a WAL-mode database from its own file, without a replica.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -8,7 +8,7 @@ use pagefill_format::TenantName;
 use pagefill_storage::{BackupReport, IncrementalImport, Progress, StorageError, run_blocking};
 use pagefill_store::Store;
 
-use super::fence::{add_activation, install_fence, is_fenced, remove_activation};
+use super::fence::{add_activation, install_fence, is_fenced};
 use super::live_database::{LiveDatabase, check_no_page_checksums, open_database};
 use super::mirror::Mirror;
 use crate::import_activation::Activator;
@@ -50,10 +50,6 @@ pub async fn import_with_cutover(
     (import.write_checkpoint(&mirror.get_changes(), Vec::new(), progress)).await?;
     mirror.changed_pages.clear();
     let activation = serde_json::to_string(&activator.describe_activation(&import))?;
-    let change_source = |change: fn(&Path, &str) -> Result<()>| {
-        let (path, activation) = (path.clone(), activation.clone());
-        run_blocking(move || change(&path, &activation))
-    };
     let cut_over = async {
         let source_path = path.clone();
         let read_wal = move || {
@@ -65,15 +61,9 @@ pub async fn import_with_cutover(
         let (_database, mirror) = run_blocking(read_wal).await?;
         let stack = (import.prepare_activation(&mirror.get_changes(), progress)).await?;
         // However this process ends, `cutover --undo` first settles what the source lists.
-        change_source(add_activation).await?;
-        let result = activator.activate_tenant(&import, &stack).await;
-        // The entry stays after a success, so that the undo refuses while the tenant exists.
-        if !matches!(result, Ok(_) | Err(StorageError::CreationUnknown { .. }))
-            && let Err(error) = change_source(remove_activation).await
-        {
-            tracing::warn!(%tenant, %error, "cannot record the import's end in its source");
-        }
-        anyhow::Ok(result?)
+        // The entry always stays: after a lost reply, even `Superseded` can follow an applied activation.
+        run_blocking(move || add_activation(&path, &activation)).await?;
+        anyhow::Ok(activator.activate_tenant(&import, &stack).await?)
     };
     cut_over.await.with_context(|| {
         format!("{name} may refuse writes; run this command again, or `pagefill cutover --undo`")

@@ -203,13 +203,6 @@ pub fn add_activation(path: &Path, activation: &str) -> Result<()> {
     })
 }
 
-pub fn remove_activation(path: &Path, activation: &str) -> Result<()> {
-    commit_transaction(path, READ_ONLY_WRITE_VERSION, |connection| {
-        let sql = format!("DELETE FROM {ACTIVATIONS_NAME} WHERE activation = ?");
-        Ok(connection.execute(&sql, [activation]).map(drop)?)
-    })
-}
-
 /// Returns the first column of `table`, or nothing if that does not exist.
 fn list_values<T: FromSql>(connection: &Connection, table: &str) -> Result<Vec<T>> {
     if find_object_type(connection, table)?.is_none() {
