@@ -72,6 +72,15 @@ pub fn has_autocommit_flag(baton: &str) -> bool {
     matches!(postcard::take_from_bytes::<Baton>(&bytes), Ok((_, [1])))
 }
 
+/// Returns a baton that has the autocommit flag, and names a stream that no server has.
+pub fn create_expired_baton() -> String {
+    let baton = Baton {
+        stream: Some((Epoch::default(), RequestId::generate())),
+        ..Baton::default()
+    };
+    baton.encode(true)
+}
+
 pub(crate) fn report_expired_stream() -> RequestError {
     ErrorKind::StreamExpired.with_message(
         "the stream has expired, through idleness or a change of server; \

@@ -167,26 +167,42 @@ pub fn has_comma_limit(sql: &str) -> bool {
     false
 }
 
-/// Returns whether `batch` is a cursor of `@tursodatabase/serverless`, which ends with a step that
-/// detects autocommit mode. A ROLLBACK does not count, as the driver should then open a new stream.
-///
-/// That driver drops its baton after any HTTP error, so the rest of its transaction would autocommit.
-pub fn has_autocommit_probe(batch: &Batch) -> bool {
-    matches!(&batch.steps[..], [step, probe] if probe.condition == Some(BatchCond::IsAutocommit)
-        && probe.stmt.source.sql.as_deref() == Some("SELECT 1")
-        && !step.stmt.source.sql.as_deref().is_some_and(is_full_rollback))
+/// A request of `@tursodatabase/serverless`. That driver drops its baton after any HTTP error, so
+/// its later statements would run without their transaction and settings.
+#[derive(Clone, Copy)]
+pub enum ServerlessRequestKind {
+    Statement,
+    Rollback,
+    /// The lone `get_autocommit` that follows a failed cursor. The driver hides its errors.
+    AutocommitRefresh,
 }
 
-/// Like [`has_autocommit_probe`] for that driver's pipelines.
-pub fn must_keep_baton(requests: &[StreamRequest]) -> bool {
+/// Recognizes that driver's cursor by its last step, which detects autocommit mode.
+pub fn classify_serverless_cursor(batch: &Batch) -> Option<ServerlessRequestKind> {
+    let [step, probe] = &batch.steps[..] else {
+        return None;
+    };
+    let is_probe = probe.condition == Some(BatchCond::IsAutocommit)
+        && probe.stmt.source.sql.as_deref() == Some("SELECT 1");
+    is_probe.then(|| match &step.stmt.source.sql {
+        Some(sql) if is_full_rollback(sql) => ServerlessRequestKind::Rollback,
+        _ => ServerlessRequestKind::Statement,
+    })
+}
+
+/// Like [`classify_serverless_cursor`] for that driver's pipelines.
+pub fn classify_serverless_pipeline(requests: &[StreamRequest]) -> Option<ServerlessRequestKind> {
     use StreamRequest::{Batch, Describe, GetAutocommit, Sequence};
     match requests {
-        [GetAutocommit] => true,
+        [GetAutocommit] => Some(ServerlessRequestKind::AutocommitRefresh),
         [
             request @ (Batch { .. } | Describe(_) | Sequence(_)),
             GetAutocommit,
-        ] => answer_rollback(request).is_none(),
-        _ => false,
+        ] => Some(match answer_rollback(request) {
+            Some(_) => ServerlessRequestKind::Rollback,
+            None => ServerlessRequestKind::Statement,
+        }),
+        _ => None,
     }
 }
 

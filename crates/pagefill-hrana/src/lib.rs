@@ -41,9 +41,9 @@ pub use allocation_guard::{
 };
 pub use buffered_writes::BufferedWrites;
 pub use client_patterns::{
-    DiscardedState, answer_expired_stream, answer_rollback, find_discarded_state,
-    find_lone_auto_vacuum, has_autocommit_probe, has_comma_limit, make_transaction_atomic,
-    must_keep_baton, restrict_lone_setting,
+    DiscardedState, ServerlessRequestKind, answer_expired_stream, answer_rollback,
+    classify_serverless_cursor, classify_serverless_pipeline, find_discarded_state,
+    find_lone_auto_vacuum, has_comma_limit, make_transaction_atomic, restrict_lone_setting,
 };
 pub use counters::Counters;
 pub use error::{CommitState, Error, FileFailure, LostResult, OverdueCause};

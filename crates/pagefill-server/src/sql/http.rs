@@ -7,12 +7,13 @@ use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use pagefill_cluster::{Grant, has_autocommit_flag};
+use pagefill_cluster::{Grant, create_expired_baton, has_autocommit_flag};
 use pagefill_format::TenantName;
 use pagefill_hrana::{
-    Batch, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse, StreamRequest,
-    StreamResponse, StreamResult, answer_expired_stream, answer_rollback, find_discarded_state,
-    has_autocommit_probe, has_comma_limit, must_keep_baton, restrict_lone_setting,
+    Batch, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse,
+    ServerlessRequestKind, StreamRequest, StreamResponse, StreamResult, answer_expired_stream,
+    answer_rollback, classify_serverless_cursor, classify_serverless_pipeline,
+    find_discarded_state, has_comma_limit, restrict_lone_setting,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -79,18 +80,28 @@ fn strip_baton_suffix(baton: &str) -> String {
 }
 
 /// Returns the baton that the serverless driver keeps after `error`, or `None` for an HTTP error.
-/// Outside a transaction it sends no ROLLBACK, so nothing else would end an expired stream.
-fn select_kept_baton(baton: Option<String>, error: &ApiError) -> Option<String> {
-    let stripped_baton = strip_baton_suffix(baton.as_deref()?);
-    match error.code {
-        "STREAM_EXPIRED" if has_autocommit_flag(&stripped_baton) => None,
-        "OUTCOME_UNKNOWN" => Some(stripped_baton + UNKNOWN_OUTCOME_SUFFIX),
-        _ => baton,
+/// That error makes it open a new stream, so it must be `STREAM_EXPIRED` and reach the application.
+fn select_kept_baton(
+    request: Option<(String, ServerlessRequestKind)>,
+    error: &ApiError,
+) -> Option<String> {
+    use ServerlessRequestKind::{Rollback, Statement};
+    let (baton, kind) = request?;
+    let stripped_baton = strip_baton_suffix(&baton);
+    match (kind, error.code) {
+        (Rollback, "STREAM_EXPIRED") => None,
+        // The transaction may still be open, and later statements must not run in it.
+        (Rollback, _) => Some(create_expired_baton()),
+        // Outside a transaction the driver sends no ROLLBACK, so nothing else would end the stream.
+        (Statement, "STREAM_EXPIRED") if has_autocommit_flag(&stripped_baton) => None,
+        (_, "OUTCOME_UNKNOWN") => Some(stripped_baton + UNKNOWN_OUTCOME_SUFFIX),
+        _ => Some(baton),
     }
 }
 
 /// If `request` is that driver's ROLLBACK after `OUTCOME_UNKNOWN`, returns the response for the case
-/// that it fails, as the driver would throw only the second error. Without a baton, nothing more can commit.
+/// that it fails, as the driver would throw only the second error.
+/// Its baton is expired, so the next statement reports the loss of the stream's settings.
 fn answer_rollback_after_unknown_outcome(request: &PipelineRequest) -> Option<PipelineResponse> {
     (request.baton.as_ref()?).strip_suffix(UNKNOWN_OUTCOME_SUFFIX)?;
     let [
@@ -107,7 +118,7 @@ fn answer_rollback_after_unknown_outcome(request: &PipelineRequest) -> Option<Pi
         },
     ];
     Some(PipelineResponse {
-        baton: None,
+        baton: Some(create_expired_baton()),
         base_url: None,
         results: responses
             .map(|response| StreamResult::Ok { response })
@@ -139,7 +150,8 @@ pub(super) async fn serve_pipeline(
             "the libsql package swaps the operands of `LIMIT offset, count`; write `LIMIT count OFFSET offset`",
         ));
     }
-    let kept_baton = (body.baton.clone()).filter(|_| !is_libsql && must_keep_baton(&body.requests));
+    let serverless_kind = classify_serverless_pipeline(&body.requests).filter(|_| !is_libsql);
+    let serverless_request = body.baton.clone().zip(serverless_kind);
     let request_count = body.requests.len();
     let discarded_state = match &body.requests[..] {
         [requests @ .., StreamRequest::Close] => find_discarded_state(requests),
@@ -161,17 +173,20 @@ pub(super) async fn serve_pipeline(
             }
             attach_reservation(encode_response(&response), reservation)
         }
-        (Err(error), _) => encode_response(&match select_kept_baton(kept_baton, &error) {
-            baton @ Some(_) => PipelineResponse {
-                baton,
-                base_url: None,
-                results: vec![Err(Error::from(error)).into(); request_count],
-            },
-            None => {
-                let answer = expired_answer.filter(|_| error.code == "STREAM_EXPIRED");
-                answer.or(rollback_answer).ok_or(error)?
-            }
-        }),
+        (Err(error), _) => {
+            let kept_baton = select_kept_baton(serverless_request, &error);
+            encode_response(&match (rollback_answer, kept_baton) {
+                (Some(answer), _) => answer,
+                (None, baton @ Some(_)) => PipelineResponse {
+                    baton,
+                    base_url: None,
+                    results: vec![Err(Error::from(error)).into(); request_count],
+                },
+                (None, None) => expired_answer
+                    .filter(|_| error.code == "STREAM_EXPIRED")
+                    .ok_or(error)?,
+            })
+        }
     };
     Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
@@ -203,7 +218,7 @@ pub(super) async fn serve_cursor(
         tenant,
         baton: body.baton.as_deref().map(strip_baton_suffix),
     };
-    let kept_baton = body.baton.filter(|_| has_autocommit_probe(&body.batch));
+    let serverless_request = body.baton.zip(classify_serverless_cursor(&body.batch));
     let setting_error = match is_libsql_package(&headers) {
         true => restrict_lone_setting(&mut body.batch),
         false => None,
@@ -212,7 +227,7 @@ pub(super) async fn serve_cursor(
     let cursor = match (stream.open_cursor(request, grant).await, setting_error) {
         (Ok(cursor), Some(error)) if cursor.byte_count == 0 => create_failed_cursor(error),
         (Err(error), _) => {
-            stream.baton = select_kept_baton(kept_baton, &error);
+            stream.baton = select_kept_baton(serverless_request, &error);
             if stream.baton.is_none() {
                 return Err(error);
             }

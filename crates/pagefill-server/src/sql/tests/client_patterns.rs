@@ -146,6 +146,39 @@ async fn serverless_rollback_succeeds_after_an_unknown_outcome() {
             (200, &json!("ok"))
         );
         assert_eq!(lines[0]["results"][1]["response"]["is_autocommit"], true);
-        assert_eq!(lines[0]["baton"].is_null(), rollback_error.is_some());
+        let query = create_script_request(&lines[0]["baton"], "SELECT 1");
+        let expected_status = if rollback_error.is_some() { 400 } else { 200 };
+        assert_eq!(server.post(PIPELINE, &[], query).await.0, expected_status);
+    }
+}
+
+#[tokio::test]
+async fn serverless_autocommit_refresh_keeps_an_expired_baton() {
+    let server = Server::start(Authenticator::disabled());
+    // Default counters, no stream id, and the autocommit flag.
+    let baton = json!("AAAAAAAB");
+    let refresh = json!({"baton": baton, "requests": [{"type": "get_autocommit"}]});
+    let (status, lines) = server.post(PIPELINE, &[], refresh).await;
+    assert_eq!((status, &lines[0]["baton"]), (200, &baton));
+}
+
+#[tokio::test]
+async fn serverless_statement_reports_the_lost_stream_after_a_failed_rollback() {
+    let server = Server::start(Authenticator::disabled());
+    let baton = begin_transaction(&server).await;
+    let probe = json!({"stmt": {"sql": "SELECT 1"}, "condition": {"type": "is_autocommit"}});
+    let steps = json!([{"stmt": {"sql": "ROLLBACK"}}, probe]);
+    for (path, rollback) in [
+        (PIPELINE, create_script_request(&baton, "ROLLBACK")),
+        (CURSOR, json!({"baton": baton, "batch": {"steps": steps}})),
+    ] {
+        *server.backend.next_error.lock() = Some(ErrorKind::Unavailable);
+        let (status, lines) = server.post(path, &[], rollback).await;
+        assert_eq!(status, 200);
+        let entry = lines.get(1).unwrap_or(&lines[0]["results"][0]);
+        assert_eq!(entry["error"]["code"], "UNAVAILABLE");
+        let query = create_script_request(&lines[0]["baton"], "SELECT 1");
+        let (status, lines) = server.post(PIPELINE, &[], query).await;
+        assert_eq!((status, &lines[0]["code"]), (400, &json!("STREAM_EXPIRED")));
     }
 }
