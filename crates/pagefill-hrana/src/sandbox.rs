@@ -58,6 +58,8 @@ pub(crate) struct Sandbox {
     pub denial_reason: Option<String>,
     /// Set by temporary objects and by settings that the session cannot restore.
     pub is_connection_modified: bool,
+    /// Whether the stream has ever set `defer_foreign_keys`.
+    pub has_set_deferral: bool,
     /// Whether the stream has ever created a temporary object.
     pub has_temporary_objects: bool,
     /// Whether the request has run a statement that can depend on the database size or the freelist.
@@ -198,6 +200,7 @@ impl Sandbox {
             (PragmaKind::Ignored, _) | (_, Activity::Describe) => return ffi::SQLITE_IGNORE,
             (PragmaKind::Setting, Activity::Pragma) => {
                 self.is_connection_modified |= !name.eq_ignore_ascii_case("foreign_keys");
+                self.has_set_deferral |= name.eq_ignore_ascii_case("defer_foreign_keys");
             }
             // The connection remembers the auto-vacuum mode until the next VACUUM.
             (PragmaKind::Write, Activity::Pragma) => {

@@ -283,6 +283,9 @@ impl Executor {
             // VACUUM commits without the commit hook. A new program of it is too short to reach a
             // progress callback after that, but a cached one accumulates its steps.
             || matches!(kind, StatementKind::Pragma { .. } | StatementKind::Vacuum)
+            // A program compiled under `defer_foreign_keys` omits RESTRICT, and the commit that
+            // clears the pragma does not expire it.
+            || self.sandbox.lock().has_set_deferral
         {
             let mut statement = self.prepare_with_retry(|| self.connection.prepare(sql))?;
             self.step_statement(&mut statement, sql, stmt, sink)

@@ -316,3 +316,19 @@ fn random_transactions_commit_if_valid_and_add_no_violation() {
         "{valid_count}, {invalid_count}"
     );
 }
+
+#[test]
+fn statement_that_ran_with_deferred_keys_is_restricted_after_the_commit() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    let replace_sql = "REPLACE INTO t (id) VALUES (1)";
+    run_script(
+        &mut session,
+        "CREATE TABLE child (id REFERENCES t ON DELETE RESTRICT); INSERT INTO child VALUES (1);
+         BEGIN; PRAGMA defer_foreign_keys = ON",
+    );
+    assert_eq!(
+        list_codes(&mut session, &[replace_sql, "COMMIT", replace_sql]),
+        ["OK", "OK", "SQLITE_CONSTRAINT"]
+    );
+}
