@@ -5,6 +5,7 @@
 
 use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
+use futures::TryStreamExt;
 use pagefill_format::{
     Epoch, FormatError, LayerId, LayerKind, LogState, Manifest, Position, Slot, TenantLifecycle,
     TenantName, Txid,
@@ -14,8 +15,7 @@ use pagefill_scratch::VerifiedFile;
 use pagefill_store::{Priority, Store};
 
 use crate::{
-    BackupReport, Layer, LayerStack, Log, MEMBER_RECORD_PREFIX, Progress, StorageError,
-    TenantBucket,
+    BackupReport, Layer, LayerStack, MEMBER_RECORD_PREFIX, Progress, StorageError, TenantBucket,
     activation_fence::{announce_activation, is_announced},
     compaction::MIN_TAIL_LENGTH_HINT,
     deletion::{withdraw_sweep_request, write_tombstone},
@@ -23,6 +23,7 @@ use crate::{
     image::{Image, create_unlinked_file},
     incremental_import::is_reserved_by_import,
     list_deleted_tenants, list_registered_tenants,
+    reachability::END_OF_LOG,
 };
 
 /// A superseded creation waits this long for the other to finish.
@@ -71,13 +72,19 @@ async fn report_successor(bucket: &TenantBucket) -> StorageError {
     }
 }
 
+/// Returns whether the name has any log record. An interrupted copy can lack the first one.
+async fn has_records(bucket: &TenantBucket) -> Result<bool, StorageError> {
+    let pages = bucket.list_record_entries(Position::default()..END_OF_LOG, Priority::Commit);
+    pages
+        .try_any(|records| std::future::ready(!records.is_empty()))
+        .await
+}
+
 /// Reserves the name, and returns the new tenant's initial log state.
 pub(crate) async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
-    // The first seal of a name's first epoch is never deleted.
-    let read_first_seal = Log::read_record(bucket, Position::default(), Priority::Commit);
-    let (first_seal, ()) =
-        tokio::try_join!(biased; read_first_seal, check_server_release(&bucket.store))?;
-    let has_log = first_seal.is_some();
+    // This precedes the read of the manifest, which a concurrent creation writes before any record.
+    let (has_log, ()) =
+        tokio::try_join!(biased; has_records(bucket), check_server_release(&bucket.store))?;
     let create_pending = |previous: Option<Manifest>| {
         let (epoch, previous) = match previous {
             // The new tenant would replay that log, and collect its layers.

@@ -9,8 +9,8 @@ use pagefill_format::{SEGMENT_BYTES, Txid};
 use pagefill_scratch::VerifiedFile;
 use pagefill_storage::{
     ChangedFile, CompactionGoal, IncrementalImport, LayerStack, RestoreTarget, StorageError,
-    create_empty_tenant, import_database, import_temporary_database, restore_database,
-    undo_activation,
+    TenantBucket, create_empty_tenant, import_database, import_temporary_database,
+    restore_database, undelete_tenant, undo_activation,
 };
 use pagefill_store::{Priority, Store, Tuning};
 
@@ -318,6 +318,35 @@ async fn import_does_not_take_the_activation_of_its_successor_for_its_own() {
         assert!(cancel(&second).await.unwrap());
         assert!((undo_activation(&log.bucket, first.get_reservation()).await).unwrap());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancellation_of_an_activation_reports_the_undeleted_tenant() {
+    let (store, pages) = (Store::new_in_memory(), Pages::generate(512, 10));
+    let (import, stack) = prepare_import(&store, &pages).await;
+    import.activate(&stack).await.unwrap();
+    let owner = Owner::acquire(&store, "app", [(stack.get_txid(), pages)].into(), DAY).await;
+    owner.delete().await;
+    let bucket = &owner.log.bucket;
+    undelete_tenant(bucket, None).await.unwrap();
+    let result = IncrementalImport::cancel_activation(bucket, import.get_reservation()).await;
+    assert!(
+        matches!(result, Err(StorageError::TenantExists(_))),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_refuses_orphan_records_without_the_first_seal() {
+    let app = Owner::create(DAY).await;
+    let orphan = TenantBucket::new(&app.store, &parse_name("orphan"));
+    let key = orphan.format_key(format_args!("log/{}", app.position));
+    app.store
+        .put(&key, "record".into(), PRIORITY)
+        .await
+        .unwrap();
+    let result = create_empty_tenant(&app.store, &orphan.tenant).await;
+    assert!(matches!(result, Err(StorageError::ManifestMissing { .. })));
 }
 
 #[tokio::test(start_paused = true)]
