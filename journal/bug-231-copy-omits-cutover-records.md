@@ -10,3 +10,14 @@
 - **Cost:** a listing in each round, and a read in each bucket for every record. Records are never deleted, so at 3,500
   reads a second, 40,000 of them would add at least 11 s. A corrupt record fails each round, after its tenants have been
   copied.
+
+## Rounds that still omitted a claim (narrowed)
+
+- **Found by:** a model-run check of this fix.
+- **Symptom:** after a recovery, `cutover --undo` succeeded while the tenant existed.
+- **Cause:** an interrupted round had copied the tenant, but not yet the records. A round also skipped a record whose key
+  was corrupt in the listing.
+- **Fix:** a round merges the records before its tenants too. A listed record that does not exist fails the round.
+- **Tests:** `tests/cases/migrate/interrupted_copy_omits_cutover_claim.py` and `corrupt_listing_omits_cutover_record.py`.
+- **Cost:** twice the listing and the reads above.
+- **Open, by reading:** a claim that is made during the interrupted round, before that reads the tenant. It has no case.

@@ -4,11 +4,14 @@
 //! import claims the cutover here before it activates its tenant. An undo refuses later claims, and
 //! then cancels the activations of the earlier ones.
 
-use pagefill_format::{Epoch, TenantName, envelope::Envelope};
+use pagefill_format::{Epoch, FormatError, TenantName, envelope::Envelope};
 use pagefill_store::{Priority, Store};
 use serde::{Deserialize, Serialize};
 
-use crate::{IncrementalImport, StorageError, TenantBucket, finish_deletion, read_object};
+use crate::{
+    IncrementalImport, StorageError, TenantBucket, bucket::report_corruption, finish_deletion,
+    read_object,
+};
 
 pub(crate) const CUTOVER_RECORD_PREFIX: &str = "cutovers";
 
@@ -56,7 +59,9 @@ pub(crate) async fn merge_cutover_record<F: Future<Output = Result<(), StorageEr
 ) -> Result<(), StorageError> {
     let read_record = |store| read_object::<CutoverRecord>(store, key, Priority::Bulk);
     let Some((original, _)) = read_record(source).await? else {
-        return Ok(());
+        // Records are never deleted, so the listing has corrupted the key of another one.
+        let cause = FormatError::malformed("listing", "the listed cutover record does not exist");
+        return Err(report_corruption(key)(cause));
     };
     loop {
         let (copied, version) = read_record(destination).await?.unzip();

@@ -322,6 +322,11 @@ impl BucketCopy {
         self.verified_layers.lock().clear();
         let (mut tenants, copied_tenants) = tokio::try_join!(biased; list_all_names(&self.source), list_all_names(&self.destination))?;
         tenants.extend(copied_tenants);
+        // If the round is interrupted, the tenants that were active at its start have their claims.
+        match self.copy_cutover_records().await {
+            Ok(()) | Err(StorageError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
         let mut report = CopyReport::default();
         let mut collected = BTreeSet::new();
         let mut outcomes = stream::iter(tenants)
