@@ -11,3 +11,14 @@
 - **Tests:** `migration::cutover_refuses_a_source_with_page_checksums_and_leaves_it_unchanged`. The symptom and the
   refusal were also run with the real extension.
 - **Cost:** such a database needs its writes stopped for the whole import.
+
+## Checksums that were enabled since the last checkpoint
+
+- **Found by:** a model-run check of this fix.
+- **Symptom:** the same, after `import --cutover` exited with 0.
+- **Cause:** the check read page 1 only from the database file, where the reserved byte count was still 0.
+- **Fix:** it also reads the last committed page 1 in the WAL, and refuses if that has a checksum, or 8 reserved bytes
+  that the file lacks. A refusal closes the database without a checkpoint, which would bypass the VFS.
+- **Tests:** `migration::cutover_refuses_page_checksums_that_are_enabled_only_in_the_wal`.
+- **Cost:** up to one 4-byte read for each WAL frame, before the fence. A database that has just reserved 8 bytes for
+  another purpose is refused until its next checkpoint.

@@ -77,7 +77,7 @@ pub fn describe_failure(path: &Path) -> String {
 impl CutoverArgs {
     fn check_source(path: &Path) -> Result<()> {
         let connection = open_database(path)?;
-        check_no_page_checksums(&connection)?;
+        check_no_page_checksums(path, &connection)?;
         ensure!(
             fence::is_replicated(&connection)?,
             "Litestream has never replicated it; `pagefill import --cutover` needs no replica"

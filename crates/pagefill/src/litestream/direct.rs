@@ -27,7 +27,7 @@ pub async fn import_with_cutover(
     let name = path.display().to_string();
     // A wrong path does not supersede a running import.
     let was_fenced = (open_database(&path).and_then(|connection| {
-        check_no_page_checksums(&connection)?;
+        check_no_page_checksums(&path, &connection)?;
         is_fenced(&connection)
     }))
     .with_context(|| format!("cannot import {name}"))?;

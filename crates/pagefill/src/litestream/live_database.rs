@@ -4,12 +4,13 @@
 //! file is also in the WAL, so the file as read at any time, overlaid with the WAL, is the database.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pagefill_format::{PageNumber, PageSize};
-use rusqlite::{Connection, OpenFlags, ffi};
+use rusqlite::{Connection, OpenFlags, config::DbConfig, ffi};
 
 use super::checksums::PageSink;
 use super::fence::is_fenced;
@@ -68,16 +69,55 @@ fn read_first_file_page(connection: &Connection) -> Result<Vec<u8>> {
     Ok(page)
 }
 
+/// Returns the last committed version of page 1 in the WAL. Returns `None` if there is none, or if the
+/// WAL restarts meanwhile, which follows a complete checkpoint.
+fn read_first_wal_page(path: &Path, page_size: u32) -> Result<Option<Vec<u8>>> {
+    let read_page = || {
+        let (wal, salts, frame_count) = open_wal(&fs::canonicalize(path)?)?;
+        let wal = wal.into_inner();
+        let frame_bytes = WAL_FRAME_HEADER_BYTES as u64 + u64::from(page_size);
+        for index in (0..u64::from(frame_count)).rev() {
+            let offset = WAL_HEADER_BYTES as u64 + index * frame_bytes;
+            let mut page_number = [0; 4];
+            wal.read_exact_at(&mut page_number, offset)?;
+            if PageNumber::from_be_bytes(page_number) == 1 {
+                let (mut page, mut current_salts) = (vec![0; page_size as usize], [0; 8]);
+                wal.read_exact_at(&mut page, offset + WAL_FRAME_HEADER_BYTES as u64)?;
+                wal.read_exact_at(&mut current_salts, WAL_SALTS_OFFSET as u64)?;
+                return Ok((u64::from_be_bytes(current_salts) == salts).then_some(page));
+            }
+        }
+        anyhow::Ok(None)
+    };
+    read_page().or_else(|error| match error.downcast_ref().map(io::Error::kind) {
+        // The WAL is empty, or a checkpoint has truncated it.
+        Some(io::ErrorKind::UnexpectedEof) => Ok(None),
+        _ => Err(error),
+    })
+}
+
 /// Fails if the checksum VFS has written the database, and so would reject the pages of a fence.
 /// A database that already has a fence passes, so that its cutover can be finished.
-pub fn check_no_page_checksums(connection: &Connection) -> Result<()> {
+pub fn check_no_page_checksums(path: &Path, connection: &Connection) -> Result<()> {
     if is_fenced(connection)? {
         return Ok(());
     }
-    let page = read_first_file_page(connection)?;
+    let page_size = connection.pragma_query_value(None, "page_size", |row| row.get(0))?;
+    // The file is read last, so that it has the pages of a concurrent checkpoint.
+    let wal_page = read_first_wal_page(path, page_size)?;
+    let file_page = read_first_file_page(connection)?;
+    let has_trailer = |page: &[u8]| page[RESERVED_BYTE_COUNT_OFFSET] == PAGE_CHECKSUM_BYTES;
+    let has_checksum =
+        |page: &[u8]| has_trailer(page) && !page.ends_with(&[0; PAGE_CHECKSUM_BYTES as usize]);
+    // The VFS may compute checksums only at the checkpoint, so a new trailer counts even if it is zero.
+    let has_checksums = has_checksum(&file_page)
+        || wal_page.is_some_and(|page| {
+            has_checksum(&page) || (has_trailer(&page) && !has_trailer(&file_page))
+        });
+    // A checkpoint without that VFS would write pages with invalid checksums.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, has_checksums)?;
     ensure!(
-        page[RESERVED_BYTE_COUNT_OFFSET] != PAGE_CHECKSUM_BYTES
-            || page.ends_with(&[0; PAGE_CHECKSUM_BYTES as usize]),
+        !has_checksums,
         "it has the page checksums of SQLite's checksum VFS, which could not read it after a cutover; \
          stop its writers, and run `pagefill import TENANT FILE` without --cutover"
     );

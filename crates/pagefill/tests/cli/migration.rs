@@ -1092,6 +1092,30 @@ async fn cutover_refuses_a_source_with_page_checksums_and_leaves_it_unchanged() 
 }
 
 #[tokio::test]
+async fn cutover_refuses_page_checksums_that_are_enabled_only_in_the_wal() {
+    use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
+    for (wal_trailer, file_reserved_byte_count) in [([0; 8], 0), (*b"checksum", 8)] {
+        let fixture = Fixture::new().await;
+        let path = fixture.get_path("source.db");
+        let mut bytes = create_source_with_page_trailer(&fixture, wal_trailer);
+        let connection = Connection::open(&path).unwrap();
+        (connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)).unwrap();
+        (connection.execute_batch("PRAGMA user_version = 1; UPDATE items SET value = 1")).unwrap();
+        drop(connection);
+        bytes[20] = file_reserved_byte_count;
+        bytes[4088..4096].fill(0);
+        fs::write(&path, &bytes).unwrap();
+        for command in [
+            fixture.build_store_command("import", &DIRECT_IMPORT),
+            fixture.build_store_command("cutover", &["source.db"]),
+        ] {
+            expect_failure(command, "checksum VFS").await;
+            assert!(fs::read(&path).unwrap() == bytes);
+        }
+    }
+}
+
+#[tokio::test]
 async fn each_import_method_refuses_a_row_above_max_value_size() {
     let fixture = Fixture::new().await;
     let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
