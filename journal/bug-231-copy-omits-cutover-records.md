@@ -20,4 +20,5 @@
 - **Fix:** a round merges the records before its tenants too. A listed record that does not exist fails the round.
 - **Tests:** `tests/cases/migrate/interrupted_copy_omits_cutover_claim.py` and `corrupt_listing_omits_cutover_record.py`.
 - **Cost:** twice the listing and the reads above.
-- **Open, by reading:** a claim that is made during the interrupted round, before that reads the tenant. It has no case.
+- **Open:** a claim that is made during the interrupted round, before that reads the tenant.
+  `tests/cases/migrate/copy_omits_claim_made_during_round.py` is an expected failure.

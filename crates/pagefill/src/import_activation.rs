@@ -11,7 +11,8 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use pagefill_format::{Epoch, TenantName};
 use pagefill_storage::{
-    BackupReport, IncrementalImport, LayerStack, StorageError, TenantBucket, undo_activation,
+    BackupReport, IncrementalImport, LayerStack, StorageError, TenantBucket, check_not_copy,
+    finish_deletion, undo_activation,
 };
 use pagefill_store::{Store, StoreOptions, Tuning, remove_userinfo};
 use serde::{Deserialize, Serialize};
@@ -53,9 +54,29 @@ impl Activation {
         .await
     }
 
-    /// Like `cancel`, but returns whether any tenant has the name.
-    pub async fn cancel_for_undo(&self) -> Result<bool> {
-        (self.use_bucket(async |bucket| undo_activation(bucket, self.reservation).await)).await
+    /// Like `cancel`, but returns whether any tenant has the name, in the import's store or in that
+    /// of `options`, which differs after a recovery from a copy.
+    pub async fn cancel_for_undo(&self, options: &StoreOptions) -> Result<bool> {
+        let has_tenant = (self
+            .use_bucket(async |bucket| undo_activation(bucket, self.reservation).await))
+        .await?;
+        let recovered = Self {
+            store: options.store.clone(),
+            store_endpoint: options.store_endpoint.as_deref().map(remove_userinfo),
+            store_instance_credentials: options.store_instance_credentials,
+            ..self.clone()
+        };
+        let is_same_store = recovered.store == self.store
+            && (recovered.store_endpoint.is_none()
+                || recovered.store_endpoint == self.store_endpoint);
+        if has_tenant || options.store.is_empty() || is_same_store {
+            return Ok(has_tenant);
+        }
+        let find_tenant = async |bucket: &TenantBucket| {
+            check_not_copy(&bucket.store).await?;
+            Ok(!finish_deletion(bucket).await?)
+        };
+        recovered.use_bucket(find_tenant).await
     }
 }
 

@@ -55,7 +55,7 @@ async fn cancel_imports(imports: &PendingImports, options: &StoreOptions) -> Res
     let mut tenants = Vec::new();
     for text in &imports.activations {
         let activation: Activation = serde_json::from_str(text)?;
-        let has_tenant = activation.cancel_for_undo().await.with_context(|| {
+        let has_tenant = activation.cancel_for_undo(options).await.with_context(|| {
             let tenant = &activation.tenant;
             format!(
                 "an import has created or may yet create tenant {tenant}; {STORE_FAILURE_REMEDY}"
