@@ -249,12 +249,12 @@ impl Node {
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RunError> {
         self.check_grant(replica, pipeline.grant)?;
-        owner.settle_forwarded_writes(&self.peers).await;
-        owner.wait_for_abandoned_writer().await?;
         let (job, transaction_start) =
             create_owner_job(replica, owner, pipeline, request_id, lease).await?;
         let _transaction =
             (job.is_interactive()).then(|| owner.streams.track_running_transaction());
+        // The stream is resumed first, so that this wait does not count as its idle time.
+        owner.settle_writes(&self.peers).await?;
         let (generation, may_write) = (replica.volume.get_generation(), job.may_write());
         if may_write {
             owner.wait_for_page_memory(replica).await;

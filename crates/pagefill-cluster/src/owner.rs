@@ -208,19 +208,6 @@ impl Owner {
         })
     }
 
-    /// Waits for a request that has committed and outlived its lease. It runs to its end, so that it
-    /// is applied as a whole, and its client may already be reading to learn its outcome.
-    pub async fn wait_for_abandoned_writer(&self) -> Result<(), RequestError> {
-        let is_awaited =
-            |lease: &Option<Arc<RequestLease>>| lease.as_ref().is_none_or(|lease| lease.is_valid());
-        let wait = self.wait_for_value(&self.committing_lease, is_awaited);
-        timeout(DURABILITY_TIMEOUT, wait).await.map(drop).map_err(|_| {
-            ErrorKind::Unavailable.with_message(format!(
-                "a request whose client has left has committed, and is still running after {DURABILITY_TIMEOUT:?}"
-            ))
-        })
-    }
-
     /// Waits until this owner's seal and its commits up to `txid` are in the bucket, and hastens both.
     pub async fn wait_until_stored(
         &self,

@@ -203,7 +203,8 @@ struct LeaseState {
     probe: Option<Arc<RouterProbe>>,
     /// The number of this lease's entries in `ForwardedWrites`.
     run_count: usize,
-    /// A read has relied on the lease's end, so nothing renews it until `run_count` is 0.
+    /// A read has relied on the lease's end, so nothing renews it until `run_count` is 0, or
+    /// `Owner::wait_for_abandoned_writer` finds that the router has outlived that read's start.
     is_revoked: bool,
 }
 

@@ -261,6 +261,7 @@ impl Node {
                     .await
                 {
                     Ok(Ok(response)) => response,
+                    Ok(Err(Rejection::Stalled)) => return Err(Rejection::Stalled),
                     _ => Response::Reply(Reply::Refused),
                 }
             }

@@ -740,3 +740,14 @@ async fn standby_that_relays_its_own_write_waits_for_the_lease_to_expire() {
     let lease_age = last_sent_at.unwrap().elapsed();
     assert!(lease_age >= 2 * SECOND, "{lease_age:?}: {error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_a_silent_router_is_not_a_transactions_idle_time() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let crash_router = async {
+        sleep(4 * SECOND).await;
+        (scenario.crash_router_during(Command::Write, SECOND / 4)).await;
+    };
+    tokio::join!(scenario.hold_write_lock(SECOND * 9 / 2), crash_router);
+    assert_eq!(scenario.count_rows_after(SETTLING_TIME).await, Ok(1));
+}

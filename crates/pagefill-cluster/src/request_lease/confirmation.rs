@@ -20,12 +20,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{LEASE_DURATION, LeaseTable, RENEWAL_INTERVAL, RequestLease};
+use super::{LEASE_DURATION, LeaseState, LeaseTable, RENEWAL_INTERVAL, RequestLease};
 use crate::{
-    Lane,
-    owner::Owner,
+    ErrorKind, Lane, RequestError,
+    owner::{DURABILITY_TIMEOUT, Owner},
     peers::Peers,
-    wire::{Message, Response},
+    wire::{Message, Rejection, Response},
 };
 
 const PING_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -68,7 +68,10 @@ impl RouterProbe {
             let ping_index = self.sent_count.fetch_add(1, SeqCst);
             let ping = peers.exchange(receiver, &message, Lane::Control);
             match timeout(RENEWAL_INTERVAL, ping).await {
-                Ok(Ok(Ok(Response::Load(_)))) => self.confirmed_count.store(ping_index + 1, SeqCst),
+                // A router that is shutting down measures no load, but still waits for its requests.
+                Ok(Ok(Ok(Response::Load(_)) | Err(Rejection::Stalled))) => {
+                    self.confirmed_count.store(ping_index + 1, SeqCst)
+                }
                 _ => sleep(PING_RETRY_DELAY).await,
             }
         }
@@ -143,6 +146,15 @@ impl RequestLease {
     pub(super) fn get_probe(&self) -> Option<Arc<RouterProbe>> {
         self.state.borrow().probe.clone()
     }
+
+    /// Returns once a sender that still waits has granted a term after this call.
+    async fn wait_for_new_grant(&self) {
+        let max_old_deadline = self.table.read_time() + LEASE_DURATION;
+        let is_renewed = |state: &LeaseState| {
+            state.deadline > max_old_deadline && !state.is_cancelled && !state.senders.is_empty()
+        };
+        _ = self.state.subscribe().wait_for(is_renewed).await;
+    }
 }
 
 /// An owner's running requests from other servers that may commit, or delete or restore the tenant.
@@ -206,12 +218,55 @@ impl Owner {
         self.stepped_down.run_until_cancelled(register).await?
     }
 
+    /// Returns once no write that lost its router or its lease before this call can commit anything
+    /// more, or this owner has stepped down.
+    pub async fn settle_writes(&self, peers: &Peers) -> Result<(), RequestError> {
+        let revoked_leases = self.revoke_unconfirmed_leases(peers).await;
+        let wait = self.wait_for_abandoned_writer(&revoked_leases);
+        let wait = self.stepped_down.run_until_cancelled(wait);
+        timeout(DURABILITY_TIMEOUT, wait).await.map(drop).map_err(|_| {
+            ErrorKind::Unavailable.with_message(format!(
+                "a request whose client has left has committed, and is still running after {DURABILITY_TIMEOUT:?}"
+            ))
+        })
+    }
+
+    /// Waits for a request that has committed and outlived its lease. It runs to its end, so that it
+    /// is applied as a whole, and its client may already be reading to learn its outcome.
+    /// A renewal that its router grants after this call also ends the wait.
+    async fn wait_for_abandoned_writer(&self, revoked_leases: &[Arc<RequestLease>]) {
+        let mut committing_lease = self.committing_lease.subscribe();
+        // Another request may have cleared a revocation, on a proof that is too old for this one.
+        let is_abandoned = |lease: &Arc<RequestLease>| {
+            !lease.is_valid() || revoked_leases.iter().any(|other| Arc::ptr_eq(other, lease))
+        };
+        loop {
+            let lease = committing_lease.borrow_and_update().clone();
+            let Some(lease) = lease.filter(is_abandoned) else {
+                return;
+            };
+            tokio::select! {
+                biased;
+                _ = committing_lease.changed() => continue,
+                () = lease.wait_for_new_grant() => {}
+            }
+            // The requests that have relied on the revocation began before `committing_lease` was
+            // set, and the router was alive after that. The borrow excludes a later run's commit.
+            let current_lease = committing_lease.borrow();
+            if !current_lease.has_changed() {
+                lease.state.send_modify(|state| state.is_revoked = false);
+                return;
+            }
+        }
+    }
+
     /// Returns once no write whose router died before this call can begin to commit, or this owner
-    /// has stepped down.
-    pub async fn settle_forwarded_writes(&self, peers: &Peers) {
+    /// has stepped down. The result holds the leases that the call has revoked.
+    async fn revoke_unconfirmed_leases(&self, peers: &Peers) -> Vec<Arc<RequestLease>> {
+        let mut revoked_leases = Vec::new();
         let entries = Vec::from_iter(self.forwarded_writes.entries.lock().values().cloned());
         if entries.is_empty() {
-            return;
+            return revoked_leases;
         }
         let now = peers.leases.read_time();
         let create_check = |(lease, finished)| Some((RouterCheck::new(&lease, now)?, finished));
@@ -222,9 +277,11 @@ impl Owner {
                 is_confirmed = check.confirm_router(peers) => if !is_confirmed {
                     // A renewal or another attempt may still be in transit.
                     (check.lease.state).send_modify(|state| state.is_revoked = state.run_count > 0);
+                    revoked_leases.push(check.lease.clone());
                 },
-                () = self.stepped_down.cancelled() => return,
+                () = self.stepped_down.cancelled() => break,
             }
         }
+        revoked_leases
     }
 }
