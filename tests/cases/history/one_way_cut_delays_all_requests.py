@@ -54,8 +54,8 @@ def run_scenario(cluster, is_control):
     }
     with ThreadPoolExecutor(4) as pool:
         results = dict(zip(calls, pool.map(measure_calls, calls.values())))
-    if any(result["errors"] for result in results.values()):
-        raise BugFound(f"expected no failed request; got {results}")
+    if any(result["errors"] for result in results.values()) or results["reads"]["median_ms"] > 200:
+        raise BugFound(f"expected no failed request, and a median read within 200 ms; got {results}")
     return str(results)
 
 
