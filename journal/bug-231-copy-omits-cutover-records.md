@@ -22,3 +22,12 @@
 - **Cost:** twice the listing and the reads above.
 - **Open:** a claim that is made during the interrupted round, before that reads the tenant.
   `tests/cases/migrate/copy_omits_claim_made_during_round.py` is an expected failure.
+
+## An unreadable record stopped every tenant's copy (fixed)
+
+- **Found by:** a model-run check of the merge before the tenants, which caused it.
+- **Symptom:** with 403 or 503 for one record, rounds copied no commits.
+- **Cause:** that merge ended the round on every error except corruption.
+- **Fix:** only a `CopyError`, such as a second writer, ends the round there. The last merge reports a persistent error.
+- **Test:** `tests/cases/migrate/unreadable_cutover_record_stops_copy.py`.
+- **Cost:** a round whose first merge fails, and that then fails or is interrupted, can copy a tenant without its claim.

@@ -174,6 +174,8 @@ pub(crate) enum TenantRequest {
     },
     /// From version 3: whether the owner's peers may confirm reads.
     NoteCommit(CommitNotice),
+    /// From version 3: like `ProbeWrite`, for a GET and a listing.
+    ProbePrefixReads,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

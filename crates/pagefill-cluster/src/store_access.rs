@@ -5,7 +5,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -28,6 +31,7 @@ use crate::{
     peers::FAILURE_TIMEOUT,
     placement::GroupPeers,
     replica::Replica,
+    wire::LEASE_VERSION,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -92,16 +96,19 @@ impl Node {
         self.bucket_lease.is_live() && !self.is_cut_off()
     }
 
-    /// Returns `Reply::Done` if the tenant's takeover and commits would be prompt on this server.
+    /// Returns `Reply::Done` if the tenant's commits would be prompt on this server.
     pub(crate) async fn answer_write_probe(&self, tenant: &TenantName) -> Reply {
-        let probes = join(
-            probe_write(&self.store, tenant, CHECK_INTERVAL),
-            probe_prefix_reads(&self.store, tenant),
-        );
         let is_prompt = !self.store.is_overloaded()
-            && probes.await == (true, true)
+            && probe_write(&self.store, tenant, CHECK_INTERVAL).await
             && !self.store.is_overloaded();
         match is_prompt {
+            true => Reply::Done,
+            false => Reply::Refused,
+        }
+    }
+
+    pub(crate) async fn answer_prefix_read_probe(&self, tenant: &TenantName) -> Reply {
+        match probe_prefix_reads(&self.store, tenant).await {
             true => Reply::Done,
             false => Reply::Refused,
         }
@@ -114,15 +121,20 @@ impl Node {
         let create_wait = || {
             let (node, replica) = (self.clone(), replica.clone());
             async move {
+                let has_written = AtomicBool::new(false);
                 let write = async {
                     let key = format_probe_key(&node.store, &replica.tenant);
                     let probe = async || Ok(node.store.probe_write(&key).await?);
-                    replica.retry_forever(probe).await
+                    _ = replica.retry_forever(probe).await;
+                    has_written.store(true, Relaxed);
                 };
                 let ask_peer = async {
                     loop {
                         sleep(OWNER_PROBE_TIMEOUT).await;
-                        if node.find_writable_successor(&replica).await.is_some() {
+                        // A failover from a server that cannot write must not depend on the peers' read latency.
+                        let needs_peer_reads = has_written.load(Relaxed) && !node.is_cut_off();
+                        let successor = node.find_writable_successor(&replica, needs_peer_reads);
+                        if successor.await.is_some() {
                             break;
                         }
                     }
@@ -148,6 +160,13 @@ impl Node {
     async fn can_peer_write(&self, tenant: &TenantName, peer: &NodeIdentity) -> bool {
         let request = TenantRequest::ProbeWrite.address(tenant);
         matches!(self.peers.call_live(peer, request).await, Ok(Reply::Done))
+    }
+
+    /// Returns `true` for a peer of version 2, which lacks the probe. An earlier call must have negotiated the version.
+    async fn can_peer_read(&self, tenant: &TenantName, peer: &NodeIdentity) -> bool {
+        let request = TenantRequest::ProbePrefixReads.address(tenant);
+        self.peers.get_version(peer) < LEASE_VERSION
+            || matches!(self.peers.call_live(peer, request).await, Ok(Reply::Done))
     }
 
     /// Reads a key under a random prefix, so that the failure of one prefix proves nothing.
@@ -282,11 +301,16 @@ impl Node {
         None
     }
 
-    /// Like `find_successor`, but the server has just written to the tenant's prefix.
-    async fn find_writable_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
+    /// Like `find_successor`, but the server has just written to the tenant's prefix, and read it if `needs_reads`.
+    async fn find_writable_successor(
+        &self,
+        replica: &Replica,
+        needs_reads: bool,
+    ) -> Option<NodeIdentity> {
         for peer in self.list_successor_candidates(replica) {
             if self.can_peer_accept_tenants(&peer).await
                 && self.can_peer_write(&replica.tenant, &peer).await
+                && (!needs_reads || self.can_peer_read(&replica.tenant, &peer).await)
             {
                 return Some(peer);
             }
@@ -298,7 +322,7 @@ impl Node {
     async fn find_successor_with_prefix(&self, replica: &Replica) -> Option<NodeIdentity> {
         let (tenant, successor) = (
             &replica.tenant,
-            self.find_writable_successor(replica).await?,
+            self.find_writable_successor(replica, false).await?,
         );
         for check_index in 0..CHECK_COUNT {
             let next_check = Instant::now() + CHECK_INTERVAL / 2;

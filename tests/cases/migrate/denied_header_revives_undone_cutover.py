@@ -20,7 +20,7 @@ from harness import BINARY, STORE_URL, BugFound, Cluster, run_case, send_request
 
 def upload_files(paths: set[Path]) -> None:
     for path in sorted(paths):
-        url = f"{STORE_URL}/replicas/acme/0000/{path.name}"
+        url = f"{STORE_URL}/replicas/origin/0000/{path.name}"
         urllib.request.urlopen(urllib.request.Request(url, path.read_bytes(), method="PUT")).close()
 
 
@@ -50,11 +50,11 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     upload_files(late_files)
 
     # The slow listings only place the 403 after the follower's download, and before its estimate.
-    slow_listing = {"kind": "slow", "delay_ms": 2000, "client": "follower", "method": "LIST", "key_contains": "acme/"}
+    slow_listing = {"kind": "slow", "delay_ms": 2000, "client": "follower", "method": "LIST", "key_contains": "origin/"}
     cluster.set_store_faults(slow_listing)
-    command = [BINARY, "import", *cluster.store_flags, "acme", "s3://replicas/acme", "--follow"]
+    command = [BINARY, "import", *cluster.store_flags, "acme", "s3://replicas/origin", "--follow"]
     follower = cluster.start_process("follower", command, clock)
-    time.sleep(3.8)
+    wait_until(lambda: send_request("GET", f"{STORE_URL}/_stats")[1]["fault_count"] >= 2, "the second listing")
     denials = [{"kind": "access_denied", "method": "GET", "key_contains": file.name} for file in first_files]
     cluster.set_store_faults(*([] if is_control else denials))
     wait_until(lambda: follower.poll() is not None or "Following acme" in read_log(cluster, "follower"), "the follower")
@@ -66,6 +66,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
         assert "ignoring a cutover" in read_log(cluster, "follower")
         return "the follower ignored the undone cutover"
     if status != 0:
+        assert "cannot read the source's clock" in read_log(cluster, "follower"), read_log(cluster, "follower")
         return f"the follower failed: {read_log(cluster, 'follower')}"
     cluster.start_servers(1)
     rows = cluster.execute_sql("acme", "SELECT id FROM orders")

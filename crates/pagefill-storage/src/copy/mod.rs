@@ -323,9 +323,9 @@ impl BucketCopy {
         let (mut tenants, copied_tenants) = tokio::try_join!(biased; list_all_names(&self.source), list_all_names(&self.destination))?;
         tenants.extend(copied_tenants);
         // If the round is interrupted, the tenants that were active at its start have their claims.
-        match self.copy_cutover_records().await {
-            Ok(()) | Err(StorageError::Corrupt { .. }) => {}
-            Err(error) => return Err(error),
+        // An unreadable record must not stop the tenants' copy. The second call reports it.
+        if let Err(error @ StorageError::Copy(_)) = self.copy_cutover_records().await {
+            return Err(error);
         }
         let mut report = CopyReport::default();
         let mut collected = BTreeSet::new();
