@@ -10,13 +10,7 @@
 
 **A stopping router delayed each request by 0.5 s** (`stopping_router_rejects_pings.py`). From 10 s after SIGTERM it answers pings with `Rejection::Stalled`. That also proves that its incarnation is alive, and now counts as a confirmation.
 
-## Open: a long transaction fails after a pause of its router
-
-**Case:** `revoked_lease_of_live_router.py --single`.
-
-A request that has not committed stays revoked, and is refused at its commit. Its router counts that run against the routing timeout of 15 s, so after a longer run it sends no retry. The result is `UNAVAILABLE`, and nothing is applied.
-
-**Tried.** I excluded one long call that ended in a `Reply::Route` of the same epoch from that timeout. The case still failed, so I removed the change. The refusal arrives as `Reply::Refused`; excluding that call in `send_attempts` is untried.
+**A long transaction failed after a pause of its router** (`revoked_lease_of_live_router.py --single`). A request that has not committed stays revoked, and is refused at its commit. Its router counted that run against the routing timeout of 15 s, and sent no retry. It now excludes one such run. The transaction runs twice, and still gets `UNAVAILABLE` if the first run took over 60 s.
 
 ## Open: the owner cannot connect to a router
 
@@ -28,4 +22,6 @@ A request that has not committed stays revoked, and is refused at its commit. It
 
 **Rejected, by reading.** Exempting the lock's holder would let it find a dead router's write absent and repeat it, after which that write would commit too. A safe fix asks for the proof on the router's own connection, which needs a new peer message. I have not built that.
 
-**Not explained.** Before these fixes, `history_check.py --load 0.6 --injectors 1 --faults terminate --no-undo` had 189 `OVERLOADED` errors, against 0 in one run before `70f0ed8`. About 85 preceded any rejected ping. That run has not been repeated.
+## Not explained: `OVERLOADED` during restarts
+
+Some runs of `history_check.py --load 0.6 --injectors 1 --faults terminate --no-undo` have writes that wait 8 s for the write lock and fail. That is older than `70f0ed8`: seeds 1 to 3 had 14, 0 and 58 such errors on `b7658d8`, and 43, 0 and 0 with the fix for a stopping router. Two runs of `5879b47` had 189 and 0. I have not isolated the cause, so it has no case.

@@ -393,6 +393,7 @@ impl Node {
         let (request_id, mut retry) = (grantor.request_id, None::<Retry>);
         let mut min_epoch = Epoch::ZERO;
         let mut rounds = Rounds::new();
+        let mut may_exclude_refusal = prefetch.is_some();
         let mut needs_lookup = !self.has_recent_route(tenant);
         let error = loop {
             if let Err(error) = rounds.start_next(tenant).await {
@@ -458,6 +459,11 @@ impl Node {
                 }
                 // The owner runs an attempt's number only once, also if its lease has expired.
                 Ok(Reply::Refused) | Err(CallError::NotSent) => {
+                    // A pipeline whose lease was revoked is refused only at its commit.
+                    if may_exclude_refusal && sent_at.elapsed() > ROUTING_TIMEOUT / 2 {
+                        may_exclude_refusal = false;
+                        rounds.exclude_call(sent_at);
+                    }
                     retry.iter_mut().for_each(|retry| retry.attempt_count += 1)
                 }
                 Ok(Reply::Interrupted) | Err(CallError::Lost) => {
