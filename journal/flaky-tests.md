@@ -66,6 +66,10 @@ Ten of the `cli` failures and six of the others are the two deterministic regres
 
 `commit_in_doubt_holds_back_only_the_reads_that_depend_on_it` failed once at a load average of 70, and passed 31 other runs. A witness that does not promise within 100 ms is revoked. Since [bug 33](bug-33-unknown-outcome-lands-late.md)'s fix, a read then needs the successor's seal, and the test lets no log write through. On real processes, a witness paused for 60 ms let the read pass, and one paused for 200 ms gave the same error. The answer is now required in virtual time, by `lost_owners_commit_in_doubt_holds_back_only_the_reads_that_depend_on_it`, which fails if the owner allows no reads beside a commit in doubt. The test on real processes still refuses a wrong answer.
 
+## A partition rule that also dropped client connections
+
+`late_restore_discards_later_writes.py --delete` once got no response within 60 s, and passed 26 other runs of that build. Its rule selected peer connections by destination address and source port alone, and the kernel gives the same source port to connections with other destination ports. Without the product, such a rule for 30 ports dropped 12 of 5,000 client connections, and none once it named port 8081. All four such rules now name it. The failed run kept no logs, so this is its likely cause, not a proven one.
+
 ## What still depends on time
 
 - `startup_check_refuses_conditional_writes_that_are_not_atomic` needs 16 writes to arrive within 200 ms. With a stall every 0.7 s it once missed the first race and refused the store in the second, with another message. It passed 32 of 32 runs without stalls.

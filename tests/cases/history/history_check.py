@@ -188,7 +188,9 @@ class Run:
             ports = ", ".join({fields[3].split(":")[1] for fields in lines if fields[4] == f"{target.host}:8081"})
             rule = f"meta skgid {FIRST_GROUP_ID + source.index} ip daddr {target.host} tcp dport 8081 {verdict}"
             return rule + (
-                f"; ip daddr {target.host} tcp sport {{ {ports} }} drop" if ports and verdict == "drop" else ""
+                f"; ip daddr {target.host} tcp sport {{ {ports} }} tcp dport 8081 drop"
+                if ports and verdict == "drop"
+                else ""
             )
 
         stopped = {"kill_all": servers, "kill_pair": victims}.get(

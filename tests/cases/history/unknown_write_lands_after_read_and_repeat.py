@@ -26,7 +26,7 @@ def check_repeat(cluster, is_control):
     owner, [router] = group[0], [server for server in servers if server not in group]
     cluster.execute_sql("acme", COUNT, via=router)
     ports = ", ".join(list_connection_ports(router, owner))
-    rules = f"meta skgid {FIRST_GROUP_ID + router.index} tcp dport {{ 8081, 9000 }} drop; ip daddr {owner.host} tcp sport {{ {ports} }} drop"
+    rules = f"meta skgid {FIRST_GROUP_ID + router.index} tcp dport {{ 8081, 9000 }} drop; ip daddr {owner.host} tcp sport {{ {ports} }} tcp dport 8081 drop"
     # A router forwards a write without a lookup only within 300 ms of its last response from the owner.
     cluster.execute_sql("acme", COUNT, via=router)
     if not is_control:

@@ -28,7 +28,7 @@ def build_cut_script(source: Server, targets: list[Server]) -> str:
     for target in targets:
         rules.append(f"meta skgid {FIRST_GROUP_ID + source.index} ip daddr {target.host} tcp dport 8081 drop")
         if ports := list_connection_ports(source, target):
-            rules.append(f"ip daddr {target.host} tcp sport {{ {', '.join(ports)} }} drop")
+            rules.append(f"ip daddr {target.host} tcp sport {{ {', '.join(ports)} }} tcp dport 8081 drop")
     return f"table ip partition {{ chain output {{ type filter hook output priority 0; {'; '.join(rules)}; }}; }}"
 
 
