@@ -22,6 +22,6 @@
 
 **Rejected, by reading.** Exempting the lock's holder would let it find a dead router's write absent and repeat it, after which that write would commit too. A safe fix asks for the proof on the router's own connection, which needs a new peer message. I have not built that.
 
-## Not explained: `OVERLOADED` during restarts
+## `OVERLOADED` during restarts
 
-Some runs of `history_check.py --load 0.6 --injectors 1 --faults terminate --no-undo` have writes that wait 8 s for the write lock and fail. That is older than `70f0ed8`: seeds 1 to 3 had 14, 0 and 58 such errors on `b7658d8`, and 43, 0 and 0 with the fix for a stopping router. Two runs of `5879b47` had 189 and 0. I have not isolated the cause, so it has no case.
+That is older than `70f0ed8`, and is [bug 238](bug-238-restart-abandons-http-transactions.md).

@@ -72,7 +72,7 @@ pub use node::{Node, StartError};
 pub use options::{Mechanism, NodeOptions, resolve_address};
 pub use peers::{CallError, Lane, Transport};
 pub use status::{Failover, NodeState, NodeStatus, TenantState, TenantStatus};
-pub use streams::{create_expired_baton, has_autocommit_flag};
+pub use streams::{create_expired_baton, has_autocommit_flag, may_have_transaction};
 pub use tcp::bind_listener;
 pub use undo::Restoration;
 pub use usage::{TenantUsage, UsageOrder, UsageQuery, UsageReport};

@@ -292,9 +292,15 @@ impl Node {
 
     /// Hands every tenant over and leaves the cluster. Requests are still routed afterwards.
     pub async fn shut_down(self: &Arc<Self>) {
+        self.shut_down_with(async {}).await
+    }
+
+    /// Like `shut_down`, and runs `drain_clients` after the handovers, while this server is a member.
+    pub async fn shut_down_with(self: &Arc<Self>, drain_clients: impl Future<Output = ()>) {
         if let Err(error) = self.drain().await {
             tracing::warn!(%error, "not every tenant was handed over; the rest fail over");
         }
+        drain_clients.await;
         self.deregister().await;
         tokio::time::sleep(SHUTDOWN_DELAY).await;
         if let Err(error) = self.flush_usage().await {

@@ -72,6 +72,12 @@ pub fn has_autocommit_flag(baton: &str) -> bool {
     matches!(postcard::take_from_bytes::<Baton>(&bytes), Ok((_, [1])))
 }
 
+/// Returns whether `baton` names a stream on its owner, and lacks the autocommit flag.
+pub fn may_have_transaction(baton: &str) -> bool {
+    Baton::decode(baton).is_ok_and(|baton| baton.get_stream_id().is_some())
+        && !has_autocommit_flag(baton)
+}
+
 /// Returns a baton that has the autocommit flag, and names a stream that no server has.
 pub fn create_expired_baton() -> String {
     let baton = Baton {

@@ -10,6 +10,7 @@ mod buffer_budget;
 mod client_socket;
 mod credentials;
 mod error;
+mod http_drain;
 mod key;
 mod listener;
 mod middleware;
@@ -41,6 +42,7 @@ pub use pagefill_cluster::{ErrorKind, RequestError};
 pub use timestamp::TimeArgument;
 
 use crate::buffer_budget::BufferBudget;
+use crate::http_drain::HttpDrain;
 use crate::sql::BufferedBackend;
 
 /// The state shared by all connections.
@@ -52,19 +54,28 @@ pub struct AppState {
     pub shutdown: CancellationToken,
     /// The connections, WebSockets included, that shutdown waits for.
     pub tasks: TaskTracker,
+    http_drain: Arc<HttpDrain>,
 }
 
 impl AppState {
     pub fn new(backend: Arc<dyn Backend>, authenticator: Authenticator) -> Self {
+        let shutdown = CancellationToken::new();
         Self {
             backend: BufferedBackend {
                 backend,
                 buffers: BufferBudget::default(),
             },
             authenticator,
-            shutdown: CancellationToken::new(),
+            http_drain: HttpDrain::new(&shutdown).into(),
+            shutdown,
             tasks: TaskTracker::new(),
         }
+    }
+
+    /// Gives open transactions over HTTP time to end, and then cancels `shutdown`.
+    pub async fn drain_clients(&self) {
+        self.http_drain.wait_for_transactions().await;
+        self.shutdown.cancel();
     }
 }
 

@@ -34,7 +34,7 @@ const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 /// How long an idle connection stays open after shutdown begins. A request that is already on its
 /// way then gets a response with `Connection: close` instead of a reset.
-const SHUTDOWN_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const SHUTDOWN_DELAY: Duration = Duration::from_millis(250);
 
 pub struct Listener {
     socket: TcpListener,
@@ -99,7 +99,7 @@ impl Listener {
             };
             match accepted {
                 Ok((stream, _)) => {
-                    let (tls, shutdown) = (self.tls.clone(), state.shutdown.clone());
+                    let (tls, shutdown) = (self.tls.clone(), state.http_drain.started.clone());
                     let connection = serve_connection(stream, tls, router.clone(), shutdown);
                     state.tasks.spawn(async {
                         if let Err(error) = connection.await {
@@ -118,6 +118,7 @@ impl Listener {
             }
         }
         drop(self);
+        state.http_drain.listener_closed.cancel();
         state.tasks.close();
         state.tasks.wait().await;
     }

@@ -43,7 +43,9 @@ pub(crate) async fn close_on_shutdown(
     State(state): State<AppState>,
     mut response: Response,
 ) -> Response {
-    if state.shutdown.is_cancelled() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
+    if state.http_drain.started.is_cancelled()
+        && response.status() != StatusCode::SWITCHING_PROTOCOLS
+    {
         response
             .headers_mut()
             .insert(header::CONNECTION, HeaderValue::from_static("close"));

@@ -175,8 +175,7 @@ impl ServeArgs {
         tracing::info!("shutting down");
         // The listener outlives the handover, during which requests go to the new owners.
         let shut_down = async {
-            node.shut_down().await;
-            state.shutdown.cancel();
+            node.shut_down_with(state.drain_clients()).await;
             server.await
         };
         let timeout = self.shutdown_timeout;

@@ -265,6 +265,7 @@ class Run:
             self.log_event(label)
             self.is_store_restarting = True
             self.store_process.kill()
+            await asyncio.to_thread(self.store_process.wait)
             await asyncio.sleep(duration)
             self.store_process = await asyncio.to_thread(self.cluster.start_store, *STORE_FLAGS)
             self.is_store_restarting = False

@@ -160,10 +160,12 @@ pub(super) async fn serve_pipeline(
     let expired_answer = answer_expired_stream(&body);
     let rollback_answer = answer_rollback_after_unknown_outcome(&body);
     body.baton = body.baton.as_deref().map(strip_baton_suffix);
-    let json = match (
-        state.backend.execute(&tenant, body, grant).await,
-        discarded_state,
-    ) {
+    let closes_stream = matches!(body.requests.last(), Some(StreamRequest::Close));
+    let tracked_request = (state.http_drain).track_request(body.baton.as_deref(), closes_stream);
+    let result = state.backend.execute(&tenant, body, grant).await;
+    let next_baton = result.as_ref().map(|(json, _)| find_baton(json));
+    tracked_request.finish_request(next_baton).await;
+    let json = match (result, discarded_state) {
         (Ok((json, reservation)), None) => attach_reservation(json, reservation),
         (Ok((json, reservation)), Some(state)) => {
             let mut response: PipelineResponse =
@@ -189,6 +191,12 @@ pub(super) async fn serve_pipeline(
         }
     };
     Ok(([(header::CONTENT_TYPE, "application/json")], json))
+}
+
+/// Returns the baton of an encoded `PipelineResponse`, without parsing its results.
+fn find_baton(json: &[u8]) -> Option<&str> {
+    let value = json.strip_prefix(br#"{"baton":"#)?;
+    Option::deserialize(&mut serde_json::Deserializer::from_slice(value)).ok()?
 }
 
 fn encode_response(response: &PipelineResponse) -> Bytes {
@@ -224,7 +232,11 @@ pub(super) async fn serve_cursor(
         false => None,
     };
     let request = StreamRequest::SpoolBatch { batch: body.batch };
-    let cursor = match (stream.open_cursor(request, grant).await, setting_error) {
+    let tracked_request = (state.http_drain).track_request(stream.baton.as_deref(), false);
+    let result = stream.open_cursor(request, grant).await;
+    let next_baton = result.as_ref().map(|_| stream.baton.as_deref());
+    tracked_request.finish_request(next_baton).await;
+    let cursor = match (result, setting_error) {
         (Ok(cursor), Some(error)) if cursor.byte_count == 0 => create_failed_cursor(error),
         (Err(error), _) => {
             stream.baton = select_kept_baton(serverless_request, &error);

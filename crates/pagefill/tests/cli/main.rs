@@ -5,6 +5,7 @@ mod credentials;
 mod dev;
 mod disaster_recovery;
 mod fixture;
+mod http_drain;
 mod import;
 mod limits;
 mod membership;

@@ -1,0 +1,145 @@
+//! Finds a moment at which the listener can close without interrupting a transaction over HTTP.
+//!
+//! A client whose connection is refused cannot end its transaction, which then holds the tenant's
+//! write lock until it expires. So the listener stays open while this server knows of one. The
+//! response that ends a transaction is held until the closure, so that its client begins no other.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagefill_cluster::may_have_transaction;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::ApiError;
+use crate::listener::SHUTDOWN_DELAY;
+
+/// Bounds the drain. A transaction that is idle for this long has expired or uses another server.
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A transaction that is idle for this long may be waiting for a held response.
+const IDLE_THRESHOLD: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+struct Transaction {
+    answered_at: Instant,
+    /// Whether all of its requests came to this server.
+    has_affinity: bool,
+}
+
+impl Transaction {
+    fn is_recent(&self) -> bool {
+        self.answered_at.elapsed() < TRANSACTION_TIMEOUT
+    }
+
+    fn is_idle(&self) -> bool {
+        (IDLE_THRESHOLD..TRANSACTION_TIMEOUT).contains(&self.answered_at.elapsed())
+    }
+}
+
+pub(crate) struct HttpDrain {
+    /// Once cancelled, each connection closes after its request.
+    pub started: CancellationToken,
+    pub listener_closed: CancellationToken,
+    /// Releases the responses that are held at that moment.
+    release: Notify,
+    /// Keyed by the latest baton that this server has returned.
+    transactions: Mutex<HashMap<String, Transaction>>,
+    /// Each `TrackedRequest` that may begin or continue a transaction holds a strong reference.
+    requests: Arc<()>,
+}
+
+pub(crate) struct TrackedRequest<'a> {
+    drain: &'a HttpDrain,
+    /// The request's baton, if that has a transaction.
+    baton: Option<String>,
+    reference: Option<Arc<()>>,
+}
+
+impl HttpDrain {
+    pub fn new(shutdown: &CancellationToken) -> Self {
+        Self {
+            started: shutdown.child_token(),
+            listener_closed: CancellationToken::new(),
+            release: Notify::new(),
+            transactions: Mutex::default(),
+            requests: Arc::default(),
+        }
+    }
+
+    pub fn track_request(&self, baton: Option<&str>, closes_stream: bool) -> TrackedRequest<'_> {
+        let baton = baton.filter(|baton| may_have_transaction(baton));
+        TrackedRequest {
+            drain: self,
+            baton: baton.map(str::to_owned),
+            reference: (baton.is_some() || !closes_stream).then(|| self.requests.clone()),
+        }
+    }
+
+    /// Starts the drain, and returns once no transaction is open, or after `TRANSACTION_TIMEOUT`.
+    pub async fn wait_for_transactions(&self) {
+        self.started.cancel();
+        let mut wait = pin!(async {
+            // Until idle connections have closed, a transaction can begin without the listener.
+            sleep(2 * SHUTDOWN_DELAY).await;
+            while self.has_transaction() {
+                sleep(POLL_INTERVAL).await;
+            }
+        });
+        if timeout(TRANSACTION_TIMEOUT / 2, &mut wait).await.is_err() {
+            if self.transactions.lock().values().any(Transaction::is_idle) {
+                self.release.notify_waiters();
+            }
+            _ = timeout(TRANSACTION_TIMEOUT / 2, wait).await;
+        }
+    }
+
+    fn has_transaction(&self) -> bool {
+        let transactions = self.transactions.lock();
+        Arc::strong_count(&self.requests) > 1 || transactions.values().any(Transaction::is_recent)
+    }
+
+    fn insert_transaction(&self, baton: &str, has_affinity: bool) {
+        let mut transactions = self.transactions.lock();
+        // Nothing else removes those that ended on another server.
+        if transactions.len() == transactions.capacity() {
+            transactions.retain(|_, transaction| transaction.is_recent());
+            let recent_count = transactions.len();
+            transactions.reserve(recent_count);
+        }
+        let transaction = Transaction {
+            answered_at: Instant::now(),
+            has_affinity,
+        };
+        transactions.insert(baton.to_owned(), transaction);
+    }
+}
+
+impl TrackedRequest<'_> {
+    /// Records the response's baton or the request's error, and returns when that may be sent.
+    pub async fn finish_request(self, result: Result<Option<&str>, &ApiError>) {
+        let next_baton = match result {
+            Ok(baton) => baton.filter(|baton| may_have_transaction(baton)),
+            Err(error) if error.code == "STREAM_EXPIRED" => None,
+            // The transaction may still be open.
+            Err(_) => return,
+        };
+        let drain = self.drain;
+        let has_affinity = self.baton.map(|baton| {
+            let transaction = drain.transactions.lock().remove(&baton);
+            transaction.is_some_and(|transaction| transaction.has_affinity)
+        });
+        if let Some(baton) = next_baton {
+            return drain.insert_transaction(baton, has_affinity.unwrap_or(true));
+        }
+        drop(self.reference);
+        // A client that has used another server can end its next transaction there.
+        if has_affinity == Some(true) && drain.started.is_cancelled() {
+            let release = drain.release.notified();
+            drain.listener_closed.run_until_cancelled(release).await;
+        }
+    }
+}

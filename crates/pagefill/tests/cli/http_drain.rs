@@ -1,0 +1,102 @@
+//! Transactions over HTTP through a server that is shutting down.
+
+use std::time::Duration;
+
+use pagefill_testkit::{Cluster, HranaClient, HranaError, HranaStream, Server, Value};
+use tokio::time::sleep;
+
+use crate::fixture::{Fixture, TIMEOUT};
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+
+/// Creates tenant `acme`, and returns its owner and the other server.
+async fn create_tenant(cluster: &Cluster) -> (&Server, &Server) {
+    let admin = cluster.servers[0].admin();
+    admin.create_tenant("acme").await.unwrap();
+    let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
+    let result = client.execute("acme", "CREATE TABLE items (id)").await;
+    result.unwrap();
+    let owner = admin.get_tenant("acme").await.unwrap().owner.unwrap();
+    let index = cluster.find_server_index(&owner).unwrap();
+    (&cluster.servers[index], &cluster.servers[1 - index])
+}
+
+async fn check_open_and_queued_transaction(
+    execute_sql: impl AsyncFn(&mut HranaStream, &str) -> Result<(), HranaError>,
+) {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(2, &[]).await;
+    let (owner, router) = create_tenant(&cluster).await;
+    let client = HranaClient::new(&router.url(), TIMEOUT);
+    let [mut first, mut second] = ["acme"; 2].map(|tenant| client.open_stream(tenant));
+    execute_sql(&mut first, "BEGIN IMMEDIATE").await.unwrap();
+    let finish_transaction = async |stream: &mut HranaStream| {
+        execute_sql(stream, INSERT).await.unwrap();
+        execute_sql(stream, "COMMIT").await.unwrap();
+        let result = execute_sql(stream, "BEGIN IMMEDIATE").await;
+        assert!(matches!(result, Err(HranaError::Connect(_))), "{result:?}");
+    };
+    let finish_first = async {
+        sleep(Duration::from_millis(1500)).await;
+        finish_transaction(&mut first).await;
+    };
+    let run_second = async {
+        execute_sql(&mut second, "BEGIN IMMEDIATE").await.unwrap();
+        sleep(Duration::from_millis(300)).await;
+        finish_transaction(&mut second).await;
+    };
+    let ((), (), status) = tokio::join!(finish_first, run_second, router.terminate());
+    assert!(status.unwrap().success());
+    let client = HranaClient::new(&owner.url(), TIMEOUT);
+    let result = client.execute("acme", "SELECT count(*) FROM items").await;
+    assert_eq!(result.unwrap().rows, [[Value::Integer(2)]]);
+}
+
+#[tokio::test]
+async fn listener_closes_between_transactions_of_pipelines() {
+    check_open_and_queued_transaction(async |stream, sql| stream.execute(sql).await.map(drop))
+        .await;
+}
+
+#[tokio::test]
+async fn listener_closes_between_transactions_of_cursors() {
+    check_open_and_queued_transaction(async |stream, sql| {
+        let mut results = stream.execute_cursor(&[sql.into()]).await?;
+        results.remove(0).map(drop)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn held_response_is_released_for_an_enclosing_transaction() {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(2, &[]).await;
+    let (_, router) = create_tenant(&cluster).await;
+    let client = HranaClient::new(&router.url(), TIMEOUT);
+    let [mut outer, mut inner] = ["acme"; 2].map(|tenant| client.open_stream(tenant));
+    inner.execute("BEGIN").await.unwrap();
+    outer.execute("BEGIN IMMEDIATE").await.unwrap();
+    let commit_both = async {
+        sleep(Duration::from_millis(800)).await;
+        inner.execute("COMMIT").await.unwrap();
+        outer.execute("COMMIT").await.unwrap();
+    };
+    let ((), status) = tokio::join!(commit_both, router.terminate());
+    assert!(status.unwrap().success());
+}
+
+#[tokio::test]
+async fn endless_transaction_does_not_prevent_a_shutdown() {
+    let fixture = Fixture::new().await;
+    let cluster = (fixture.start_cluster(2, &["--shutdown-timeout", "30s"])).await;
+    let (_, router) = create_tenant(&cluster).await;
+    let mut stream = HranaClient::new(&router.url(), TIMEOUT).open_stream("acme");
+    stream.execute("BEGIN IMMEDIATE").await.unwrap();
+    let insert_rows = async {
+        while stream.execute(INSERT).await.is_ok() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let ((), status) = tokio::join!(insert_rows, router.terminate());
+    assert!(status.unwrap().success());
+}

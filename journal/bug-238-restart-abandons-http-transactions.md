@@ -1,0 +1,52 @@
+# Bug 238: a graceful restart abandoned transactions over HTTP, which kept the write lock
+
+- **Status:** fixed for clients that stay on one server and whose transactions end within 5 s. Open otherwise.
+- **Found by:** a model-run check of histories.
+- **Case:** `tests/cases/history/restart_abandons_http_transactions.py` (also `--owner`); with `--slow` it still fails.
+- **Symptom:** during a restart under load, writes through other servers waited 8 s and failed with `OVERLOADED`.
+
+## Cause
+
+The listener closed without regard to open transactions. A `COMMIT` then got a refused connection, and its transaction
+held the write lock for the idle timeout of 5 s. Each `BEGIN IMMEDIATE` that was queued on the stopping server was still
+answered, and held it for 5 s more. Two in a row outlast a writer's 8 s.
+
+I traced every request of `history_check.py --load 0.6 --injectors 1 --faults terminate --no-undo` on `ea600ed`. Two of six
+runs had `OVERLOADED`, and each such error followed two or three transactions whose last request was refused or got no
+response. The other runs had stalls too: each of the six had 827 to 956 requests of over 2.5 s. One run whose client sent a
+refused request to another server had none.
+
+## Fix
+
+After the handovers the server stays a member, and its listener stays open until it knows of no transaction over HTTP, for
+0.5 to 5 s. The response that ends a transaction is held until the closure, if all of its requests came to this server. The
+client's next `BEGIN` is then refused before it takes a lock. Held responses are released once, after 2.5 s, if a
+transaction is idle, as it may be waiting for one.
+
+| Case | Before | After |
+|---|---|---|
+| Through a router, or the owner | 3 failed transactions and 10 failed writes | None; writes of up to 0.7 s (2 runs each) |
+| The history check, seed 4 (one run) | 16 abandoned transactions in 11 restarts | 7 in 9 |
+
+**Tests:** `crates/pagefill/tests/cli/http_drain.rs`.
+
+**Cost:** a shutdown takes 0.5 to 5 s longer, and a `COMMIT` through that server can be answered that much later. The
+server cannot see that a transaction has ended on another one, so behind a load balancer 5 s is usual.
+
+## Not fixed
+
+- Transactions that are open or queued after those 5 s are abandoned as before (`--slow`), unless their clients continue on
+  another server.
+- The history check's client sends each request to a random server, also a stopped one, and never repeats it. No running
+  server sees that request, so that check can still show `OVERLOADED`. So can a load balancer that neither has noticed
+  `/health` nor retries a refused connection.
+
+Rejected, by reading: to refuse a late `BEGIN`, or to roll back at the closure, would fail transactions that continue
+through a load balancer. To expire an idle holder sooner, or to let writers wait longer, would break a documented limit.
+
+## A related lead: requests of 45 to 53 s on two servers
+
+Five runs of `history_check.py --servers 2 --racks 2 --seconds 150 --load 0.6 --seed 742679` on `ea600ed` reached at most
+37 s. Every request of over 30 s was on a WebSocket of a stopping server, while the other was stopping too, or was cut off
+and killed. The drain holds responses until the socket's last request is answered, and that request waits out its routing
+timeouts. `--shutdown-timeout` bounds the sum. No document promises less, so I changed nothing.
