@@ -4,22 +4,54 @@
 //! import claims the cutover here before it activates its tenant. An undo refuses later claims, and
 //! then cancels the activations of the earlier ones.
 
-use pagefill_format::{Epoch, FormatError, TenantName, envelope::Envelope};
+use pagefill_format::{Epoch, TenantName, envelope::Envelope};
 use pagefill_store::{Priority, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    IncrementalImport, StorageError, TenantBucket, bucket::report_corruption, finish_deletion,
-    read_object,
+    CopyError, IncrementalImport, StorageError, TenantBucket, finish_deletion, read_object,
 };
 
 pub(crate) const CUTOVER_RECORD_PREFIX: &str = "cutovers";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct CutoverRecord {
+pub(crate) struct CutoverRecord {
     is_undone: bool,
     /// The tenant and the reservation of each import that may activate.
     claims: Vec<(TenantName, (Epoch, u64))>,
+    /// Set in a copy whose source's record was unreadable, so that claims or the undo may be missing.
+    /// Each failure has a new nonce, which fences a late write of an earlier merge.
+    incomplete_nonce: Option<u64>,
+}
+
+impl CutoverRecord {
+    pub fn new_incomplete() -> Self {
+        Self {
+            incomplete_nonce: Some(fastrand::u64(..)),
+            ..Self::default()
+        }
+    }
+
+    pub fn may_have_claim(&self, tenant: &TenantName) -> bool {
+        self.incomplete_nonce.is_some() || self.claims.iter().any(|(name, _)| name == tenant)
+    }
+
+    fn check_completeness(&self, cutover_id: u64) -> Result<(), CopyError> {
+        match self.incomplete_nonce {
+            Some(_) => Err(CopyError::IncompleteCutoverRecord(cutover_id)),
+            None => Ok(()),
+        }
+    }
+}
+
+fn format_record_key(cutover_id: u64) -> String {
+    format!("{CUTOVER_RECORD_PREFIX}/{cutover_id:016x}")
+}
+
+pub(crate) fn is_cutover_record_key(key: &str) -> bool {
+    (key.rsplit_once('/')
+        .and_then(|(_, name)| u64::from_str_radix(name, 16).ok()))
+    .is_some_and(|cutover_id| format_record_key(cutover_id) == key)
 }
 
 impl Envelope for CutoverRecord {
@@ -34,7 +66,7 @@ async fn update_record(
     cutover_id: u64,
     change: impl Fn(&mut CutoverRecord),
 ) -> Result<CutoverRecord, StorageError> {
-    let key = format!("{CUTOVER_RECORD_PREFIX}/{cutover_id:016x}");
+    let key = format_record_key(cutover_id);
     // Writes are stopped meanwhile, so the first attempt assumes that there is no record.
     let (mut record, mut version) = (CutoverRecord::default(), None);
     while !record.is_undone {
@@ -49,24 +81,21 @@ async fn update_record(
     Ok(record)
 }
 
-/// Adds the claims and the undo of the record at `key` in `source` to that in `destination`, which
+/// Adds the claims and the undo of `original` to the record at `key` in `destination`, which
 /// never loses either. `check_claim` is awaited between the read and the compare-and-swap.
 pub(crate) async fn merge_cutover_record<F: Future<Output = Result<(), StorageError>>>(
-    source: &Store,
+    original: &CutoverRecord,
     destination: &Store,
     key: &str,
     check_claim: impl Fn() -> F,
 ) -> Result<(), StorageError> {
-    let read_record = |store| read_object::<CutoverRecord>(store, key, Priority::Bulk);
-    let Some((original, _)) = read_record(source).await? else {
-        // Records are never deleted, so the listing has corrupted the key of another one.
-        let cause = FormatError::malformed("listing", "the listed cutover record does not exist");
-        return Err(report_corruption(key)(cause));
-    };
     loop {
-        let (copied, version) = read_record(destination).await?.unzip();
+        let read_result = read_object::<CutoverRecord>(destination, key, Priority::Bulk).await;
+        // After a failed read, the write succeeds only if the record is absent.
+        let (copied, version) = read_result.clone().unwrap_or_default().unzip();
         let mut merged = copied.clone().unwrap_or_default();
         merged.is_undone |= original.is_undone;
+        merged.incomplete_nonce = original.incomplete_nonce;
         for claim in &original.claims {
             if !merged.claims.contains(claim) {
                 merged.claims.push(claim.clone());
@@ -80,6 +109,7 @@ pub(crate) async fn merge_cutover_record<F: Future<Output = Result<(), StorageEr
         if write.await?.is_some() {
             return Ok(());
         }
+        read_result?;
     }
 }
 
@@ -93,6 +123,9 @@ impl IncrementalImport {
             }
         };
         let record = update_record(&self.bucket.store, cutover_id, add_claim).await?;
+        if !record.is_undone {
+            record.check_completeness(cutover_id)?;
+        }
         Ok(!record.is_undone)
     }
 }
@@ -111,15 +144,24 @@ pub async fn undo_activation(
     Ok(!finish_deletion(bucket).await?)
 }
 
-/// Ensures that no import activates a tenant from `cutover_id` from now on. Returns the tenants of
-/// earlier claims that exist.
-pub async fn undo_cutover(store: &Store, cutover_id: u64) -> Result<Vec<TenantName>, StorageError> {
-    let record = update_record(store, cutover_id, |record| record.is_undone = true).await?;
-    let mut existing_tenants = Vec::new();
-    for (tenant, reservation) in record.claims {
-        if undo_activation(&TenantBucket::new(store, &tenant), reservation).await? {
-            existing_tenants.push(tenant);
+/// Ensures that no import activates a tenant from `cutover_ids` from now on. Returns the tenants of
+/// earlier claims that exist. Fails if there is none, but a record may lack claims.
+pub async fn undo_cutover(
+    store: &Store,
+    cutover_ids: &[u64],
+) -> Result<Vec<TenantName>, StorageError> {
+    let (mut existing_tenants, mut completeness) = (Vec::new(), Ok(()));
+    for &cutover_id in cutover_ids {
+        let record = update_record(store, cutover_id, |record| record.is_undone = true).await?;
+        completeness = completeness.and(record.check_completeness(cutover_id));
+        for (tenant, reservation) in record.claims {
+            if undo_activation(&TenantBucket::new(store, &tenant), reservation).await? {
+                existing_tenants.push(tenant);
+            }
         }
+    }
+    if existing_tenants.is_empty() {
+        completeness?;
     }
     Ok(existing_tenants)
 }

@@ -6,9 +6,10 @@ Expected (docs/migration.md): the undo "refuses while ... the tenant exists". `-
 
 from migrate_support import open_database, read_log, start_import, start_litestream
 
-from harness import BINARY, STORE_URL, BugFound, Cluster, run_case, wait_until
+from harness import BINARY, STORE_URL, BugFound, Cluster, run_case, send_request, wait_until
 
 RECOVERY_FLAGS = ["--store", "s3://recovery", "--store-endpoint", STORE_URL]
+MAX_STALL_COUNT = 1000
 
 
 def run_recovery_case(cluster: Cluster, is_control: bool) -> str:
@@ -33,13 +34,17 @@ def run_recovery_case(cluster: Cluster, is_control: bool) -> str:
     wait_until(lambda: is_copied("other"), "the copy of other")
     cluster.run_cli("cutover", path)
     assert importer.wait(60) == 0, read_log(cluster, "importer")
-    cluster.set_store_faults(stall | {"key_contains": "cutovers", "method": "LIST"})
-    wait_until(lambda: is_copied("acme"), "the copy of acme")
+    cluster.set_store_faults(stall | {"key_contains": "cutovers", "method": "LIST", "count": MAX_STALL_COUNT})
+    wait_until(
+        lambda: send_request("GET", f"{STORE_URL}/_faults")[1][0]["count"] < MAX_STALL_COUNT, "the stalled listing"
+    )
     if not is_control:
         copier.kill()
         copier.wait(60)
     cluster.set_store_faults()
     assert (copier.wait(60) == 0) == is_control, read_log(cluster, "copier")
+    if not is_control and not is_copied("acme"):
+        return "the copy has neither the tenant nor its claim"
 
     server.stop_process()
     cluster.store_flags = RECOVERY_FLAGS

@@ -3,6 +3,7 @@
 //! A round first copies every tenant, and then collects in the copy. Nothing else writes to the
 //! copy: its settings name the one process that may, and the first server to start there ends it.
 
+mod cutovers;
 mod fence;
 mod lineage;
 mod objects;
@@ -22,7 +23,6 @@ use crate::{
     COLLECTION_GRACE, Garbage, RestoreTarget, StorageError, TenantBucket,
     bucket::{report_corruption, retry_corrupt_read},
     collection::{Inventory, find_released_pins},
-    cutover_record::{CUTOVER_RECORD_PREFIX, merge_cutover_record},
     deletion::{unregister_tenant, withdraw_sweep_request},
     list_all_names, list_deleted_tenants,
     reachability::Reachability,
@@ -34,8 +34,6 @@ use crate::{
 pub(crate) use lineage::may_be_copied_tombstone;
 
 const TENANT_CONCURRENCY: usize = 256;
-/// The records share one key prefix, and so one rate limit.
-const CUTOVER_RECORD_CONCURRENCY: usize = 128;
 /// The write version and the retired keys, which `pagefill-cluster` defines.
 const CLUSTER_RECORD_KEYS: [&str; 2] = ["cluster/version", "cluster/keys"];
 
@@ -59,6 +57,10 @@ pub enum CopyError {
         "--store is a copy of {0}, which only `pagefill copy` may change until a server has started on it"
     )]
     ReadOnlyCopy(String),
+    #[error(
+        "`copy` could not read the record of cutover {0:016x} in the original bucket, so that cutover may have created a tenant or been undone"
+    )]
+    IncompleteCutoverRecord(u64),
 }
 
 /// The outcome of one round. A tenant that failed keeps its previous copy.
@@ -81,6 +83,7 @@ pub struct BucketCopy {
     copied_bytes: Mutex<u64>,
     /// The layers that this round has read back, which several forks may share.
     verified_layers: Mutex<BTreeSet<LayerId>>,
+    cutover_merges: cutovers::CutoverMerges,
 }
 
 /// Waits until a writer that has checked the settings just before they changed has finished its write.
@@ -161,6 +164,7 @@ impl BucketCopy {
             permits: Default::default(),
             copied_bytes: Mutex::default(),
             verified_layers: Mutex::default(),
+            cutover_merges: Default::default(),
         })
     }
 
@@ -226,28 +230,6 @@ impl BucketCopy {
             .await?;
         }
         Ok(())
-    }
-
-    /// A corrupt record fails it only after the others have been copied.
-    async fn copy_cutover_records(&self) -> Result<(), StorageError> {
-        let entries = self
-            .source
-            .list(CUTOVER_RECORD_PREFIX, Priority::Bulk)
-            .await?;
-        let mut results = stream::iter(entries)
-            .map(|entry| async move {
-                let check_claim = || self.check_claim();
-                merge_cutover_record(&self.source, &self.destination, &entry.key, check_claim).await
-            })
-            .buffer_unordered(CUTOVER_RECORD_CONCURRENCY);
-        let mut outcome = Ok(());
-        while let Some(result) = results.next().await {
-            match result {
-                Err(StorageError::Corrupt { .. }) => outcome = result,
-                result => result?,
-            }
-        }
-        outcome
     }
 
     /// Returns only objects that no later round can need, because the deletion may arrive after one.
@@ -322,7 +304,7 @@ impl BucketCopy {
         self.verified_layers.lock().clear();
         let (mut tenants, copied_tenants) = tokio::try_join!(biased; list_all_names(&self.source), list_all_names(&self.destination))?;
         tenants.extend(copied_tenants);
-        // If the round is interrupted, the tenants that were active at its start have their claims.
+        // If the round is interrupted, the copy has the undos that precede its start.
         // An unreadable record must not stop the tenants' copy. The second call reports it.
         if let Err(error @ StorageError::Copy(_)) = self.copy_cutover_records().await {
             return Err(error);
@@ -354,8 +336,7 @@ impl BucketCopy {
             .collect();
         let failures = self.collect_garbage(collected, &failed_tenants).await;
         report.failures.extend(failures);
-        // A claim precedes its tenant, so this finds those of all copied tenants. It is last, so that
-        // a damaged record does not stop their copy or collection.
+        // It is last, so that a damaged record does not stop the tenants' copy or collection.
         self.copy_cutover_records().await?;
         report.copied_bytes = std::mem::take(&mut self.copied_bytes.lock());
         Ok(report)

@@ -13,6 +13,7 @@ use pagefill_store::Priority;
 
 use super::{
     BucketCopy, CopyError,
+    cutovers::has_new_tenant,
     lineage::{compute_floor, find_previous_position, is_continuation},
     objects::check_retention,
 };
@@ -231,6 +232,9 @@ impl BucketCopy {
         let Some(manifest) = manifest else {
             return Ok(outcome);
         };
+        if has_new_tenant(&manifest, &copied) {
+            self.copy_cutover_claims(tenant).await?;
+        }
         self.copy_layers(source, destination, &manifest, &copied)
             .await?;
         self.copy_records(source, destination, &manifest, &copied)

@@ -30,11 +30,9 @@ async fn cancel_followers(cutover_ids: &[u64], options: &StoreOptions) -> Result
          with its credentials, or --force if no import has run"
     );
     let cancel = async {
-        let (store, mut tenants) = (Store::connect(options, Tuning::default())?, Vec::new());
+        let store = Store::connect(options, Tuning::default())?;
         check_not_copy(&store).await?;
-        for cutover_id in cutover_ids {
-            tenants.extend(undo_cutover(&store, *cutover_id).await?);
-        }
+        let tenants = undo_cutover(&store, cutover_ids).await?;
         anyhow::Ok((tenants, is_store_in_use(&store).await?))
     };
     let result = tokio::time::timeout(CANCELLATION_TIMEOUT, cancel).await;

@@ -1219,3 +1219,105 @@ async fn copy_refuses_forks_imports_and_undos_until_a_server_starts() {
     let _cluster = fixture.start_cluster(1, &["--wal-size", "8MiB"]).await;
     expect_success(fixture.build_store_command("fork", &["acme", "fork"])).await;
 }
+
+/// Its access key differs from that of other commands, so that faults can select it.
+fn build_copy(fixture: &Fixture) -> std::process::Command {
+    let mut command = fixture.build_store_command("copy", &["--to", "s3://copy"]);
+    command.env("AWS_ACCESS_KEY_ID", "copier");
+    command
+}
+
+async fn is_tenant_copied(fixture: &Fixture, tenant: &str) -> bool {
+    let options = StoreOptions::for_stand_in("s3://copy", &fixture.location.endpoint);
+    let store = Store::connect(&options, Default::default()).unwrap();
+    let bucket = TenantBucket::new(&store, &tenant.parse().unwrap());
+    (bucket.read_existing_manifest(Priority::Commit).await)
+        .is_ok_and(|manifest| manifest.lifecycle == pagefill_format::TenantLifecycle::Active)
+}
+
+#[tokio::test]
+async fn claim_that_is_made_during_a_round_is_copied_before_its_tenant() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    expect_success(fixture.build_store_command("import", &["other", "replica"])).await;
+    let (follower, _) = FollowProcess::start(&fixture).await;
+    let stall = Fault::new(FaultKind::Stall).with_client("copier");
+    (fixture.store).set_faults(vec![stall.with_key_contains("acme")]);
+    let cut_over = async {
+        let check_other = || async { Ok(is_tenant_copied(&fixture, "other").await.then_some(())) };
+        (wait_until("`other` is copied", TIMEOUT, check_other).await).unwrap();
+        run_cutover(&fixture, "source.db", &mut writer).await;
+        assert!(follower.wait_for_exit().await);
+        let denial = Fault::new(FaultKind::AccessDenied).with_method("PUT");
+        (fixture.store).set_faults(vec![denial.with_key_contains("cutovers/")]);
+    };
+    tokio::join!(expect_failure(build_copy(&fixture), "cutovers/"), cut_over);
+    assert!(!is_tenant_copied(&fixture, "acme").await);
+    fixture.store.set_faults(Vec::new());
+    expect_success(build_copy(&fixture)).await;
+    assert!(is_tenant_copied(&fixture, "acme").await);
+}
+
+#[tokio::test]
+async fn failed_merge_of_a_cutover_record_never_allows_the_undo_of_a_copied_tenant() {
+    // Without a denied method, the source's record is corrupt.
+    for (denied_method, expected) in [
+        (None, [true, true]),
+        (Some("GET"), [true, true]),
+        (Some("PUT"), [false, true]),
+        (Some("LIST"), [false, false]),
+    ] {
+        let mut fixture = Fixture::new().await;
+        let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+        expect_success(fixture.build_store_command("import", &["other", "replica"])).await;
+        run_cutover(&fixture, "source.db", &mut writer).await;
+        expect_success(fixture.build_store_command("import", &IMPORT)).await;
+        if let Some(method) = denied_method {
+            let denial = Fault::new(FaultKind::AccessDenied).with_method(method);
+            (fixture.store).set_faults(vec![denial.with_key_contains("cutovers")]);
+        } else {
+            let store = connect_bucket(&fixture).store;
+            let key = &store.list("cutovers", Priority::Commit).await.unwrap()[0].key;
+            (store.put(key, "corrupt".into(), Priority::Commit).await).unwrap();
+        }
+        expect_failure(build_copy(&fixture), "cutovers").await;
+        fixture.store.set_faults(Vec::new());
+        let actual = [
+            is_tenant_copied(&fixture, "acme").await,
+            is_tenant_copied(&fixture, "other").await,
+        ];
+        assert_eq!(actual, expected, "{denied_method:?}");
+        if denied_method.is_some() {
+            expect_success(build_copy(&fixture)).await;
+        }
+        fixture.location.bucket = "copy".to_owned();
+        let _cluster = fixture.start_cluster(1, &["--wal-size", "8MiB"]).await;
+        let import = fixture.build_store_command("import", &["second", "replica"]);
+        if denied_method.is_some() {
+            expect_success(import).await;
+            expect_failure(build_undo(&fixture, &[]), "has created tenant acme").await;
+        } else {
+            expect_failure(import, "`copy` could not read").await;
+            expect_failure(build_undo(&fixture, &[]), "`copy` could not read").await;
+            expect_success(build_undo(&fixture, &["--force"])).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn foreign_object_among_the_cutover_records_does_not_fail_a_copy() {
+    let fixture = Fixture::new().await;
+    ReplicaWriter::new(&fixture, "source.db", "replica");
+    expect_success(fixture.build_store_command("import", &IMPORT)).await;
+    let endpoint = fixture.location.endpoint.trim_end_matches('/');
+    for (name, body) in [(".keep", ""), ("", ""), ("README", "text")] {
+        let request = build_http_client(TIMEOUT).put(format!("{endpoint}/test/cutovers/{name}"));
+        let response = request
+            .header("content-length", body.len())
+            .body(body)
+            .send()
+            .await;
+        response.unwrap().error_for_status().unwrap();
+        expect_success(build_copy(&fixture)).await;
+    }
+}
