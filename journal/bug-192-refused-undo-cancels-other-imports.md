@@ -9,3 +9,11 @@
   since one can appear between that and the cancellation.
 - **Tests:** `migration::undo_of_several_files_removes_each_fence_whose_import_it_has_cancelled`.
 - **Cost:** after exit status 1, some of the files can accept writes.
+
+## A failed write to standard output
+
+- **Found by:** a model-run check of this fix.
+- **Symptom:** with standard output on a full disk, the undo cancelled every import, but removed only the first fence.
+- **Fix:** it removes all fences before it prints their outcomes.
+- **Test:** `migration::failed_output_does_not_prevent_the_undo_of_later_files`.
+- **Cost:** none.

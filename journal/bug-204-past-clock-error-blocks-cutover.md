@@ -29,3 +29,14 @@
   commit. An unread header can have any time, so no rule can omit one safely. No release has that change.
 - **Tests:** `migration::follower_fails_if_a_file_of_the_clock_estimate_is_unreadable`, which replaces the test of the
   omission, and `tests/cases/migrate/denied_header_revives_undone_cutover.py`.
+
+## A corrupt timestamp
+
+- **Found by:** a model-run check of the estimate.
+- **Symptom:** one inverted bit in the header of a sampled file delayed `Following` by years.
+- **Cause:** only the checksum of a whole file covers its header, and the estimate read the header alone.
+- **Fix:** it verifies a sampled file of up to 1 MiB, and reads the header of a larger one twice. A mismatch fails the
+  start and names the file. A larger file that is corrupt in the replica itself, and that the import does not apply, is
+  not detected.
+- **Test:** `migration::follower_fails_if_a_timestamp_of_the_clock_estimate_is_corrupt`.
+- **Cost:** up to 33 MiB of reads at a follower's start.

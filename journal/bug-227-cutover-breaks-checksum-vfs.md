@@ -22,3 +22,21 @@
 - **Tests:** `migration::cutover_refuses_page_checksums_that_are_enabled_only_in_the_wal`.
 - **Cost:** up to one 4-byte read for each WAL frame, before the fence. A database that has just reserved 8 bytes for
   another purpose is refused until its next checkpoint.
+
+## The undo of a refused database
+
+- **Found by:** a model-run check of this fix.
+- **Symptom:** the same, after `cutover --undo` on a file whose application had been killed.
+- **Cause:** the undo did not run the check, and checkpointed the WAL without the VFS when it closed the file.
+- **Fix:** it runs the check, and fails for that file without changing it.
+- **Test:** `migration::undo_does_not_checkpoint_a_source_with_page_checksums`.
+- **Cost:** an undo of many files exits with 1 if one is such a database. The others are undone.
+
+## A busy writer failed the check
+
+- **Found by:** a model-run check of the WAL check above, which caused it.
+- **Symptom:** about 1 in 1,000 cutovers failed before any change, with "Integer -1 out of range at index 1".
+- **Cause:** `PRAGMA wal_checkpoint(NOOP)` reports busy while a writer updates the WAL index.
+- **Fix:** `count_wal_frames`, which every reader of the WAL calls, retries until the busy timeout.
+- **Test:** `live_database::tests::frame_count_waits_for_a_writer_that_is_updating_the_wal_index`.
+- **Cost:** 1 ms for each retry.

@@ -66,9 +66,8 @@ impl Activation {
             store_instance_credentials: options.store_instance_credentials,
             ..self.clone()
         };
-        let is_same_store = recovered.store == self.store
-            && (recovered.store_endpoint.is_none()
-                || recovered.store_endpoint == self.store_endpoint);
+        let is_same_store =
+            recovered.store == self.store && recovered.store_endpoint == self.store_endpoint;
         if has_tenant || options.store.is_empty() || is_same_store {
             return Ok(has_tenant);
         }

@@ -4,9 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use pagefill_format::PageNumber;
 use pagefill_hrana::{Access, Limits, Session, register_math_functions};
 use rusqlite::{Connection, Params, types::ValueRef};
 use serde_json::{Value, json};
+
+const DATABASE_HEADER_BYTES: usize = 100;
+const INTERIOR_INDEX_PAGE_TYPE: u8 = 2;
+const LEAF_INDEX_PAGE_TYPE: u8 = 10;
+const LEAF_TABLE_PAGE_TYPE: u8 = 13;
 
 /// The parts of SQLite's messages that name something which an application has registered.
 const MISSING_EXTENSION_MESSAGES: [&str; 6] = [
@@ -279,6 +285,41 @@ pub fn check_row_sizes(connection: &Connection, max_value_size: ByteSize) -> Res
         findings.concat()
     );
     Ok(())
+}
+
+/// Returns the size of the largest row or index entry that starts in `page`, if that is a B-tree page.
+/// Free and overflow pages have no type, so for them the result is arbitrary, and nearly always 0.
+pub fn find_max_payload_size(page_number: PageNumber, page: &[u8]) -> u64 {
+    let header = &page[if page_number == 1 {
+        DATABASE_HEADER_BYTES
+    } else {
+        0
+    }..];
+    let (header_length, size_offset) = match header[0] {
+        INTERIOR_INDEX_PAGE_TYPE => (12, 4),
+        LEAF_INDEX_PAGE_TYPE | LEAF_TABLE_PAGE_TYPE => (8, 0),
+        _ => return 0,
+    };
+    let read_u16 = |bytes: &[u8]| usize::from(u16::from_be_bytes([bytes[0], bytes[1]]));
+    let read_payload_size = |cell_pointer| {
+        let mut size = 0;
+        // The varint of a size below 2 GiB has at most 5 bytes.
+        for byte in page
+            .iter()
+            .skip(read_u16(cell_pointer) + size_offset)
+            .take(5)
+        {
+            size = (size << 7) | u64::from(byte & 0x7f);
+            if byte & 0x80 == 0 {
+                break;
+            }
+        }
+        size
+    };
+    let cell_pointers = header[header_length..]
+        .chunks(2)
+        .take(read_u16(&header[3..]));
+    cell_pointers.map(read_payload_size).max().unwrap_or(0)
 }
 
 pub fn check_database(connection: &Connection, max_value_size: ByteSize) -> Result<()> {

@@ -43,6 +43,7 @@ pub async fn import_with_cutover(
     let read_file = move || {
         let database = LiveDatabase::read_file(&source_path, &mut mirror)?;
         check_database(&database.reader, max_value_size)?;
+        mirror.max_unchecked_row_bytes = 0;
         anyhow::Ok((database, mirror))
     };
     let (database, mut mirror) =
@@ -55,7 +56,9 @@ pub async fn import_with_cutover(
         let read_wal = move || {
             install_fence(&source_path, false)?;
             database.read_wal(&mut mirror)?;
-            mirror.remove_fence().map(|()| (database, mirror))
+            mirror
+                .remove_fence(max_value_size)
+                .map(|()| (database, mirror))
         };
         // Closing the database can start a checkpoint, which the activation must not wait for.
         let (_database, mirror) = run_blocking(read_wal).await?;

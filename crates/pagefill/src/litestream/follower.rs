@@ -304,7 +304,12 @@ impl Follower {
                 Ok(Some(cutover_id))
             };
             let check = move |mirror: &mut Mirror| {
-                mirror.query_database(|connection| check_mirror(mirror, connection))
+                let cutover =
+                    mirror.query_database(|connection| check_mirror(mirror, connection))?;
+                if is_new_snapshot {
+                    mirror.max_unchecked_row_bytes = 0;
+                }
+                Ok(cutover)
             };
             self.is_fenced = match self.use_mirror(check).await? {
                 Some(Some(cutover_id)) => self.claim_cutover(cutover_id).await?,
@@ -407,10 +412,10 @@ impl Follower {
         activator: &Activator<'_>,
         progress: Progress<'_>,
     ) -> Result<BackupReport> {
-        let has_checksum = self.is_fenced;
+        let (has_checksum, max_value_size) = (self.is_fenced, self.max_value_size);
         let prepare = move |mirror: &mut Mirror| {
             if has_checksum {
-                return mirror.remove_fence();
+                return mirror.remove_fence(max_value_size);
             }
             ensure!(
                 !mirror.query_database(is_fenced)?,

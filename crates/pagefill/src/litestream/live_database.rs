@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use pagefill_format::{PageNumber, PageSize};
@@ -23,6 +24,7 @@ const RESERVED_BYTE_COUNT_OFFSET: usize = 20;
 /// SQLite's checksum VFS is active for a database with exactly this many reserved bytes in each page.
 const PAGE_CHECKSUM_BYTES: u8 = 8;
 const READ_BUFFER_BYTES: usize = 256 << 10;
+const BUSY_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 pub struct LiveDatabase {
     /// Holds the read transaction.
@@ -132,10 +134,26 @@ pub fn begin_read_transaction(path: &Path) -> Result<Connection> {
     Ok(reader)
 }
 
+/// The pragma reports busy, without calling the busy handler, while a writer updates the WAL index.
+fn count_wal_frames(connection: &Connection) -> Result<u32> {
+    let deadline = Instant::now() + BUSY_TIMEOUT;
+    loop {
+        let frame_count: i64 =
+            connection.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
+        if let Ok(frame_count) = frame_count.try_into() {
+            return Ok(frame_count);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "its WAL index has been locked for {BUSY_TIMEOUT:?}"
+        );
+        std::thread::sleep(BUSY_RETRY_DELAY);
+    }
+}
+
 /// Opens the WAL of the canonical `path`, and returns it with its salts and its number of committed frames.
 fn open_wal(path: &Path) -> Result<(BufReader<File>, u64, u32)> {
-    let sql = "PRAGMA wal_checkpoint(NOOP)";
-    let frame_count = open_database(path)?.query_row(sql, [], |row| row.get(1))?;
+    let frame_count = count_wal_frames(&open_database(path)?)?;
     let wal = File::open(append_suffix(path, "-wal"))?;
     let mut wal = BufReader::with_capacity(READ_BUFFER_BYTES, wal);
     let mut header = [0; WAL_HEADER_BYTES];
@@ -205,5 +223,33 @@ impl LiveDatabase {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frame_count_waits_for_a_writer_that_is_updating_the_wal_index() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("source.db");
+        let writer = Connection::open(&path).unwrap();
+        (writer.execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE items (id)")).unwrap();
+        let connection = open_database(&path).unwrap();
+        writer.execute_batch("BEGIN IMMEDIATE").unwrap();
+        // The two copies of the index header differ, as in the middle of a commit. Byte 4 is unused.
+        let index = File::options()
+            .write(true)
+            .open(append_suffix(&path, "-shm"))
+            .unwrap();
+        index.write_all_at(&[1], 4).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_millis(200));
+                index.write_all_at(&[0], 4).unwrap();
+            });
+            assert_eq!(count_wal_frames(&connection).unwrap(), 2);
+        });
     }
 }

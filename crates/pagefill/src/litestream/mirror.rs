@@ -5,7 +5,8 @@ use std::io::{BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use pagefill_format::{PageNumber, PageSize};
 use pagefill_scratch::VerifiedFile;
 use pagefill_sqlite::TemporaryDatabase;
@@ -19,7 +20,7 @@ use super::fence;
 use super::ltx::{Decoder, Header};
 use super::replica::FileEntry;
 use super::write_version::{WAL_WRITE_VERSION, WRITE_VERSION_OFFSET};
-use crate::import_check::check_schema;
+use crate::import_check::{check_row_sizes, check_schema, find_max_payload_size};
 use crate::import_reindex::rebuild_stale_indexes;
 
 pub struct Mirror {
@@ -28,6 +29,8 @@ pub struct Mirror {
     page_count: u32,
     pub changed_pages: RoaringBitmap,
     pub checksums: PageChecksums,
+    /// An upper bound on the size of the rows that have been written since the last `check_row_sizes`.
+    pub max_unchecked_row_bytes: u64,
     _directory: TempDir,
 }
 
@@ -45,6 +48,8 @@ impl PageSink for Mirror {
     /// A page that already has these contents does not count as changed, so that a new snapshot
     /// causes an upload of its differences only.
     fn write_page(&mut self, page_number: PageNumber, page: &[u8]) -> Result<()> {
+        self.max_unchecked_row_bytes =
+            find_max_payload_size(page_number, page).max(self.max_unchecked_row_bytes);
         let offset = self.page_size.to_byte_offset(page_number);
         if !self.changed_pages.contains(page_number) {
             let mut current_page = vec![0; page.len()];
@@ -84,6 +89,7 @@ impl Mirror {
                 file,
                 page_size,
                 checksums,
+                max_unchecked_row_bytes: 0,
                 _directory: directory,
             };
             Ok((mirror, position))
@@ -138,9 +144,9 @@ impl Mirror {
             .use_connection(|connection| operation(&connection))
     }
 
-    /// Drops the write fence, checks the final schema, and rebuilds stale indexes. No page can be
-    /// applied afterwards.
-    pub fn remove_fence(&mut self) -> Result<()> {
+    /// Drops the write fence, checks the final schema and row sizes, and rebuilds stale indexes. No page
+    /// can be applied afterwards.
+    pub fn remove_fence(&mut self, max_value_size: ByteSize) -> Result<()> {
         (self.file).write_all_at(&[WAL_WRITE_VERSION], WRITE_VERSION_OFFSET as u64)?;
         self.changed_pages.insert(1);
         let mut database = TemporaryDatabase::new(self.file.clone())?;
@@ -148,6 +154,13 @@ impl Mirror {
             connection.execute_batch("BEGIN")?;
             fence::drop_fence_objects(&connection)?;
             check_schema(&connection)?;
+            // The check reads every page while writes are stopped, so it runs only if it can fail.
+            if self.max_unchecked_row_bytes > max_value_size.as_u64() {
+                check_row_sizes(&connection, max_value_size).context(
+                    "the source refuses writes until `pagefill import TENANT FILE --cutover` \
+                     or `pagefill cutover --undo` succeeds",
+                )?;
+            }
             rebuild_stale_indexes(&connection)?;
             connection.execute_batch("COMMIT; PRAGMA wal_checkpoint(TRUNCATE)")?;
             anyhow::Ok(connection.query_row("PRAGMA page_count", [], |row| row.get(0))?)

@@ -4,15 +4,19 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::io::BufReader;
 use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
+use pagefill_storage::run_blocking;
 
 use super::fence::get_unix_time_ms;
-use super::replica::{FileDeleted, Replica};
+use super::ltx::Decoder;
+use super::replica::{FileDeleted, FileEntry, Replica};
 
 const MAX_SAMPLE_COUNT: usize = 32;
+const MAX_VERIFIED_FILE_BYTES: u64 = 1 << 20;
 
 /// Estimates of the source's Unix time. A bucket's times have a resolution of 1 s.
 #[derive(Default)]
@@ -23,6 +27,24 @@ pub struct SourceTime {
     /// How far `max_time_ms` exceeds the estimate from the last file of level 0. That is either the
     /// upload delay of this file or the correction of a clock; the replica looks the same for both.
     pub disagreement_ms: u64,
+}
+
+/// Only the checksum of the whole file covers its header. For a large file, two reads of the header must agree.
+async fn read_timestamp(replica: &Replica, entry: &FileEntry) -> Result<u64> {
+    if entry.size > MAX_VERIFIED_FILE_BYTES {
+        let (header, confirmation) =
+            tokio::try_join!(replica.read_header(entry), replica.read_header(entry))?;
+        ensure!(header == confirmation, "two reads of its header differ");
+        return Ok(header.timestamp_ms);
+    }
+    let file = replica.open_file(entry, entry.size).await?;
+    run_blocking(move || {
+        let mut decoder = Decoder::new(BufReader::new(file))?;
+        let mut page = vec![0; decoder.header.page_size.get()];
+        while decoder.read_page(&mut page)?.is_some() {}
+        Ok(decoder.header.timestamp_ms)
+    })
+    .await
 }
 
 /// Estimates the source's time at `instant`. Fails if a sampled file is unreadable, since omitting it
@@ -37,7 +59,7 @@ pub async fn estimate_source_time(replica: &Replica, instant: Instant) -> Result
     files.sort_by_key(|file| Reverse((file.stored_at, file.max_txid)));
     let read_estimate = async |index: &usize| {
         let file = &files[*index];
-        let timestamp_ms = replica.read_header(file).await?.timestamp_ms;
+        let timestamp_ms = read_timestamp(replica, file).await?;
         let stored_at = file.stored_at.duration_since(SystemTime::UNIX_EPOCH)?;
         anyhow::Ok(
             (timestamp_ms.saturating_add(replica_time_ms))

@@ -10,7 +10,7 @@ use pagefill_store::{Store, StoreOptions, Tuning};
 
 use super::cutover::describe_failure;
 use super::fence::{self, PendingImports};
-use super::live_database::open_database;
+use super::live_database::{check_no_page_checksums, open_database};
 use crate::import_activation::{Activation, CANCELLATION_TIMEOUT};
 use crate::output::print_line;
 
@@ -86,7 +86,11 @@ fn remove_fence(path: &Path, cancelled: &PendingImports) -> Result<()> {
 pub async fn undo_all(paths: &[PathBuf], options: &StoreOptions, is_forced: bool) -> Result<()> {
     let cancel = async |path: &PathBuf| {
         let imports = open_database(path)
-            .and_then(|connection| fence::read_pending_imports(&connection))
+            .and_then(|connection| {
+                // It also keeps this connection from checkpointing such a database when it closes.
+                check_no_page_checksums(path, &connection).context("found no cutover to undo")?;
+                fence::read_pending_imports(&connection)
+            })
             .with_context(|| format!("cannot use {}", path.display()))?;
         match cancel_imports(&imports, options).await {
             Err(error) if is_forced => {
@@ -98,9 +102,13 @@ pub async fn undo_all(paths: &[PathBuf], options: &StoreOptions, is_forced: bool
     };
     let cancellations = stream::iter(paths).map(cancel);
     let results: Vec<_> = (cancellations.buffered(CANCELLATION_CONCURRENCY).collect()).await;
+    // A failure to print must not leave a fence in place.
+    let results: Vec<_> = std::iter::zip(paths, results)
+        .map(|(path, imports)| remove_fence(path, &imports?))
+        .collect();
     let mut failed_count = 0;
     for (path, result) in std::iter::zip(paths, results) {
-        match result.and_then(|imports| remove_fence(path, &imports)) {
+        match result {
             Ok(()) => print_line(format_args!(
                 "{} accepts writes now, on new connections; restart Litestream, and then the application.",
                 path.display()

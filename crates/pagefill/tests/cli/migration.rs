@@ -1321,3 +1321,113 @@ async fn foreign_object_among_the_cutover_records_does_not_fail_a_copy() {
         expect_success(build_copy(&fixture)).await;
     }
 }
+
+#[tokio::test]
+async fn cutover_refuses_an_oversized_row_that_is_written_after_the_check() {
+    let insertion = "INSERT INTO items VALUES (1000, 0, zeroblob(100000))";
+    let index_entry = "INSERT INTO items VALUES (1000, 0, zeroblob(60000));
+        CREATE INDEX doubled ON items (padding, padding)";
+    let deletion = format!("{insertion}; DELETE FROM items WHERE id = 1000");
+    for (late_change, is_valid) in [(insertion, false), (index_entry, false), (&deletion, true)] {
+        for is_direct in [false, true] {
+            let fixture = Fixture::new().await;
+            let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+            let spawn_import = |source, method| {
+                FollowProcess::spawn(
+                    &fixture,
+                    &["acme", source, method, "--max-value-size", "100000"],
+                )
+            };
+            let mut import;
+            if is_direct {
+                let source = Connection::open(fixture.get_path("source.db")).unwrap();
+                source.execute_batch("BEGIN IMMEDIATE").unwrap();
+                import = spawn_import("source.db", "--cutover");
+                wait_for_checkpoint(&fixture).await;
+                (source.execute_batch(&format!("{late_change}; COMMIT"))).unwrap();
+            } else {
+                import = spawn_import("replica", "--follow");
+                import.wait_for_output("Following acme").await;
+                writer.commit(late_change);
+                run_cutover(&fixture, "source.db", &mut writer).await;
+            }
+            if is_valid {
+                assert!(import.wait_for_exit().await);
+                continue;
+            }
+            import.wait_for_output("above --max-value-size").await;
+            assert!(!import.wait_for_exit().await);
+            expect_no_tenant(&fixture).await;
+            expect_success(fixture.build_store_command("import", &DIRECT_IMPORT)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn undo_does_not_checkpoint_a_source_with_page_checksums() {
+    use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
+    let fixture = Fixture::new().await;
+    let path = fixture.get_path("source.db");
+    let bytes = create_source_with_page_trailer(&fixture, *b"checksum");
+    let connection = Connection::open(&path).unwrap();
+    (connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)).unwrap();
+    connection.execute_batch(INCREMENT).unwrap();
+    drop(connection);
+    for arguments in [&[][..], &["--force"]] {
+        expect_failure(build_undo(&fixture, arguments), "no cutover to undo").await;
+        assert!(fs::read(&path).unwrap() == bytes);
+    }
+}
+
+#[tokio::test]
+async fn undo_finds_the_tenant_in_a_bucket_of_the_same_name_at_the_default_endpoint() {
+    let (fixture, recovered) = (Fixture::new().await, Fixture::new().await);
+    ReplicaWriter::new(&fixture, "source.db", "replica");
+    create_database(&recovered.get_path("source.db"), "", 10);
+    expect_success(recovered.build_store_command("import", &["acme", "source.db"])).await;
+    expect_success(fixture.build_store_command("import", &DIRECT_IMPORT)).await;
+    let cluster = fixture.start_cluster(1, &["--wal-size", "8MiB"]).await;
+    cluster.servers[0]
+        .admin()
+        .delete_tenant("acme")
+        .await
+        .unwrap();
+    let mut undo = build_command(&["cutover", "--undo", "source.db", "--store", "s3://test"]);
+    undo.current_dir(&fixture.directory).envs([
+        ("AWS_ENDPOINT_URL", recovered.location.endpoint.as_str()),
+        ("AWS_ACCESS_KEY_ID", "undo"),
+        ("AWS_SECRET_ACCESS_KEY", "undo"),
+    ]);
+    expect_failure(undo, "has created tenant acme").await;
+}
+
+#[tokio::test]
+async fn failed_output_does_not_prevent_the_undo_of_later_files() {
+    let fixture = Fixture::new().await;
+    for name in ["source.db", "last.db"] {
+        let mut writer = ReplicaWriter::new(&fixture, name, &format!("{name}-replica"));
+        run_cutover(&fixture, name, &mut writer).await;
+    }
+    let mut undo = Command::from(build_undo(&fixture, &["last.db", "--force"]));
+    undo.stdout(fs::File::options().write(true).open("/dev/full").unwrap());
+    assert!(!undo.stderr(Stdio::null()).status().await.unwrap().success());
+    assert!(accepts_writes(&fixture, "source.db") && accepts_writes(&fixture, "last.db"));
+}
+
+#[tokio::test]
+async fn follower_fails_if_a_timestamp_of_the_clock_estimate_is_corrupt() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    writer.commit(INCREMENT);
+    writer.commit(INCREMENT);
+    let path = writer.write_file(1, 2, 2);
+    // The snapshot replaces the corrupt file in the chain.
+    writer.write_file(9, 1, 3);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[33] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    let mut follower = FollowProcess::spawn(&fixture, &["acme", "replica", "--follow"]);
+    let output = follower.wait_for_output("the source's clock").await;
+    assert!(output.contains("checksum mismatch"), "{output}");
+    assert!(!follower.wait_for_exit().await);
+}
