@@ -10,23 +10,29 @@
 | During a failover the status was `closed`, without unshipped commits | The request follows the log during that check, and asks the successor | `status_waits_for_the_successor_of_a_dead_owner` |
 | A later model-run check saw that again after an immediate restart of the owner, which skips the check | The request follows the log for up to 20 s while a member of the `replicated` group answers pings | `status_waits_for_the_successor_of_a_restarted_owner` |
 | The status showed a tenant whose running owner was still sending the seal of a deletion or restore | The same check: the request returns the seal's result or `UNAVAILABLE` | `status_does_not_show_a_tenant_whose_running_owner_is_deleting_it` |
+| `txid` lacked unshipped commits if a whole `replicated` group had stopped, or its takeover took over 20 s | The status asks for a takeover, and returns its result or its error. `pagefill accept-data-loss` now reads the epoch alone, with `?field=epoch` | `status_of_a_stopped_replicated_group_fails_until_its_members_return`, `status_fails_during_a_long_takeover` |
+| A stopped owner's deletion or restore reached the store after a status had shown the earlier state | The same takeover, if the bucket has what precedes such a seal: a request for a sweep, or a staged restore of this epoch. Other closed tenants stay closed | `status_settles_a_dead_owners_deletion`, `status_settles_a_dead_owners_restore`, bounded by `status_does_not_open_a_dead_owners_bucket_tenant` |
+| The list showed a replaced owner's status | Each owner confirms each of its tenants | `replaced_owner_does_not_list_its_old_status` |
+| The list showed the tenants of an unreachable owner, and those in a failover, as `closed` | It reads the members from the bucket, and asks a silent one through three others. If a cached route names a member that stays silent, it waits for a successor or for the probe of the bucket, and fails if that member is running | `list_is_relayed_to_a_server_that_cannot_reach_the_owner`, `list_waits_for_the_successor_of_a_dead_owner`, `list_fails_for_an_unreachable_owner_until_that_has_stopped` |
 
-`replaced_owner_does_not_report_its_old_status` used to accept the wrong `closed`, as it compared only the epoch and txid. It now requires the error, and makes that comparison after the partition.
+`replaced_owner_does_not_report_its_old_status` used to accept the wrong `closed`, as it compared only the epoch and txid. It now requires the error, and makes that comparison after the partition. `loss_is_accepted_only_for_the_epoch_of_the_command` now reads its epoch as the command does; its assertions are unchanged.
 
 ## What remains
 
 Each has a test named `expected_failure_of_bug_165_*`.
 
-- A stopped owner's deletion or restore can reach the store after a status has shown the earlier state. Only a seal excludes that. Sending the request through `route_to_owner` would write one, but the status page would then open every closed tenant, so it was not built.
-- If a whole `replicated` group has stopped, `txid` lacks the commits that are only on its disks. An error would break `pagefill accept-data-loss`, which takes the epoch from this status. An owner that no server reaches, and that misses the 4 s probe of the bucket, also counts as stopped.
-- The same holds if the group's takeover outlasts those 20 s. A live member may be unable to take over without `accept-data-loss`.
-- The list of all tenants confirms nothing. It takes the highest epoch among the servers that answer, and shows the other tenants as `closed`.
+- The list shows a tenant as `closed` if its owner is cut off from the listing server and its relays, and that server never learned the route. Only the log names such an owner. Reading every closed tenant's log takes dozens of requests each, at every poll of the status page. Failing the list whenever any running server is cut off would end the status page in every partition. I rejected both by reading.
+- A sweep, which runs about every 10 minutes, withdraws its request if the log has no deletion yet. If that happens while a stopped owner's seal is in transit, a status of a `bucket` tenant does not settle it. Sealing after every stopped owner would, but the status page would then open every tenant that it shows after a crash of the cluster.
+
+An owner that no server reaches, and that misses the 4 s probe of the bucket, counts as stopped. The list keeps that result until the owner answers a ping. The list settles no deletion.
 
 ## Cost
 
 - One LAN round trip.
 - In a store outage a `bucket` tenant has no status, just as it has no reads. Two earlier fixes let its owner answer without proof after 1 s, but an owner cannot tell an outage from its own partition.
 - If the log names a dead owner that is still registered, and no successor appears, `closed` takes 4 s and a PUT, a GET and a DELETE. With an unregistered owner it takes one listing. If that PUT is denied, the status is `UNAVAILABLE`.
-- If a live member of a `replicated` group cannot take over, a status takes 20 s, as does that of `accept-data-loss`.
+- A status opens a `replicated` tenant whose owner has stopped, and a `bucket` one with a request for a sweep or a staged restore. If a live member cannot take over, it fails after 20 to 30 s.
+- A list takes one more listing, and a confirmation for each open tenant, which is that of a read. It waits for a failover, and once for 4 s after the loss of an owner that nobody succeeds.
+- One tenant of unknown state fails the whole list, after 5 s. The status page then shows the error over its last figures, and `pagefill status` prints only the servers.
 
 The fixture of `tests/detection.rs` asked for the status at the instant of its faults. It now asks 1 s earlier, and the faults still begin at 15 s. That instant matters: the witness answers in 48 ms if the pings of each whole second meet the fault, and in 79 ms at the other phases that I tried.

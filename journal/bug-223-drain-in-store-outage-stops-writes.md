@@ -22,15 +22,38 @@
 - **Symptom:** with listings or GETs above 500 ms, a server whose PUTs failed kept its tenant, and no write succeeded.
 - **Cause:** `ProbeWrite`, which a failover uses too, also required prompt reads.
 - **Fix:** `ProbeWrite` only writes again. The reads are `ProbePrefixReads`, which only `wait_until_writable` sends, on a
-  server whose own test write has succeeded and that is not cut off. Peers of protocol version 2 are not asked.
+  server whose own read has not succeeded and that is not cut off. Peers of protocol version 2 are not asked
+  (`read_probe_is_not_sent_to_a_peer_of_version_2`).
 - **Test:** `tests/cases/groups/slow_listings_prevent_failover.py`, also with `--get` and `--standby`.
 - **Cost:** one more call to each candidate, after a wait of 1.5 s.
 
-## A standby that alone has no listings (open)
+## A drain stopped writes if PUTs recovered before GETs (fixed)
 
-- **Found by:** the same check.
-- **Case:** `tests/cases/groups/drain_to_standby_without_listings.py`, an expected failure.
-- **Symptom:** after the owner's drain or SIGTERM, reads and writes fail until the fault ends. Nothing is lost.
-- **Cause, by reading:** a healthy peer ends the standby's `wait_until_writable`, so the standby ends the epoch. It then
-  passes the tenant on only if its PUTs or GETs fail.
-- **Not tried:** passing a tenant on for failing listings. A stricter wait could delay a failover.
+- **Found by:** a model-run check of the fix for slow reads, which caused it.
+- **Symptom:** 8 or 9 of 80 writes failed with `OVERLOADED` (`tests/cases/groups/drain_skips_peer_read_probe.py`).
+- **Cause:** that fix asked for a peer's reads only after the server's own test write had succeeded.
+- **Fix:** it asks until the server's own read has succeeded.
+- **Test:** `drain_does_not_stop_writes_if_the_peers_puts_recover_before_any_gets`.
+
+## A standby that alone has no listings (fixed)
+
+- **Found by:** a model-run check of the fix for failing reads.
+- **Case:** `tests/cases/groups/drain_to_standby_without_listings.py`.
+- **Symptom:** after the owner's drain, SIGTERM or crash, reads and writes failed until the fault ended. Nothing was lost.
+- **Cause:** a healthy peer ended the standby's `wait_until_writable`, so the standby ended the epoch. It then passed
+  the tenant on only if its PUTs or GETs failed.
+- **Fix:** a server whose seal has waited 5 s also passes the tenant on if three of its reads fail while the successor's
+  succeed. The requests that waited there get the successor's route, without a read of the log. A drain skips a standby
+  that reports no bucket lease.
+- **Tests:** `standby_that_alone_has_no_listings_passes_its_takeover_on`, `drain_skips_a_standby_that_alone_has_no_listings`.
+- **Cost:** one ping for each drained tenant. A crash, or a drain in the fault's first 2 s, stops the tenant for about 12 s, by reading.
+
+## A peer's death while GETs failed stopped writes (fixed)
+
+- **Found by:** a model-run check of an earlier check's lead.
+- **Symptom:** with all GETs stalled and a `replicated` tenant's standby killed, 10 of 70 writes got `OUTCOME_UNKNOWN`
+  and 44 `UNAVAILABLE`. Nothing was lost.
+- **Cause:** the owner replaced the peer once a test write had succeeded, but its seal also needed a GET of the manifest.
+- **Fix:** `wait_until_writable` always waits for a GET too. The other two members go on meanwhile.
+- **Test:** `dead_peer_is_not_replaced_until_the_store_answers_gets`.
+- **Cost:** one GET beside each such test write.

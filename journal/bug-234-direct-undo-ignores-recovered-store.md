@@ -6,6 +6,7 @@
   with 0. The source and the recovered tenant both accept writes.
 - **Cause:** `Activation::cancel_for_undo` checked only the store that the source names.
 - **Fix:** it also looks for the tenant in `--store`, if that is another store. Without `--store` it cannot know the copy.
+- **Test:** `undo_of_a_direct_import_refuses_while_the_recovered_store_has_the_tenant`.
 - **Cost:** the undo needs `--force`, or no `--store`, if that store is down, is still a copy, or has an unrelated tenant
   of the same name.
 

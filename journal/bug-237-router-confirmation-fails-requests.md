@@ -12,15 +12,27 @@
 
 **A long transaction failed after a pause of its router** (`revoked_lease_of_live_router.py --single`). A request that has not committed stays revoked, and is refused at its commit. Its router counted that run against the routing timeout of 15 s, and sent no retry. It now excludes one such run. The transaction runs twice, and still gets `UNAVAILABLE` if the first run took over 60 s.
 
-## Open: the owner cannot connect to a router
+**A cleared revocation prevented that retry** (`cleared_revocation_prevents_retry.py`), a regression of the first fix. While the refused pipeline's later statements ran, a read restored its lease, so the owner returned the refusal as a final `UNAVAILABLE`. The owner now decides by the refusal itself. A refused run still ends its stream, so on a stream with state the retry gets `STREAM_EXPIRED`.
+
+`lapsed_leases.rs` tests the first fix and the last two. `ping_confirms_a_router_that_has_shut_down` in `late_requests.rs` tests the stopping router, directly and through a relay.
+
+## Fixed: the owner cannot connect to a router
 
 **Case:** `one_way_cut_delays_all_requests.py`.
 
-**Symptom.** A router reaches the owner, which cannot connect to it. While one of its writes is registered, each request of the tenant takes about 0.5 s. A transaction of 15 inserts took over 8 s instead of 0.24 s, and 4 of 11 other writes got `OVERLOADED`. One run after the fixes above had no error, but a median read of 479 ms and writes of up to 6.1 s.
+**Symptom.** A router reaches the owner, which cannot connect to it. While one of its writes was registered, each request of the tenant took about 0.5 s. A transaction of 15 inserts took over 8 s instead of 0.24 s, and 4 of 11 other writes got `OVERLOADED`.
 
-**Cause.** No ping arrives, so each statement of the write lock's holder waits for a renewal of the write that is queued behind it.
+**Cause.** No ping arrived, so each statement of the write lock's holder waited for a renewal of the write that was queued behind it.
 
-**Rejected, by reading.** Exempting the lock's holder would let it find a dead router's write absent and repeat it, after which that write would commit too. A safe fix asks for the proof on the router's own connection, which needs a new peer message. I have not built that.
+**Rejected, by reading.** Exempting the lock's holder would let it find a dead router's write absent and repeat it, after which that write would commit too.
+
+**Fix** (`request_lease/challenge.rs`). A router that has waited 20 ms for a reply keeps a `PollChallenge` open on its own connection. An owner or relay whose ping has not succeeded in 3 ms answers it with a new number, and the router's echo confirms it. Peers of version 2 are not polled. If the router cannot reach the owner, and the owner cannot connect to the relay either, only the renewals remain.
+
+**Tests:** `reads_are_prompt_while_a_router_that_accepts_no_calls_has_a_queued_write` and `echo_of_an_earlier_challenge_does_not_confirm_a_dead_router`, each with and without a relay.
+
+**Result.** One run of the case, on a busy machine, had no error, a median read of 22 ms instead of 479 ms, and a median transaction of 0.5 s.
+
+**Cost.** One message in 2 s for each pair of servers with such a wait, and one for each ping that takes over 3 ms.
 
 ## `OVERLOADED` during restarts
 

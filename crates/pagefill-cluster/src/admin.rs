@@ -17,7 +17,6 @@ use futures::{
 use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
 use pagefill_storage::{
     CompactionGoal, Log, StorageError, TenantBucket, create_empty_tenant, finish_deletion,
-    list_existing_tenants,
 };
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout};
@@ -36,10 +35,10 @@ use crate::{
 };
 
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the search for the owner that the log names.
 const OWNER_STATUS_TIMEOUT: Duration = Duration::from_secs(30);
-/// Bounds the wait for a replicated group's next owner, since `accept-data-loss` needs a status if there can be none.
+/// A status repeats a failed takeover for this long, if a member of the replicated group is running.
 const SUCCESSOR_STATUS_TIMEOUT: Duration = Duration::from_secs(20);
 const STATUS_RETRY_DELAY: Duration = Duration::from_millis(250);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,6 +46,14 @@ const PEER_RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 const PEER_RETRY_DELAY: Duration = Duration::from_millis(100);
 const HANDOVER_CONCURRENCY: usize = 64;
 const MAX_DRAIN_ROUND_COUNT: usize = 4;
+
+/// Returns whether the owner that `log` names may have sent the seal of a restore or a deletion.
+async fn may_have_final_seal(log: &Log) -> Result<bool, StorageError> {
+    let epoch = log.get_position().epoch;
+    let has_staged_restore = (log.lock_head().manifest.pending_restore.as_ref())
+        .is_some_and(|pending| pending.epoch == epoch);
+    Ok(has_staged_restore || log.bucket.has_sweep_request().await?)
+}
 
 impl Node {
     pub async fn create_tenant(&self, tenant: &TenantName) -> Result<(), RequestError> {
@@ -168,7 +175,7 @@ impl Node {
     }
 
     /// Returns whether `process` uses the bucket or answers a ping. It takes 4 s if `process` is registered.
-    async fn is_process_running(
+    pub(crate) async fn is_process_running(
         self: Arc<Self>,
         process: NodeIdentity,
     ) -> Result<bool, StorageError> {
@@ -220,11 +227,12 @@ impl Node {
                 return Ok(status);
             }
             if stopped_owners.contains(&owner.incarnation) {
-                // `closed_status` lacks the unshipped commits that a live member is about to store.
-                if Instant::now() >= successor_deadline
-                    || !self.has_live_replicated_member(&route).await
+                // Only a seal decides the stopped owner's unshipped commits, deletion or restore.
+                if let Err(error) = self.request_owner(tenant, None, false).await
+                    && (Instant::now() >= successor_deadline
+                        || !self.has_live_replicated_member(&route).await)
                 {
-                    return Ok(Some(closed_status));
+                    return Err(error);
                 }
                 sleep(STATUS_RETRY_DELAY).await;
                 continue;
@@ -233,17 +241,21 @@ impl Node {
             let running_check = (running_checks.entry(owner.incarnation))
                 .or_insert_with(|| self.spawn(self.clone().is_process_running(owner.clone())));
             match timeout(STATUS_RETRY_DELAY, running_check).await {
-                Ok(Ok(Some(Ok(false)))) if closed_status.is_replicating => {
+                Ok(Ok(Some(Ok(false)))) => {
+                    if !closed_status.is_replicating && !may_have_final_seal(log).await? {
+                        return Ok(Some(closed_status));
+                    }
                     stopped_owners.insert(owner.incarnation);
                 }
-                Ok(Ok(Some(is_running))) => return Ok((!is_running?).then_some(closed_status)),
+                Ok(Ok(Some(Err(error)))) => return Err(error.into()),
                 Ok(_) => return Ok(None),
                 Err(_) => {}
             }
         }
     }
 
-    /// Asks the owner, or reads the log if there is none. It does not open the tenant.
+    /// Asks the owner, or reads the log if there is none. It opens the tenant only if the log may
+    /// lack a change by a stopped owner.
     pub async fn get_tenant_status(
         self: &Arc<Self>,
         tenant: &TenantName,
@@ -283,32 +295,15 @@ impl Node {
         })
     }
 
-    /// Lists every tenant. One that no server owns has only its name and state.
-    pub async fn list_tenants(&self) -> Result<Vec<TenantStatus>, RequestError> {
-        let members = self.get_members();
-        let replies = join_all(
-            members
-                .iter()
-                .map(|member| self.peers.call_live(member, Request::ListOwnedTenants)),
-        );
-        let (registered, replies) =
-            tokio::join!(biased; list_existing_tenants(&self.store), replies);
-        let mut statuses: Vec<_> = registered?
-            .into_iter()
-            .map(TenantStatus::new_unopened)
-            .collect();
-        for reply in replies {
-            if let Ok(Reply::Tenants(owned)) = reply {
-                statuses.extend(owned);
-            }
+    /// Reads the epoch from the log. Unlike the status, it is known whichever servers have failed.
+    pub async fn read_tenant_epoch(&self, tenant: &TenantName) -> Result<Epoch, RequestError> {
+        let bucket = TenantBucket::new(&self.store, tenant);
+        let log = Log::open_settled(bucket, Priority::Commit).await?;
+        log.read_to_end(Priority::Commit).await?;
+        match &log.lock_head().state {
+            state if state.is_deleted => Err(StorageError::TenantNotFound(tenant.clone()).into()),
+            state => Ok(state.position.epoch),
         }
-        statuses.sort_by_key(|status| status.epoch);
-        Ok(statuses
-            .into_iter()
-            .map(|status| (status.name.clone(), status))
-            .collect::<BTreeMap<_, _>>()
-            .into_values()
-            .collect())
     }
 
     pub async fn list_nodes(&self) -> Result<Vec<NodeStatus>, RequestError> {
@@ -407,8 +402,8 @@ impl Node {
         replica: &Arc<Replica>,
         owner: &Owner,
     ) -> Result<(), RequestError> {
-        if let Some(standby) = replica.get_route().get_standby()
-            && owner.hand_over(self, replica, standby).await.is_ok()
+        if let Some(successor) = self.choose_drain_successor(replica).await
+            && owner.hand_over(self, replica, &successor).await.is_ok()
         {
             return Ok(());
         }

@@ -86,6 +86,8 @@ pub(crate) struct CommitQueue {
     is_in_outage: bool,
     /// When the layer of a large entry was last uploaded. Its record follows in one round trip.
     uploaded_at: Option<Instant>,
+    /// Whether such a layer is on its way to a store that has not failed. Later writes wait behind it.
+    is_uploading: bool,
     /// Oldest first.
     unstored: VecDeque<UnstoredEntry>,
     /// The size and the last txid of the entries before `unstored`.
@@ -103,6 +105,7 @@ impl CommitQueue {
             submitted_bytes: 0,
             is_in_outage: false,
             uploaded_at: None,
+            is_uploading: false,
             unstored: VecDeque::new(),
             stored_bytes: 0,
             stored_record_bytes: 0,
@@ -152,8 +155,8 @@ impl CommitQueue {
 
     fn is_stalled(&self, durable_txid: Txid) -> bool {
         let (oldest, newest) = (self.unstored.front(), self.unstored.back());
-        let is_record_due =
-            (self.uploaded_at).is_some_and(|time| time.elapsed() <= STALL_THRESHOLD);
+        let is_record_due = self.is_uploading
+            || (self.uploaded_at).is_some_and(|time| time.elapsed() <= STALL_THRESHOLD);
         self.get_age_after(durable_txid) > Some(STALL_THRESHOLD)
             || (self.is_in_outage && self.exceeds_backlog(self.submitted_bytes))
             || oldest.zip(newest).is_some_and(|(oldest, newest)| {
@@ -167,6 +170,10 @@ impl CommitQueue {
 /// Returns the time allowed for uploading `byte_count` bytes, beyond that of a small request.
 pub(crate) fn get_upload_allowance(byte_count: u64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / 10e6)
+}
+
+fn has_store_failed(node: &Node, replica: &Replica) -> bool {
+    !node.bucket_lease.is_live() || replica.has_store_error()
 }
 
 /// The pages of a large entry, over the volume as a layout hint.
@@ -289,9 +296,15 @@ impl Owner {
                 &|_, _| {},
             )
         };
+        let track_upload = async {
+            loop {
+                let is_uploading = !has_store_failed(node, replica);
+                self.commits.lock().is_uploading = is_uploading;
+                sleep(OUTAGE_CHECK_INTERVAL).await;
+            }
+        };
         let wait_for_outage = async {
-            let has_store_failed = || !node.bucket_lease.is_live() || replica.has_store_error();
-            while !(self.commits.lock().is_replicated && has_store_failed()) {
+            while !(self.commits.lock().is_replicated && has_store_failed(node, replica)) {
                 sleep(OUTAGE_CHECK_INTERVAL).await;
             }
             self.commits.lock().is_in_outage = true;
@@ -300,13 +313,18 @@ impl Owner {
                 sleep(OUTAGE_CHECK_INTERVAL).await;
             }
         };
-        tokio::select! {
+        let layer = tokio::select! {
             biased;
-            () = wait_for_outage, if byte_count <= MAX_OUTAGE_RESIDENT_BYTES => {}
+            () = wait_for_outage, if byte_count <= MAX_OUTAGE_RESIDENT_BYTES => None,
+            never = track_upload => never,
             layer = replica.retry_forever(upload) => {
                 self.commits.lock().uploaded_at = Some(Instant::now());
-                return Some((layer, false));
+                Some(layer)
             }
+        };
+        self.commits.lock().is_uploading = false;
+        if let Some(layer) = layer {
+            return Some((layer, false));
         }
         let encode = move || source.0.encode_resident_layer(epoch, page_size);
         Some((run_blocking(encode).await, true))
@@ -357,7 +375,14 @@ impl Owner {
             let page_set = batch.merge_changes();
             total_record_bytes += batch.count_record_bytes(page_set.as_ref());
             if !changes.is_empty() {
-                self.commits.lock().unstored.push_back(UnstoredEntry {
+                // Under one lock, so that no writer counts a large entry before its upload begins.
+                let page_count = page_set.as_ref().map_or(0, |set| set.pages.len() as u64);
+                let is_large =
+                    replica.volume.page_size.to_byte_count(page_count) > MAX_RESIDENT_BYTES;
+                let is_uploading = is_large && !has_store_failed(&node, &replica);
+                let mut queue = self.commits.lock();
+                queue.is_uploading = is_uploading;
+                queue.unstored.push_back(UnstoredEntry {
                     txid,
                     sent_at: formed_at + get_upload_allowance(byte_count),
                     total_bytes,

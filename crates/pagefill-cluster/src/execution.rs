@@ -17,7 +17,7 @@ use crate::{
     message::{Pipeline, Reply},
     owner::{DURABILITY_TIMEOUT, Owner, SteppedDown},
     replica::Replica,
-    request_lease::RequestLease,
+    request_lease::{RequestLease, report_expired_lease},
     request_log::log_slow_request,
     streams::{Baton, TransactionStart, report_expired_stream},
     workload::{may_read_after_commit, parse_workload},
@@ -295,6 +295,8 @@ impl Node {
             Err(error) if error.kind == ErrorKind::Unavailable && has_lease_ended => {
                 return Ok(None);
             }
+            // A renewal has restored the lease since it refused the first commit.
+            Err(error) if error.message == report_expired_lease().message => return Ok(None),
             // A writer that was ahead of it in the queue has filled the memory.
             Err(error)
                 if error.kind == ErrorKind::Unavailable

@@ -53,6 +53,7 @@ mod store_access;
 mod streams;
 mod takeover;
 mod tcp;
+mod tenant_list;
 mod tenant_settings;
 mod undo;
 mod usage;

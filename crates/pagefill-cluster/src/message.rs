@@ -192,6 +192,8 @@ pub(crate) enum Request {
     ListRoutes,
     /// Asks whether the store promptly answers a GET of the receiver.
     ProbeRead,
+    /// From version 3: asks for the reply of a server that the sender cannot reach to `ListOwnedTenants`.
+    RelayListOwnedTenants(NodeIdentity),
 }
 
 impl Request {

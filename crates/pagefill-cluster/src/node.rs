@@ -40,6 +40,7 @@ use crate::{
     routes::RouteTable,
     takeover::TakeoverCause,
     tcp::{TcpTransport, bind_listener},
+    tenant_list::StoppedChecks,
     wal::{MarkWriter, WriteAheadLog},
     wire::Message,
     working_set::MAX_PEER_READ_COUNT,
@@ -102,6 +103,7 @@ pub struct Node {
     pub(crate) members: watch::Sender<Arc<[NodeIdentity]>>,
     pub(crate) settings: watch::Sender<ClusterSettings>,
     pub(crate) routes: RouteTable,
+    pub(crate) stopped_checks: StoppedChecks,
     pub(crate) bucket_lease: BucketLease,
     pub(crate) wal: WriteAheadLog,
     pub(crate) drivers: Mutex<HashMap<TenantName, Arc<GroupDriver>>>,
@@ -228,6 +230,7 @@ impl Node {
             store,
             settings: Default::default(),
             routes: RouteTable::default(),
+            stopped_checks: StoppedChecks::default(),
             bucket_lease,
             wal: WriteAheadLog::default(),
             drivers: Mutex::default(),
@@ -412,12 +415,14 @@ impl Node {
             Request::ProbeRead => return Ok(self.answer_read_probe().await),
             Request::ListRoutes => return Ok(Reply::Routes(self.list_owned_routes())),
             Request::ListOwnedTenants => {
-                return Ok(Reply::Tenants(
-                    self.list_owners()
-                        .iter()
-                        .map(|(replica, owner)| self.describe_tenant(replica, owner))
-                        .collect(),
-                ));
+                return Ok(Reply::Tenants(self.list_owned_tenants().await));
+            }
+            Request::RelayListOwnedTenants(peer) => {
+                return self
+                    .peers
+                    .call_live(&peer, Request::ListOwnedTenants)
+                    .boxed()
+                    .await;
             }
             Request::Tenant(tenant, request) => {
                 return Box::pin(self.handle_tenant_request(&tenant, *request, &lease)).await;

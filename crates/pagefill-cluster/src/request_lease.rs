@@ -8,6 +8,7 @@
 //! The clocks need not agree. Each response carries a reading of the receiver's clock, from which
 //! the sender computes a lower bound of its present value.
 
+mod challenge;
 mod confirmation;
 
 use std::{
@@ -31,7 +32,10 @@ use tokio::{
 };
 
 pub(crate) use self::confirmation::ForwardedWrites;
-use self::confirmation::{ReturnPath, RouterProbe};
+use self::{
+    challenge::Challenges,
+    confirmation::{ReturnPath, RouterProbe},
+};
 use crate::{
     CallError, ErrorKind, Lane, RequestError,
     message::{Reply, Request},
@@ -41,8 +45,10 @@ use crate::{
 
 const LEASE_DURATION: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A sender polls for challenges once it has waited this long for a reply.
+const CHALLENGE_POLL_DELAY: Duration = Duration::from_millis(20);
 
-fn report_expired_lease() -> RequestError {
+pub(crate) fn report_expired_lease() -> RequestError {
     ErrorKind::Unavailable.with_message(
         "the request was not applied: its client or the server that forwarded it had stopped waiting",
     )
@@ -99,6 +105,7 @@ pub(crate) struct LeaseTable {
     delivery_count: AtomicU64,
     /// One for each return path of a lease.
     probes: Mutex<Vec<Weak<RouterProbe>>>,
+    pub challenges: Challenges,
 }
 
 impl LeaseTable {
@@ -109,6 +116,7 @@ impl LeaseTable {
             leases: Mutex::default(),
             delivery_count: AtomicU64::new(0),
             probes: Mutex::default(),
+            challenges: Challenges::default(),
         })
     }
 
@@ -126,6 +134,7 @@ impl LeaseTable {
 
     pub fn retain_peers(&self, is_retained: impl Fn(u64) -> bool) {
         (self.readings.lock()).retain(|incarnation, _| is_retained(*incarnation));
+        self.challenges.remove_unused_states();
     }
 
     /// Without a reading of the receiver's clock, the term has expired and waits for a renewal.
@@ -346,8 +355,14 @@ impl LeaseGrantor {
     }
 
     async fn renew_leases(&self, peer: &NodeIdentity) {
-        sleep(RENEWAL_INTERVAL).await;
+        let first_renewal = Instant::now() + RENEWAL_INTERVAL;
+        sleep(CHALLENGE_POLL_DELAY).await;
+        if self.peers.may_support_leases(peer) {
+            self.peers.start_challenge_poll(peer);
+        }
+        sleep_until(first_renewal).await;
         while self.peers.may_support_leases(peer) {
+            self.peers.start_challenge_poll(peer);
             let offer = Some(self.create_offer());
             let renewal =
                 (self.peers).exchange_with_lease(peer, &Message::RenewLease, Lane::Control, offer);

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{OptionFuture, join, join_all};
+use futures::future::{join, join_all};
 use pagefill_format::{NodeIdentity, TenantName, Txid};
 use pagefill_storage::{StorageError, TenantBucket};
 use pagefill_store::{Priority, Store};
@@ -53,15 +53,15 @@ async fn probe_write(store: &Store, tenant: &TenantName, probe_timeout: Duration
     )
 }
 
-/// Returns whether a GET and a listing, which a takeover needs, succeed within `CHECK_INTERVAL`.
-async fn probe_prefix_reads(store: &Store, tenant: &TenantName) -> bool {
+/// Returns whether a GET and a listing, which a takeover needs, succeed within `probe_timeout`.
+async fn probe_prefix_reads(store: &Store, tenant: &TenantName, probe_timeout: Duration) -> bool {
     let key = format_probe_key(store, tenant);
     let prefix = format!("{key}/");
     let reads = join(
         store.get(&key, Priority::Commit),
         store.list(&prefix, Priority::Commit),
     );
-    matches!(timeout(CHECK_INTERVAL, reads).await, Ok((Ok(_), Ok(_))))
+    matches!(timeout(probe_timeout, reads).await, Ok((Ok(_), Ok(_))))
 }
 
 impl Replica {
@@ -108,31 +108,31 @@ impl Node {
     }
 
     pub(crate) async fn answer_prefix_read_probe(&self, tenant: &TenantName) -> Reply {
-        match probe_prefix_reads(&self.store, tenant).await {
+        match probe_prefix_reads(&self.store, tenant, CHECK_INTERVAL).await {
             true => Reply::Done,
             false => Reply::Refused,
         }
     }
 
     /// Returns once the store takes writes to the tenant's prefix from this server, or from a peer
-    /// to which it can pass the tenant on. On a standby or a draining server, where a takeover
-    /// follows, the store must also answer reads. Concurrent calls share their requests.
+    /// to which it can pass the tenant on. The store must also answer GETs, which every seal needs,
+    /// and listings on a standby or a draining server, where a takeover follows.
+    /// Concurrent calls share their requests.
     pub(crate) async fn wait_until_writable(self: &Arc<Self>, replica: &Arc<Replica>) {
         let create_wait = || {
             let (node, replica) = (self.clone(), replica.clone());
             async move {
-                let has_written = AtomicBool::new(false);
+                let has_read = AtomicBool::new(false);
                 let write = async {
                     let key = format_probe_key(&node.store, &replica.tenant);
                     let probe = async || Ok(node.store.probe_write(&key).await?);
                     _ = replica.retry_forever(probe).await;
-                    has_written.store(true, Relaxed);
                 };
                 let ask_peer = async {
                     loop {
                         sleep(OWNER_PROBE_TIMEOUT).await;
-                        // A failover from a server that cannot write must not depend on the peers' read latency.
-                        let needs_peer_reads = has_written.load(Relaxed) && !node.is_cut_off();
+                        // A failover from a server that can only read must not depend on the peers' read latency.
+                        let needs_peer_reads = !has_read.load(Relaxed) && !node.is_cut_off();
                         let successor = node.find_writable_successor(&replica, needs_peer_reads);
                         if successor.await.is_some() {
                             break;
@@ -146,7 +146,15 @@ impl Node {
                     // Waiting repairs no damaged log.
                     _ => Ok(()),
                 };
-                let read = OptionFuture::from(needs_reads.then(|| replica.retry_forever(read_log)));
+                let key = format_probe_key(&node.store, &replica.tenant);
+                let read_key = async || Ok(node.store.get(&key, Priority::Commit).await?);
+                let read = async {
+                    match needs_reads {
+                        true => replica.retry_forever(read_log).await,
+                        false => _ = replica.retry_forever(read_key).await,
+                    }
+                    has_read.store(true, Relaxed);
+                };
                 tokio::select! {
                     biased;
                     _ = join(write, read) => {}
@@ -301,6 +309,16 @@ impl Node {
         None
     }
 
+    /// Returns the standby or, if that answers and lacks the store, a server that has it.
+    pub(crate) async fn choose_drain_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
+        let standby = replica.get_route().get_standby()?.clone();
+        let load = self.peers.probe(&standby, FAILURE_TIMEOUT).await;
+        match load.is_some_and(|load| !load.has_store_access) {
+            true => self.find_successor(replica).await.or(Some(standby)),
+            false => Some(standby),
+        }
+    }
+
     /// Like `find_successor`, but the server has just written to the tenant's prefix, and read it if `needs_reads`.
     async fn find_writable_successor(
         &self,
@@ -318,7 +336,17 @@ impl Node {
         None
     }
 
-    /// Returns a successor from which the tenant's prefix keeps taking writes, if it takes none from this server.
+    /// Returns whether this server cannot write to the tenant's prefix, or its seal waits for reads
+    /// that only `successor` gets.
+    async fn lacks_prefix_access(&self, replica: &Replica, successor: &NodeIdentity) -> bool {
+        let (store, tenant) = (&self.bucket_lease.probe_store, &replica.tenant);
+        !probe_write(store, tenant, OWNER_PROBE_TIMEOUT).await
+            || (replica.driver.get_seal_age().is_some()
+                && !probe_prefix_reads(store, tenant, OWNER_PROBE_TIMEOUT).await
+                && self.can_peer_read(tenant, successor).await)
+    }
+
+    /// Returns a successor from which the tenant's prefix keeps taking writes, if this server lacks access to it.
     async fn find_successor_with_prefix(&self, replica: &Replica) -> Option<NodeIdentity> {
         let (tenant, successor) = (
             &replica.tenant,
@@ -327,7 +355,7 @@ impl Node {
         for check_index in 0..CHECK_COUNT {
             let next_check = Instant::now() + CHECK_INTERVAL / 2;
             if (check_index > 0 && !self.can_peer_write(tenant, &successor).await)
-                || probe_write(&self.bucket_lease.probe_store, tenant, OWNER_PROBE_TIMEOUT).await
+                || !self.lacks_prefix_access(replica, &successor).await
                 || !replica.is_stalled()
             {
                 return None;

@@ -205,8 +205,18 @@ impl Node {
     ) -> Result<Route, RequestError> {
         // A standby is kept current by its owner, so it seals at once: the seal also finds the log's end.
         let mut is_current = replica.is_current_standby(&self.identity);
+        let mut sealed_epoch =
+            (replica.driver.get_status().is_sealing).then(|| replica.log.get_position().epoch);
         loop {
             self.wait_for_role(replica).await?;
+            // This server may have passed its takeover on because it cannot read the log.
+            if let Some(epoch) =
+                sealed_epoch.filter(|epoch| *epoch == replica.log.get_position().epoch)
+                && let Some(route) = self.get_route(&replica.tenant)
+                && route.position.epoch > epoch
+            {
+                return Ok(route);
+            }
             let is_owner = || replica.get_owner().is_some();
             if !is_current && !is_owner() {
                 replica.probe_log().await?;
@@ -235,7 +245,7 @@ impl Node {
                 return Ok(replica.get_route());
             }
             self.begin_takeover(replica, &route, cause);
-            is_current = false;
+            (is_current, sealed_epoch) = (false, Some(route.position.epoch));
         }
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout_at;
 
 use crate::{
-    CallError, ErrorKind, KeyId, Lane, Node, RequestError, VersionRange,
+    CallError, ErrorKind, KeyId, Node, RequestError, VersionRange,
     membership::Standing,
     message::{Reply, Request, TenantRequest},
     placement::Load,
@@ -77,8 +77,12 @@ pub(crate) enum Message {
     CancelLease(RequestId),
     /// The sender, a relay, can no longer answer for its attempts of this request. Other attempts may follow.
     EndDeliveries(RequestId),
-    /// Asks a relay to ping this router, and to return its response.
+    /// Asks a relay to ping this router. `Response::Done` confirms it.
     PingRouter(NodeIdentity),
+    /// Echoes the receiver's last challenge, or 0, and waits for the next.
+    PollChallenge {
+        echoed: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +97,7 @@ pub(crate) enum Response {
     MovePlanned(TenantName, Load),
     Keys(Vec<KeyId>),
     TenantSizes(Vec<(TenantName, TenantSize)>),
+    Challenge(u64),
 }
 
 impl Message {
@@ -254,16 +259,12 @@ impl Node {
                 self.peers.leases.end_deliveries(sender, request_id);
                 Response::Done
             }
-            Message::PingRouter(router) => {
-                match self
-                    .peers
-                    .exchange(&router, &Message::Ping, Lane::Control)
-                    .await
-                {
-                    Ok(Ok(response)) => response,
-                    Ok(Err(Rejection::Stalled)) => return Err(Rejection::Stalled),
-                    _ => Response::Reply(Reply::Refused),
-                }
+            Message::PingRouter(router) => match self.peers.ping_router(&router).await {
+                true => Response::Done,
+                false => Response::Reply(Reply::Refused),
+            },
+            Message::PollChallenge { echoed } => {
+                (self.peers.leases.challenges.answer_poll(sender, echoed)).await
             }
             Message::ListKeys => Response::Keys(self.list_key_ids()),
             Message::ReloadKeys => match self.reload_keys().await {

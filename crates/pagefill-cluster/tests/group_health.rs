@@ -12,7 +12,7 @@ use crashes::{Cluster, SETTLING_TIME, STALL_DURATION};
 use futures::future::join_all;
 use pagefill_cluster::{ErrorKind, TenantState};
 use pagefill_format::{Durability, LogState, Txid};
-use pagefill_storage::{Log, TenantBucket};
+use pagefill_storage::{Log, RestoreTarget, TenantBucket};
 use pagefill_store::{Priority, Store};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,10 +20,23 @@ const INSERT: &str = "INSERT INTO item VALUES (1)";
 
 impl Cluster {
     /// Reads the bucket without any server.
-    async fn read_log_state(&self) -> LogState {
+    async fn open_log(&self) -> Log {
         let store = Store::from_object_store(self.network.bucket.clone(), Default::default());
         let log = Log::open_current(TenantBucket::new(&store, &self.tenant), Priority::Commit);
-        log.await.unwrap().lock_head().state.clone()
+        log.await.unwrap()
+    }
+
+    async fn read_log_state(&self) -> LogState {
+        self.open_log().await.lock_head().state.clone()
+    }
+
+    /// Restarts the only server. No PUT of its earlier process may change the status that it then reports.
+    async fn assert_stable_status_after_restart(&mut self) {
+        self.kill_servers(&[0]);
+        self.start_server(0, None).await;
+        let txid = self.get_status(0).await.txid;
+        sleep(SETTLING_TIME).await;
+        assert_eq!(self.get_status(0).await.txid, txid);
     }
 
     async fn stop_store(&self) {
@@ -39,6 +52,11 @@ impl Cluster {
                 false => config.wait_get_per_call = STALL_DURATION,
             });
         }
+    }
+
+    fn stall_listings(&self, index: usize) {
+        self.network.stores.lock()[&self.processes[index].address]
+            .config_mut(|config| config.wait_list_per_call = STALL_DURATION);
     }
 
     /// Writes through the server `index` for 20 s, with a timeout of 1 s for each write.
@@ -480,38 +498,128 @@ async fn status_does_not_show_a_tenant_whose_running_owner_is_deleting_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_165_status_does_not_settle_a_dead_owners_deletion() {
+async fn status_settles_a_dead_owners_deletion() {
     let mut cluster = Cluster::start(1, Durability::Bucket).await;
     cluster.abandon_deletion(0, Duration::from_secs(4)).await;
-    cluster.kill_servers(&[0]);
-    cluster.start_server(0, None).await;
-    assert_eq!(cluster.get_status(0).await.state, TenantState::Closed);
-    sleep(SETTLING_TIME).await;
-    assert_eq!(cluster.get_status_error(0).await, ErrorKind::TenantNotFound);
+    cluster.assert_stable_status_after_restart().await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_165_status_of_a_stopped_group_lacks_its_unshipped_commit() {
-    let cluster = Cluster::start(4, Durability::Replicated).await;
+async fn status_settles_a_dead_owners_restore() {
+    let mut cluster = Cluster::start(1, Durability::Bucket).await;
+    let target = RestoreTarget::Txid(cluster.get_status(0).await.txid);
+    sleep(SETTLING_TIME).await;
+    cluster.insert_rows(0, 1).await;
+    cluster.set_put_delay(0, Duration::from_secs(4));
+    let wait_for_seal = async {
+        while (cluster
+            .open_log()
+            .await
+            .lock_head()
+            .manifest
+            .pending_restore)
+            .is_none()
+        {
+            sleep(Duration::from_millis(100)).await;
+        }
+        sleep(Duration::from_millis(100)).await;
+    };
+    tokio::select! {
+        result = cluster.get_node(0).restore_tenant(&cluster.tenant, target) => panic!("the restore ended: {result:?}"),
+        () = wait_for_seal => {}
+    }
+    cluster.assert_stable_status_after_restart().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_does_not_open_a_dead_owners_bucket_tenant() {
+    let mut cluster = Cluster::start(1, Durability::Bucket).await;
+    cluster.kill_servers(&[0]);
+    cluster.start_server(0, None).await;
+    assert_eq!(cluster.get_status(0).await.state, TenantState::Closed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_of_a_stopped_replicated_group_fails_until_its_members_return() {
+    let mut cluster = Cluster::start(4, Durability::Replicated).await;
     let group @ [owner, ..] = cluster.get_group(0).await;
     let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
     cluster.set_put_delay(owner, STALL_DURATION);
     cluster.insert_rows(owner, 1).await;
-    let txid = cluster.get_status(owner).await.txid;
+    let expected = cluster.get_status(owner).await;
     cluster.kill_servers(&group);
-    let status = cluster.get_status(outsider).await;
-    assert_eq!((status.state, status.txid + 1), (TenantState::Closed, txid));
+    let node = cluster.get_node(outsider);
+    let error = node.get_tenant_status(&cluster.tenant).await.unwrap_err();
+    assert!(error.message.contains("accept-data-loss"), "{error}");
+    let epoch = node.read_tenant_epoch(&cluster.tenant).await.unwrap();
+    assert_eq!(epoch, expected.epoch);
+    for index in group {
+        let wal_directory = cluster.get_wal_directory(index);
+        cluster.start_server(index, Some(&wal_directory)).await;
+    }
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.get_status(outsider).await.txid, expected.txid);
 }
 
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_165_list_shows_an_unreachable_owners_tenant_as_closed() {
+async fn list_is_relayed_to_a_server_that_cannot_reach_the_owner() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let group @ [owner, ..] = cluster.get_group(0).await;
+    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+    cluster.cut_link([outsider, owner]);
+    let statuses = cluster.get_node(outsider).list_tenants().await.unwrap();
+    assert_eq!(statuses[0].owner, Some(owner.to_string()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_fails_for_an_unreachable_owner_until_that_has_stopped() {
     let cluster = Cluster::start(4, Durability::Bucket).await;
     let group = cluster.get_group(0).await;
     let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
-    cluster.cut_link([outsider, group[0]]);
-    let statuses = cluster.get_node(outsider).list_tenants().await.unwrap();
-    assert_eq!(statuses[0].state, TenantState::Closed);
-    assert_eq!(cluster.get_group(group[0]).await, group);
+    let node = cluster.get_node(outsider);
+    cluster.isolate_server(outsider);
+    let error = node.list_tenants().await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+    cluster.crash_servers(&group);
+    // Only the first list waits for the probe of the bucket.
+    for max_wait in [10, 2, 2].map(Duration::from_secs) {
+        sleep(4 * SETTLING_TIME).await;
+        let statuses = timeout(max_wait, node.list_tenants()).await.unwrap();
+        assert_eq!(statuses.unwrap()[0].state, TenantState::Closed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_owner_does_not_list_its_old_status() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    cluster.isolate_server(owner);
+    cluster.network.stores.lock()[&cluster.processes[owner].address]
+        .config_mut(|config| config.wait_get_per_call = STALL_DURATION);
+    cluster.insert_rows(standby, 1).await;
+    let error = cluster.get_node(owner).list_tenants().await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_waits_for_the_successor_of_a_dead_owner() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    cluster.kill_servers(&[owner]);
+    let statuses = cluster.get_node(witness).list_tenants().await.unwrap();
+    assert_eq!(statuses[0].owner, Some(standby.to_string()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_165_list_shows_a_tenant_opened_beyond_a_partition_as_closed() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, _, witness] = cluster.get_group(0).await;
+    let (node, tenant) = (cluster.get_node(witness), "other".parse().unwrap());
+    cluster.isolate_server(witness);
+    node.create_tenant(&tenant).await.unwrap();
+    (support::execute_sql(node, &tenant, "CREATE TABLE item (body)").await).unwrap();
+    let statuses = cluster.get_node(owner).list_tenants().await.unwrap();
+    assert_eq!(statuses[1].state, TenantState::Closed);
 }
 
 #[tokio::test(start_paused = true)]
@@ -660,17 +768,17 @@ async fn owner_that_alone_has_no_listings_is_drained() {
 #[tokio::test(start_paused = true)]
 async fn status_waits_for_the_successor_of_a_restarted_owner() {
     let (before, after) = read_txids_around_restart(Duration::from_secs(4)).await;
-    assert_eq!(after, before);
+    assert_eq!(after, Ok(before));
 }
 
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_165_status_during_a_long_takeover_lacks_an_unshipped_commit() {
-    let (before, after) = read_txids_around_restart(STALL_DURATION).await;
-    assert_eq!(after + 1, before);
+async fn status_fails_during_a_long_takeover() {
+    let (_, after) = read_txids_around_restart(STALL_DURATION).await;
+    assert_eq!(after, Err(ErrorKind::Unavailable));
 }
 
 /// Returns the status's `txid` before and after the restart of an owner with one unshipped commit.
-async fn read_txids_around_restart(put_delay: Duration) -> (Txid, Txid) {
+async fn read_txids_around_restart(put_delay: Duration) -> (Txid, Result<Txid, ErrorKind>) {
     let mut cluster = Cluster::start(3, Durability::Replicated).await;
     let group @ [owner, _, witness] = cluster.get_group(0).await;
     for member in group {
@@ -682,5 +790,106 @@ async fn read_txids_around_restart(put_delay: Duration) -> (Txid, Txid) {
     cluster.kill_servers(&[owner]);
     cluster.start_server(owner, None).await;
     cluster.set_put_delay(owner, put_delay);
-    (before, cluster.get_status(witness).await.txid)
+    let status = cluster.get_node(witness).get_tenant_status(&cluster.tenant);
+    let after = status.await.map(|status| status.txid);
+    (before, after.map_err(|error| error.kind))
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_skips_a_standby_that_alone_has_no_listings() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    cluster.stall_listings(standby);
+    sleep(SETTLING_TIME).await;
+    let (node, owner_id) = (cluster.get_node(witness).clone(), owner.to_string());
+    tokio::spawn(async move { node.drain_node(&owner_id).await });
+    cluster.assert_prompt_writes(witness).await;
+    let status = cluster.get_status(witness).await;
+    assert_ne!(status.owner, Some(owner.to_string()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_that_alone_has_no_listings_passes_its_takeover_on() {
+    for durability in [Durability::Replicated, Durability::Bucket] {
+        for is_drain in [true, false] {
+            let cluster = Cluster::start(4, durability).await;
+            let [owner, standby, witness] = cluster.get_group(0).await;
+            cluster.stall_listings(standby);
+            cluster.insert_rows(witness, 1).await;
+            let (node, owner_id) = (cluster.get_node(witness).clone(), owner.to_string());
+            match is_drain {
+                true => _ = tokio::spawn(async move { node.drain_node(&owner_id).await }),
+                false => cluster.kill_servers(&[owner]),
+            }
+            for _ in 0..5 {
+                sleep(Duration::from_secs(1)).await;
+                let result = cluster.execute(witness, INSERT).await;
+                assert!(
+                    result.is_ok(),
+                    "{durability}, is_drain {is_drain}: {result:?}"
+                );
+            }
+            assert_eq!(cluster.count_rows(witness).await.unwrap(), 6);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_peer_is_not_replaced_until_the_store_answers_gets() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    cluster.stall_store_reads(false);
+    sleep(SETTLING_TIME).await;
+    cluster.kill_servers(&[standby]);
+    cluster.assert_prompt_writes(witness).await;
+    for index in (0..4).filter(|index| *index != standby) {
+        cluster.set_store_delay(index, Duration::ZERO);
+    }
+    sleep(4 * SETTLING_TIME).await;
+    assert!(!cluster.get_group(owner).await.contains(&standby));
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_165_status_does_not_settle_a_deletion_after_a_sweep() {
+    let mut cluster = Cluster::start(1, Durability::Bucket).await;
+    cluster.abandon_deletion(0, Duration::from_secs(4)).await;
+    // A sweep does this, because the log has no deletion yet.
+    let store = cluster.open_log().await.bucket.store.clone();
+    (store
+        .delete(&["deleted/app".to_owned()], Priority::Commit)
+        .await)
+        .unwrap();
+    cluster.kill_servers(&[0]);
+    cluster.start_server(0, None).await;
+    assert_eq!(cluster.get_status(0).await.state, TenantState::Closed);
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.get_status_error(0).await, ErrorKind::TenantNotFound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_does_not_stop_writes_if_the_peers_puts_recover_before_any_gets() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let [owner, _, witness] = cluster.get_group(0).await;
+    cluster.stall_store_reads(false);
+    cluster.set_put_delay(owner, STALL_DURATION);
+    let (node, owner_id) = (cluster.get_node(witness).clone(), owner.to_string());
+    tokio::spawn(async move { node.drain_node(&owner_id).await });
+    cluster.assert_prompt_writes(witness).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_beyond_the_backlog_limit_refuses_writes_only_in_a_store_outage() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    cluster.set_put_delay(owner, Duration::from_secs(8));
+    cluster.insert_rows(owner, 1).await;
+    let sql = "INSERT INTO item SELECT zeroblob(14000000) FROM json_each('[0,1,2,3,4,5,6,7,8,9]')";
+    let execute = |sql| timeout(Duration::from_millis(1500), cluster.execute(owner, sql));
+    for sql in [sql, INSERT] {
+        execute(sql).await.expect_err("the write must wait");
+    }
+    cluster.stall_store_reads(true);
+    sleep(Duration::from_secs(2)).await;
+    let error = execute(INSERT).await.unwrap().unwrap_err();
+    assert!(error.message.contains("refused"), "{error}");
 }

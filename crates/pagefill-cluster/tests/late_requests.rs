@@ -751,3 +751,61 @@ async fn wait_for_a_silent_router_is_not_a_transactions_idle_time() {
     tokio::join!(scenario.hold_write_lock(SECOND * 9 / 2), crash_router);
     assert_eq!(scenario.count_rows_after(SETTLING_TIME).await, Ok(1));
 }
+
+impl Scenario {
+    /// Refuses the calls to the router from the receiver of its writes: a relay, or else the owner.
+    async fn refuse_calls_to_router(&self, has_relay: bool) {
+        let receiver = match has_relay {
+            true => self.start_relay().await,
+            false => self.owner,
+        };
+        let link =
+            [receiver, self.router].map(|index| self.cluster.processes[index].address.clone());
+        self.cluster.network.reset_links.send_replace([link].into());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_are_prompt_while_a_router_that_accepts_no_calls_has_a_queued_write() {
+    for has_relay in [false, true] {
+        let scenario = Scenario::start(Durability::Bucket).await;
+        scenario.refuse_calls_to_router(has_relay).await;
+        let write = async {
+            sleep(SECOND / 100).await;
+            scenario.cluster.insert_rows(scenario.router, 1).await
+        };
+        let reads = async {
+            for _ in 0..25 {
+                sleep(SECOND / 10).await;
+                let read = timeout(SECOND / 20, scenario.count_rows_after(Duration::ZERO));
+                assert_eq!(read.await, Ok(Ok(1 + u64::from(has_relay))));
+            }
+        };
+        tokio::join!(scenario.hold_write_lock(4 * SECOND), write, reads);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn echo_of_an_earlier_challenge_does_not_confirm_a_dead_router() {
+    for has_relay in [false, true] {
+        let scenario = Scenario::start(Durability::Bucket).await;
+        scenario.refuse_calls_to_router(has_relay).await;
+        (scenario.check_read_settles_queued_command(Command::Write)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ping_confirms_a_router_that_has_shut_down() {
+    for has_relay in [true, false] {
+        let scenario = Scenario::start(Durability::Bucket).await;
+        let (cluster, router) = (&scenario.cluster, scenario.router);
+        cluster.get_node(router).shut_down().await;
+        sleep(3 * SETTLING_TIME).await;
+        if has_relay {
+            scenario.start_relay().await;
+        }
+        // A challenge would take 20 ms.
+        let write = timeout(SECOND / 100, cluster.insert_rows(router, 1));
+        assert!(write.await.is_ok(), "has_relay {has_relay}");
+    }
+}

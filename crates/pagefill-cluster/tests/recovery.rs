@@ -169,10 +169,8 @@ async fn loss_is_not_accepted_while_a_running_member_cannot_read_its_log() {
 #[tokio::test(start_paused = true)]
 async fn loss_is_accepted_only_for_the_epoch_of_the_command() {
     let (cluster, _, outsider) = crash_group().await;
-    let (node, epoch) = (
-        cluster.get_node(outsider),
-        cluster.get_status(outsider).await.epoch,
-    );
+    let node = cluster.get_node(outsider);
+    let epoch = node.read_tenant_epoch(&cluster.tenant).await.unwrap();
     let result = node.accept_data_loss(&cluster.tenant, epoch.checked_sub(1));
     assert!(result.await.is_err());
     cluster.assert_tail_is_missing(outsider).await;

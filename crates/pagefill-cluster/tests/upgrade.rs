@@ -6,8 +6,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use object_store::throttle::ThrottleConfig;
-use pagefill_cluster::{Node, StartError, VersionError, VersionRange};
-use pagefill_format::TenantName;
+use pagefill_cluster::{Node, Operation, StartError, VersionError, VersionRange};
+use pagefill_format::{Durability, TenantName};
 use parking_lot::Mutex;
 use support::{Network, execute_sql, start_cluster};
 use tokio::time::sleep;
@@ -142,4 +142,33 @@ async fn old_server_that_joins_during_a_raise_is_refused_or_prevents_it() {
         }
     }
     assert_eq!(outcomes, [(false, 3), (true, 2)].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_probe_is_not_sent_to_a_peer_of_version_2() {
+    // A message of version 2 ends with the tenant's name and the index of its `TenantRequest` variant.
+    const PROBE_WRITE: &[u8] = b"app\x10";
+    const PROBE_PREFIX_READS: &[u8] = b"app\x13";
+    let directory = tempfile::tempdir().unwrap();
+    let (network, mut nodes) = start_cluster(directory.path(), 1).await;
+    let (owner, tenant) = (nodes[0].clone(), "app".parse().unwrap());
+    owner.create_tenant(&tenant).await.unwrap();
+    (execute_sql(&owner, &tenant, "CREATE TABLE item (body)").await).unwrap();
+    for id in ["1", "2"] {
+        nodes.push(network.start_node(directory.path(), id, OLD).await.unwrap());
+    }
+    let operation = Operation::SetDurability(Durability::Replicated);
+    owner.run_operation(&tenant, operation).await.unwrap();
+    sleep(SETTLING_TIME).await;
+    network.stores.lock()["0"].config_mut(|config| config.wait_list_per_call = 100 * SETTLING_TIME);
+    tokio::spawn(async move { owner.shut_down().await });
+    sleep(SETTLING_TIME).await;
+    let was_sent =
+        |suffix| (network.messages.lock().iter()).any(|(_, bytes)| bytes.ends_with(suffix));
+    assert_eq!(
+        [PROBE_WRITE, PROBE_PREFIX_READS].map(was_sent),
+        [true, false]
+    );
+    let status = nodes[1].get_tenant_status(&tenant).await.unwrap();
+    assert_ne!(status.owner.unwrap(), "0");
 }

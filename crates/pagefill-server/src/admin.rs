@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use axum::extract::{FromRequestParts, Path, Request, State};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{FromRequestParts, Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
@@ -113,11 +114,30 @@ async fn list_tenants(State(node): NodeState) -> Result<Response, ApiError> {
     Ok(encode_large_json(node.list_tenants().await?).await)
 }
 
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum TenantField {
+    Epoch,
+}
+
+/// An earlier release ignores `field`, and returns the whole status.
+#[derive(Deserialize)]
+struct TenantParameters {
+    field: Option<TenantField>,
+}
+
 async fn get_tenant(
     State(node): NodeState,
     TenantPath(tenant): TenantPath,
-) -> JsonResult<TenantStatus> {
-    Ok(Json(node.get_tenant_status(&tenant).await?))
+    parameters: Result<Query<TenantParameters>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    Ok(match parameters.map_err(ApiError::invalid_request)?.field {
+        Some(TenantField::Epoch) => {
+            let epoch = node.read_tenant_epoch(&tenant).await?;
+            Json(serde_json::json!({"epoch": epoch})).into_response()
+        }
+        None => Json(node.get_tenant_status(&tenant).await?).into_response(),
+    })
 }
 
 async fn create_tenant(

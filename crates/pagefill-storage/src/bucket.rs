@@ -129,6 +129,11 @@ impl TenantBucket {
             .await?)
     }
 
+    pub async fn has_sweep_request(&self) -> Result<bool, StorageError> {
+        let key = self.format_deletion_key();
+        Ok(self.store.get(&key, Priority::Commit).await?.is_some())
+    }
+
     pub(crate) async fn read_object<T: Envelope>(
         &self,
         key: &str,

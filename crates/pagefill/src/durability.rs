@@ -5,6 +5,7 @@ use clap::{Args, builder::PossibleValuesParser};
 use pagefill_cluster::TenantStatus;
 use pagefill_format::{Durability, TenantName};
 use reqwest::Method;
+use serde::Deserialize;
 use serde_json::json;
 
 use crate::admin_client::AdminOptions;
@@ -58,6 +59,11 @@ pub struct AcceptDataLossArgs {
     admin: AdminOptions,
 }
 
+#[derive(Deserialize)]
+struct EpochResponse {
+    epoch: u64,
+}
+
 impl AcceptDataLossArgs {
     pub async fn run(self) -> Result<()> {
         let Self { tenant, yes, admin } = self;
@@ -67,7 +73,11 @@ impl AcceptDataLossArgs {
              that are not in the bucket; pass --yes to confirm"
         );
         // With the epoch, a request that the network delays cannot apply to a later outage.
-        let status: TenantStatus = admin.get_json(&["tenants", tenant.as_str()]).await?;
+        let (path, query) = (
+            ["tenants", tenant.as_str()],
+            [("field", "epoch".to_owned())],
+        );
+        let status: EpochResponse = admin.query_json(&path, &query).await?;
         let (path, body) = (
             ["tenants", tenant.as_str(), "accept-data-loss"],
             json!({"epoch": status.epoch}),

@@ -26,10 +26,16 @@ pub struct StatusArgs {
 
 impl StatusArgs {
     pub async fn run(self) -> Result<()> {
-        let (nodes, tenants): (Vec<NodeStatus>, Vec<TenantStatus>) = tokio::try_join!(
-            self.admin.get_json(&["nodes"]),
-            self.admin.get_json(&["tenants"])
-        )?;
+        let (nodes, tenants) = tokio::join!(
+            self.admin.get_json::<Vec<NodeStatus>>(&["nodes"]),
+            self.admin.get_json::<Vec<TenantStatus>>(&["tenants"])
+        );
+        let nodes = nodes?;
+        // A partition can fail the list of tenants, and the servers' states then show the cause.
+        if tenants.is_err() && !self.admin.json {
+            print_line(build_node_table(&nodes).trim_fmt())?;
+        }
+        let tenants = tenants?;
         let tenant_count = tenants.len();
         let mut incomplete = tenants;
         incomplete.retain(|tenant| tenant.state == TenantState::Incomplete);

@@ -29,6 +29,8 @@ use crate::{
 };
 
 const PING_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A router whose ping has not succeeded in this time also gets a challenge.
+const CHALLENGE_DELAY: Duration = Duration::from_millis(3);
 
 /// How the receiver of a request reaches the server to which the client sent it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,19 +63,48 @@ impl RouterProbe {
     async fn wait_for_response(&self, peers: &Peers, sent_count: u64) {
         let _guard = self.ping_lock.lock().await;
         while self.confirmed_count.load(SeqCst) <= sent_count {
-            let (receiver, message) = match &self.path.relay {
-                Some(relay) => (relay, Message::PingRouter(self.path.router.clone())),
-                None => (&self.path.router, Message::Ping),
-            };
             let ping_index = self.sent_count.fetch_add(1, SeqCst);
-            let ping = peers.exchange(receiver, &message, Lane::Control);
-            match timeout(RENEWAL_INTERVAL, ping).await {
-                // A router that is shutting down measures no load, but still waits for its requests.
-                Ok(Ok(Ok(Response::Load(_)) | Err(Rejection::Stalled))) => {
-                    self.confirmed_count.store(ping_index + 1, SeqCst)
+            let is_confirmed = match &self.path.relay {
+                Some(relay) => {
+                    let ping = Message::PingRouter(self.path.router.clone());
+                    peers.send_router_ping(relay, ping).await
                 }
-                _ => sleep(PING_RETRY_DELAY).await,
+                None => peers.ping_router(&self.path.router).await,
+            };
+            if is_confirmed {
+                self.confirmed_count.store(ping_index + 1, SeqCst);
             }
+        }
+    }
+}
+
+impl Peers {
+    /// Returns whether `ping` has confirmed its router. A failure takes at least `PING_RETRY_DELAY`.
+    async fn send_router_ping(&self, receiver: &NodeIdentity, ping: Message) -> bool {
+        let call = self.exchange(receiver, &ping, Lane::Control);
+        // A router that is shutting down measures no load, but still waits for its requests.
+        let is_confirmed = matches!(
+            timeout(RENEWAL_INTERVAL, call).await,
+            Ok(Ok(
+                Ok(Response::Load(_) | Response::Done) | Err(Rejection::Stalled)
+            ))
+        );
+        if !is_confirmed {
+            sleep(PING_RETRY_DELAY).await;
+        }
+        is_confirmed
+    }
+
+    /// Returns whether `router` has answered a ping or a challenge that was sent during this call.
+    pub async fn ping_router(&self, router: &NodeIdentity) -> bool {
+        let challenge = async {
+            sleep(CHALLENGE_DELAY).await;
+            (self.leases.challenges.challenge_router(router.incarnation)).await
+        };
+        tokio::select! {
+            biased;
+            is_confirmed = self.send_router_ping(router, Message::Ping) => is_confirmed,
+            () = challenge => true,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::os::unix::process::CommandExt;
 
 use pagefill_s3sim::{Fault, FaultKind};
 use pagefill_store::{Priority, Store, StoreOptions};
-use pagefill_testkit::{HranaClient, Server, StoreLocation, wait_until};
+use pagefill_testkit::{Cluster, HranaClient, Server, StoreLocation, wait_until};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::fixture::{
@@ -138,4 +138,35 @@ async fn corrupt_reply_does_not_reach_the_cluster_records_of_a_copy() {
         let copied = destination.get(key, Priority::Commit).await.unwrap();
         assert_eq!(copied.unwrap().bytes, record);
     }
+}
+
+#[tokio::test]
+async fn undo_of_a_direct_import_refuses_while_the_recovered_store_has_the_tenant() {
+    let mut fixture = Fixture::new().await;
+    create_database(
+        &fixture.get_path("acme.db"),
+        "PRAGMA journal_mode = WAL",
+        10,
+    );
+    expect_success(fixture.build_store_command("import", &["acme", "acme.db", "--cutover"])).await;
+    expect_success(fixture.build_store_command("copy", &["--to", "s3://copy"])).await;
+    let original = fixture.start_cluster(1, &["--wal-size", "8MiB"]).await;
+    original.servers[0]
+        .admin()
+        .delete_tenant("acme")
+        .await
+        .unwrap();
+    fixture.location.bucket = "copy".to_owned();
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = ["--wal-size", "8MiB"].map(str::to_owned);
+    let mut recovered = Cluster::new(&fixture.location, directory.path(), &arguments);
+    recovered.add_servers(&["rack-0".to_owned()]).await.unwrap();
+    let build_undo = || fixture.build_store_command("cutover", &["--undo", "acme.db"]);
+    expect_failure(build_undo(), "has created tenant acme").await;
+    recovered.servers[0]
+        .admin()
+        .delete_tenant("acme")
+        .await
+        .unwrap();
+    expect_success(build_undo()).await;
 }
