@@ -24,7 +24,22 @@
   that is always throttled can take longer than 10 s to fail: under 20 s with 70 tenants, and longer with more. A tenant
   with a single throttled reply shares those turns for 10 s, which delays a store request by under 3 s beside 70 such tenants.
   The slowest SQL write of four writers then took 4.0 to 5.5 s in three runs, and 0.10 s in the control.
-- **What remains:** a later model-run check throttled or stalled four scanning tenants, and another tenant's scan of 54 MB
-  took 9.7 to 10.9 s in place of 0.4 s. Their prefetches fill the server's one prefetch window until their 10 s timeout.
-  `expected_failure_of_bug_203_throttled_prefetches_delay_another_tenants_prefetch` shows it. Leaving their bytes out of
-  `has_room` for other tenants was not tried.
+
+## The prefetch and upload windows (fixed)
+
+- **Found by:** a later model-run check of this fix.
+- **Case:** `tests/cases/stress/throttled_scans_delay_other_scans.py`, also with `--stall`.
+- **Symptom:** beside four throttled or stalled scans, another tenant's scan of 54 MB took 9.7 to 10.9 s in place of 0.4 s.
+  In virtual time, one throttled upload of 16 MiB also made another tenant's upload fail after 30 s.
+- **Cause:** such requests kept their bytes in the server's one prefetch or upload window until their timeout.
+- **Fix:** a request is blocked once an attempt has failed or stalled. Up to 128 MiB of blocked requests in each of those
+  two lanes do not count against the window, for a tenant that has no request in flight there, or whose latest reply was
+  prompt and that was not throttled in the last 10 s. A queue on the link stalls requests too, so an unthrottled tenant
+  without a prompt reply sends only 64 KiB of a prefetch above the window.
+- **Tests,** in the same file: `throttled_or_stalled_prefetches_do_not_delay_another_tenants_scan` and
+  `throttled_or_stalled_uploads_do_not_delay_another_tenants_upload` failed without the fix.
+  `prefetches_behind_a_shared_queue_stay_near_the_window` bounds its cost.
+- **Cost:** up to 128 MiB more in flight in each lane, and one more round trip for a scan beside blocked ones.
+- **What remains,** by reading: background work can still wait for other tenants' timeouts. Throttled tenants can hold both
+  of a server's permits for large compactions, and their fill and compaction reads count against its background window.
+  An upload of 16 MiB counts as stalled only after 11 to 21 s. No fix was tried for these.

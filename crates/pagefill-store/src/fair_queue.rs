@@ -32,6 +32,8 @@ const SMALL_FLOW_REQUEST_COUNT: usize = 16;
 
 /// Orders a flow's waiters: whether the request is large, then its arrival number.
 type Rank = (bool, u64);
+/// The bytes in flight, turn and id of flows that have a waiter and may send.
+type ReadySet = BTreeSet<(u64, u64, u64)>;
 
 /// The requests of one tenant in one lane.
 #[derive(Default)]
@@ -54,9 +56,20 @@ pub(crate) struct Flow {
     pub stalled_since: Option<Instant>,
     /// The time of the first throttled reply since the last success, and the count of them.
     pub throttle_streak: Option<(Instant, u64)>,
+    /// Whether the latest call succeeded with ordinary latency, and none has failed or stalled since.
+    pub is_responsive: bool,
 }
 
 impl Flow {
+    /// Returns whether the flow may use the part of a window that blocked requests occupy.
+    fn may_bypass_blocked_requests(&self) -> bool {
+        self.request_count == 0 || (self.is_responsive && !self.is_restricted)
+    }
+
+    fn select_ready_set<'a>(&self, sets: &'a mut [[ReadySet; 2]; 2]) -> &'a mut ReadySet {
+        &mut sets[usize::from(self.is_restricted)][usize::from(self.may_bypass_blocked_requests())]
+    }
+
     /// Returns whether the flow lowers the limit of restricted flows.
     fn reduces_lane_limit(&self) -> bool {
         let throttle_count = self.throttle_streak.map_or(0, |(_, count)| count);
@@ -82,8 +95,8 @@ pub(crate) struct Ticket {
 
 pub(crate) struct FairQueue {
     flows: BTreeMap<u64, Flow>,
-    /// The bytes in flight, turn and id of each flow that has a waiter and may send, by `is_restricted`.
-    ready_flows: [BTreeSet<(u64, u64, u64)>; 2],
+    /// Indexed by `is_restricted`, then by `may_bypass_blocked_requests`.
+    ready_flows: [[ReadySet; 2]; 2],
     /// A tenant stays restricted between its serial requests.
     restrictions: ExpiringMap<()>,
     /// A tenant that reads in serial steps keeps its window between them.
@@ -94,6 +107,8 @@ pub(crate) struct FairQueue {
     restricted_request_count: usize,
     pub request_count: usize,
     pub bytes_in_flight: u64,
+    /// The part of `bytes_in_flight` in blocked requests: those of which an attempt has failed or stalled.
+    pub blocked_bytes: u64,
 }
 
 impl FairQueue {
@@ -109,6 +124,7 @@ impl FairQueue {
             restricted_request_count: 0,
             request_count: 0,
             bytes_in_flight: 0,
+            blocked_bytes: 0,
         }
     }
 
@@ -128,6 +144,11 @@ impl FairQueue {
         (self.flows.get(&flow_id)).is_some_and(|flow| flow.latency > FULL_LIMIT_LATENCY)
     }
 
+    /// Returns whether the flow's replies leave open that its requests wait in a queue on the link.
+    pub fn is_probe_required(&self, flow_id: u64) -> bool {
+        (self.flows.get(&flow_id)).is_none_or(|flow| !flow.is_responsive && !flow.is_restricted)
+    }
+
     /// Applies `update` to a flow, which exists while it has waiters, requests or a pause.
     pub fn update_flow<T>(&mut self, flow_id: u64, update: impl FnOnce(&mut Flow) -> T) -> T {
         let flow = self.flows.entry(flow_id).or_insert_with(|| Flow {
@@ -136,7 +157,7 @@ impl FairQueue {
             is_restricted: self.restrictions.get(flow_id).is_some(),
             ..Flow::default()
         });
-        let ready_flows = &mut self.ready_flows[usize::from(flow.is_restricted)];
+        let ready_flows = flow.select_ready_set(&mut self.ready_flows);
         ready_flows.remove(&(flow.bytes_in_flight, flow.turn, flow_id));
         self.throttled_flow_count -= usize::from(flow.reduces_lane_limit());
         self.restricted_request_count -= usize::from(flow.is_restricted) * flow.request_count;
@@ -148,7 +169,7 @@ impl FairQueue {
             && !flow.is_paused
             && !flow.window.as_ref().is_some_and(is_window_full);
         if !flow.waiters.is_empty() && may_send {
-            let ready_flows = &mut self.ready_flows[usize::from(flow.is_restricted)];
+            let ready_flows = flow.select_ready_set(&mut self.ready_flows);
             ready_flows.insert((flow.bytes_in_flight, flow.turn, flow_id));
         } else if flow.waiters.is_empty() && flow.request_count == 0 && !flow.is_paused {
             if let Some(window) = flow.window.take() {
@@ -178,8 +199,13 @@ impl FairQueue {
     }
 
     /// Returns the waiter that is next, unless the lane has no free connection.
-    pub fn find_first_waiter(&self) -> Option<(Ticket, &Notify)> {
-        let [unrestricted, restricted] = self.ready_flows.each_ref().map(BTreeSet::first);
+    ///
+    /// If `is_window_full`, only flows that may bypass blocked requests are considered.
+    pub fn find_first_waiter(&self, is_window_full: bool) -> Option<(Ticket, &Notify)> {
+        let [unrestricted, restricted] = self.ready_flows.each_ref().map(|sets| {
+            let sets = &sets[usize::from(is_window_full)..];
+            sets.iter().filter_map(ReadySet::first).min()
+        });
         let restricted = restricted.filter(|_| self.has_restricted_capacity());
         let &(_, _, flow_id) = unrestricted.into_iter().chain(restricted).min()?;
         let (&rank, notify) = self.flows[&flow_id].waiters.first_key_value()?;

@@ -422,6 +422,7 @@ impl Request {
                     self.client.record_failure(None);
                     if now - progressed_at >= late_threshold.max(OVERLOAD_LATENCY) {
                         permit.record_stall(progressed_at);
+                        permit.mark_blocked();
                     }
                     if attempts.len() > 1 && now - progressed_at >= OVERLOAD_LATENCY {
                         hedging.lock().record_overload();
@@ -522,6 +523,7 @@ impl Request {
         } else {
             self.client.reachability.lock().record_failure();
         }
+        permit.mark_blocked();
     }
 
     fn report_timeout(&self, cause: Option<String>) -> StoreError {

@@ -1,6 +1,12 @@
 //! Admission of requests: one fair queue for each lane, and windows for large reads.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
@@ -18,6 +24,8 @@ use crate::{
 /// Requests up to this size are too small to build a queue on a link.
 pub(crate) const SMALL_REQUEST_BYTES: u64 = 64 << 10;
 const UPLOAD_BYTES: u64 = 16 << 20;
+/// Up to this many bytes of blocked requests do not count against the prefetch or the upload window.
+const MAXIMUM_BYPASSED_BYTES: u64 = 128 << 20;
 /// While both lanes wait, `Maintenance` has this many bytes in flight for each byte of `Fill`.
 const MAINTENANCE_WEIGHT: u64 = 4;
 /// Covers the serial round trips of a cold request.
@@ -117,15 +125,39 @@ impl State {
         (resume_at > Instant::now()).then_some(resume_at)
     }
 
+    /// Returns whether `byte_count` bytes fill the window of `lane`, if that is `Prefetch` or `Upload`.
+    fn fills_window(&self, lane: Lane, byte_count: u64) -> bool {
+        match lane {
+            _ if self.tuning.scheduler_disabled => false,
+            Lane::Prefetch => byte_count as f64 >= self.congestion.get_prefetch_limit(),
+            Lane::Upload => byte_count >= UPLOAD_BYTES,
+            _ => false,
+        }
+    }
+
+    fn is_window_full(&self, lane: Lane) -> bool {
+        self.fills_window(lane, self.get_queue(lane).bytes_in_flight)
+    }
+
+    fn find_first_waiter(&self, lane: Lane) -> Option<(Ticket, &Notify)> {
+        (self.get_queue(lane)).find_first_waiter(self.is_window_full(lane))
+    }
+
+    /// Returns the bytes in flight of `lane`, without those that other requests may bypass.
+    fn count_active_bytes(&self, lane: Lane) -> u64 {
+        let queue = self.get_queue(lane);
+        queue.bytes_in_flight - queue.blocked_bytes.min(MAXIMUM_BYPASSED_BYTES)
+    }
+
     /// Returns whether the bytes in flight leave room for a request of `lane`.
     fn has_room(&mut self, lane: Lane) -> bool {
-        let [prefetch, maintenance, fill, upload] =
-            [Lane::Prefetch, Lane::Maintenance, Lane::Fill, Lane::Upload]
-                .map(|lane| self.get_queue(lane).bytes_in_flight);
+        let [prefetch, maintenance, fill] = [Lane::Prefetch, Lane::Maintenance, Lane::Fill]
+            .map(|lane| self.get_queue(lane).bytes_in_flight);
         match lane {
             _ if self.tuning.scheduler_disabled => true,
-            Lane::Prefetch => (prefetch as f64) < self.congestion.get_prefetch_limit(),
-            Lane::Upload => upload < UPLOAD_BYTES,
+            Lane::Prefetch | Lane::Upload => {
+                !self.fills_window(lane, self.count_active_bytes(lane))
+            }
             Lane::Maintenance | Lane::Fill => {
                 // If requests go one at a time, the bytes in flight do not show the lanes' shares.
                 let prefers_maintenance = match maintenance + fill {
@@ -137,7 +169,7 @@ impl State {
                     false => Lane::Fill,
                 };
                 let has_turn = lane == preferred
-                    || self.get_queue(preferred).find_first_waiter().is_none()
+                    || self.find_first_waiter(preferred).is_none()
                     || self.get_resume_time(preferred).is_some();
                 let limit = self.congestion.get_background_limit(maintenance + fill);
                 // One request may always be in flight, so that a scan does not starve the background.
@@ -152,7 +184,7 @@ impl State {
     fn notify_waiters(&self, lane: Lane) {
         let others = [Lane::Maintenance, Lane::Fill].into_iter();
         for lane in others.filter(|_| lane.has_window()).chain([lane]) {
-            if let Some((_, notify)) = self.get_queue(lane).find_first_waiter() {
+            if let Some((_, notify)) = self.find_first_waiter(lane) {
                 notify.notify_one();
             }
         }
@@ -262,7 +294,7 @@ impl Waiter {
         loop {
             let resume_at = {
                 let mut state = self.scheduler.0.lock();
-                let first = state.get_queue(self.lane).find_first_waiter();
+                let first = state.find_first_waiter(self.lane);
                 let is_first = first.is_some_and(|(ticket, _)| ticket == self.ticket);
                 let resume_at = state.get_resume_time(self.lane).filter(|_| is_first);
                 if is_first && resume_at.is_none() && state.has_room(self.lane) {
@@ -284,7 +316,13 @@ impl Waiter {
                 self.charge_background_read(state, size, is_divisible)
             }
             Lane::Prefetch if is_divisible => {
-                let size = divide_read(size, state.congestion.get_prefetch_part_bytes());
+                // The blocked requests may be in a queue on the link, which a large part would lengthen.
+                let is_probe = state.is_window_full(self.lane)
+                    && (state.get_queue(self.lane)).is_probe_required(self.ticket.flow_id);
+                let size = match is_probe {
+                    true => size.min(SMALL_REQUEST_BYTES),
+                    false => divide_read(size, state.congestion.get_prefetch_part_bytes()),
+                };
                 (size, size)
             }
             _ => (size, size),
@@ -304,6 +342,7 @@ impl Waiter {
             flow_id: self.ticket.flow_id,
             size,
             cost,
+            is_blocked: AtomicBool::new(false),
             load,
         }
     }
@@ -366,6 +405,8 @@ pub(crate) struct Permit {
     flow_id: u64,
     pub size: u64,
     cost: u64,
+    /// Whether `cost` is in the queue's `blocked_bytes`. It changes under the scheduler's lock.
+    is_blocked: AtomicBool,
     pub load: Load,
 }
 
@@ -376,8 +417,22 @@ impl Permit {
         state.slow_paths.record_wait(self.flow_id, latency, true);
         let latency = state.slow_paths.get_delay(self.flow_id).wait;
         state.queues[self.lane as usize].update_flow(self.flow_id, |flow| {
+            flow.is_responsive = latency.is_zero() && !self.is_blocked.load(Relaxed);
             (flow.latency, flow.stalled_since, flow.throttle_streak) = (latency, None, None)
         });
+    }
+
+    /// Reports that an attempt has failed or stalled, so that other tenants' requests may bypass this one.
+    pub fn mark_blocked(&self) {
+        let mut state = self.scheduler.0.lock();
+        let queue = &mut state.queues[self.lane as usize];
+        if !self.is_blocked.swap(true, Relaxed) {
+            queue.blocked_bytes += self.cost;
+        }
+        queue.update_flow(self.flow_id, |flow| flow.is_responsive = false);
+        if state.is_window_full(self.lane) {
+            state.notify_waiters(self.lane);
+        }
     }
 
     /// Reports that the call has had no reply in `duration`. The caller's retry then starts behind a lower limit.
@@ -421,7 +476,8 @@ impl Permit {
             state.get_queue(Lane::Prefetch).bytes_in_flight,
         );
         if self.lane == Lane::Prefetch {
-            (state.congestion).record_prefetch_reply(self.size, latency, prefetch_bytes);
+            let active_bytes = state.count_active_bytes(self.lane);
+            (state.congestion).record_prefetch_reply(self.size, latency, active_bytes);
         } else if prefetch_bytes <= background_bytes {
             let inflation =
                 (state.congestion).record_background_reply(self.size, latency, background_bytes);
@@ -438,7 +494,9 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.scheduler.0.lock();
-        state.queues[self.lane as usize].record_completion(self.flow_id, self.cost);
+        let queue = &mut state.queues[self.lane as usize];
+        queue.blocked_bytes -= self.cost * u64::from(self.is_blocked.load(Relaxed));
+        queue.record_completion(self.flow_id, self.cost);
         state.notify_waiters(self.lane);
     }
 }

@@ -210,17 +210,90 @@ async fn requests_of_throttled_tenants_fail_in_time_and_at_a_bounded_rate() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_203_throttled_prefetches_delay_another_tenants_prefetch() {
-    let (network, stores) = create_servers(1, Tuning::default());
+/// Returns a server whose requests for keys under `throttled/` and `stalled/` never succeed.
+fn create_server_with_prefix_faults() -> Store {
+    let (network, mut stores) = create_servers(1, Tuning::default());
     network.lock().throttled_prefix = Some("throttled/");
-    let mut tasks = JoinSet::new();
-    for index in 0..128 {
-        let (store, key) = (stores[0].clone(), format!("throttled/{}", index % 4));
-        tasks.spawn(async move { store.get_range(&key, 0..READ_BYTES, Prefetch).await });
+    network.lock().stalled_prefix = Some("stalled/");
+    stores.remove(0)
+}
+
+/// Keeps 48 MB of prefetches of `key` queued.
+fn spawn_scan(tasks: &mut JoinSet<()>, store: &Store, key: &str) {
+    for _ in 0..12 {
+        let (store, key) = (store.clone(), key.to_owned());
+        tasks.spawn(async move {
+            loop {
+                _ = store.get_range(&key, 0..4 * READ_BYTES, Prefetch).await;
+            }
+        });
     }
-    sleep(Duration::from_secs(1)).await;
-    let read = stores[0].get_range("a/a", 0..READ_BYTES, Prefetch);
-    let result = tokio::time::timeout(Duration::from_secs(5), read).await;
-    assert!(result.is_err(), "the prefetch ended within 5 s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_or_stalled_prefetches_do_not_delay_another_tenants_scan() {
+    for (prefix, tenant_count) in [
+        ("throttled", 4),
+        ("stalled", 4),
+        ("throttled", 70),
+        ("stalled", 70),
+    ] {
+        let store = create_server_with_prefix_faults();
+        let mut tasks = JoinSet::new();
+        for index in 0..tenant_count {
+            spawn_scan(&mut tasks, &store, &format!("{prefix}/{index}"));
+            sleep(Duration::from_millis(100)).await;
+        }
+        // The scans span two timeouts of the other tenants. Each takes 0.4 s on an idle link.
+        for _ in 0..12 {
+            let started_at = Instant::now();
+            let result = store.get_range("a/a", 0..40 * READ_BYTES, Prefetch).await;
+            let latency = started_at.elapsed();
+            assert!(
+                latency < Duration::from_secs(1),
+                "{latency:?} beside {tenant_count} {prefix} tenants"
+            );
+            assert!(result.unwrap() == CONTENTS[..40 * READ_BYTES as usize]);
+            sleep(Duration::from_millis(1500)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_or_stalled_uploads_do_not_delay_another_tenants_upload() {
+    // An upload reports no progress, so it is stalled only after its transfer allowance of 21 s.
+    for (prefix, delay_s) in [("throttled", 1), ("stalled", 22)] {
+        let store = create_server_with_prefix_faults();
+        let upload = async |key: &str| {
+            store
+                .create(key, CONTENTS.slice(..16 << 20), Maintenance)
+                .await
+        };
+        let measure_latency = async {
+            sleep(Duration::from_secs(delay_s)).await;
+            let started_at = Instant::now();
+            (upload("a/a").await, started_at.elapsed())
+        };
+        let key = format!("{prefix}/0");
+        let (_, (result, latency)) = tokio::join!(upload(&key), measure_latency);
+        assert!(
+            result.is_ok() && latency < Duration::from_secs(1),
+            "{result:?} after {latency:?} beside a {prefix} upload"
+        );
+    }
+}
+
+/// A queue on the link stalls every request, and each further byte would lengthen it.
+#[tokio::test(start_paused = true)]
+async fn prefetches_behind_a_shared_queue_stay_near_the_window() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    let mut tasks = JoinSet::new();
+    network.lock().links[0].busy_until = Instant::now() + Duration::from_secs(8);
+    for index in 0..70 {
+        spawn_scan(&mut tasks, &stores[0], &format!("a/{index}"));
+    }
+    sleep(Duration::from_secs(7)).await;
+    // The window of 32 MB, one part above it, hedges of 14 MB, and 64 KiB for each tenant.
+    let sent_bytes = network.lock().sent_bytes;
+    assert!(sent_bytes < 55 * READ_BYTES, "{sent_bytes} bytes");
 }

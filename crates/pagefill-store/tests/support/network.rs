@@ -65,6 +65,8 @@ pub struct Network {
     pub throttle_probability: f64,
     /// Every request for a key with this prefix is throttled.
     pub throttled_prefix: Option<&'static str>,
+    /// No request for a key with this prefix gets a reply.
+    pub stalled_prefix: Option<&'static str>,
     pub is_long_tailed: bool,
     /// Refuses every request.
     pub is_down: bool,
@@ -82,6 +84,7 @@ impl Network {
             request_limit: Link::new(reads_per_s),
             throttle_probability: 0.0,
             throttled_prefix: None,
+            stalled_prefix: None,
             is_long_tailed: false,
             is_down: false,
             refuses_writes: false,
@@ -141,7 +144,11 @@ impl SimulatedBackend {
         }
     }
 
-    fn check_prefix(&self, location: &Path) -> Result<()> {
+    async fn check_prefix(&self, location: &Path) -> Result<()> {
+        let stalled_prefix = self.network.lock().stalled_prefix;
+        if stalled_prefix.is_some_and(|prefix| location.as_ref().starts_with(prefix)) {
+            std::future::pending::<()>().await;
+        }
         match self.network.lock().throttled_prefix {
             Some(prefix) if location.as_ref().starts_with(prefix) => Err(Error::Generic {
                 store: "S3",
@@ -200,7 +207,7 @@ impl ObjectStore for SimulatedBackend {
         let (latency, is_throttled) = self.network.lock().admit_request();
         self.check_connection(false)?;
         sleep(latency).await;
-        self.check_prefix(location)?;
+        self.check_prefix(location).await?;
         let segment = location.as_ref().split('/').next().unwrap_or_default();
         let prefix = usize::from_str_radix(segment, 16).unwrap_or(0);
         let headers_delivery = self.transmit(prefix, 300);
@@ -246,7 +253,7 @@ impl ObjectStore for SimulatedBackend {
         let (latency, _) = self.network.lock().admit_request();
         self.check_connection(true)?;
         sleep(latency).await;
-        self.check_prefix(location)?;
+        self.check_prefix(location).await?;
         // With one chunk in flight each, concurrent uploads get equal shares of the link.
         for _ in 0..payload.content_length().div_ceil(CHUNK_BYTES) {
             _ = self.transmit(0, CHUNK_BYTES as u64).await;
