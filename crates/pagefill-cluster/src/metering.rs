@@ -2,16 +2,24 @@
 //!
 //! Counts stay with the server that did the work, so a tenant that moves takes none along.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use nix::time::ClockId;
 use pagefill_format::{ExecutionCost, TenantName, Usage, UsageRecord};
+use pagefill_hrana::StreamRequest;
 use pagefill_storage::{UsageWriter, delete_expired_usage};
 use pagefill_store::Store;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{ErrorKind, Node, RequestError, message::Reply};
+use crate::{
+    ErrorKind, Node, RequestError,
+    message::{Pipeline, Reply},
+};
 
 /// A crash loses the counts of at most this time. It divides an hour.
 const FLUSH_INTERVAL_MS: u64 = 60_000;
@@ -22,6 +30,14 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 pub(crate) fn read_thread_cpu_time() -> Duration {
     let time = ClockId::CLOCK_THREAD_CPUTIME_ID.now();
     time.expect("every thread has a CPU clock").into()
+}
+
+/// Returns whether `pipeline` only fetches a further chunk of a cursor or a dump.
+pub(crate) fn is_spool_read(pipeline: &Pipeline) -> bool {
+    static ENCODING: LazyLock<Vec<u8>> = LazyLock::new(|| {
+        serde_json::to_vec(&[StreamRequest::ReadSpool]).expect("a request is valid JSON")
+    });
+    pipeline.requests == *ENCODING
 }
 
 /// The counts since the previous flush.
@@ -63,15 +79,17 @@ impl UsageMeter {
 
 impl Node {
     /// Counts a request if `result`, which it returns, is the answer to it. After a redirect, a refusal
-    /// or an interruption, another server counts the request.
+    /// or an interruption, another server counts the request. A spool read continues a request that has
+    /// been counted, so it counts only if it fails.
     pub(crate) fn record_request(
         &self,
         tenant: &TenantName,
         arrived_at: Instant,
+        is_spool_read: bool,
         result: Result<Reply, RequestError>,
     ) -> Result<Reply, RequestError> {
         let is_counted = match &result {
-            Ok(reply) => matches!(reply, Reply::Response { .. }),
+            Ok(reply) => !is_spool_read && matches!(reply, Reply::Response { .. }),
             // Neither a revoked token nor a name without a tenant may add to anyone's usage.
             Err(error) => {
                 error.kind != ErrorKind::TokenRejected && self.find_replica(tenant).is_some()

@@ -29,7 +29,7 @@ use crate::{
     keys::KeyRing,
     leases::BucketLease,
     message::{Reply, Request, TenantRequest},
-    metering::UsageMeter,
+    metering::{UsageMeter, is_spool_read},
     owner::Owner,
     peers::Peers,
     placement::Load,
@@ -443,12 +443,14 @@ impl Node {
                 pipeline,
                 known_route,
             } => {
+                let is_spool_read = is_spool_read(&pipeline);
                 let read = self.run_with_store(self.handle_read(tenant, pipeline, known_route));
-                self.record_request(tenant, arrived_at, read.await)?
+                self.record_request(tenant, arrived_at, is_spool_read, read.await)?
             }
             TenantRequest::Execute { pipeline, attempt } => {
+                let is_spool_read = is_spool_read(&pipeline);
                 let result = self.handle_execute(tenant, pipeline, attempt, lease).await;
-                self.record_request(tenant, arrived_at, result)?
+                self.record_request(tenant, arrived_at, is_spool_read, result)?
             }
             TenantRequest::Acquire {
                 prefetch,

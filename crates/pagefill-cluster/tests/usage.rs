@@ -1,11 +1,11 @@
-//! What usage reports and quotas do when a server falls silent. Time is virtual.
+//! What usage reports count, and what they and quotas do when a server falls silent. Time is virtual.
 
 mod support;
 
 use std::time::Duration;
 
 use pagefill_cluster::{ErrorKind, UsageOrder, UsageQuery};
-use pagefill_hrana::Access;
+use pagefill_hrana::{Access, CursorChunk, PipelineRequest, StreamRequest};
 use serde_json::{Value, json};
 use support::{execute_sql, start_cluster};
 use tokio::time::sleep;
@@ -58,4 +58,53 @@ async fn counts_older_than_a_minute_outlive_their_server() {
     let usage = &report.tenants[0];
     assert_eq!((usage.request_count, usage.written_row_count), (5, 2));
     assert_eq!(usage.failed_request_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cursor_or_dump_of_several_chunks_counts_as_one_request_with_its_rows() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_network, nodes) = start_cluster(directory.path(), 3).await;
+    let tenant = "app".parse().unwrap();
+    nodes[0].create_tenant(&tenant).await.unwrap();
+    let sql = "CREATE TABLE item AS SELECT zeroblob(900000) FROM (VALUES (1), (2), (3))";
+    execute_sql(&nodes[0], &tenant, sql).await.unwrap();
+    let read_counts = async || {
+        let query = UsageQuery {
+            tenant: None,
+            range_ms: 0..u64::MAX,
+            order: UsageOrder::Cpu,
+            limit: 1,
+        };
+        let usage = &nodes[0].query_usage(query).await.unwrap().tenants[0];
+        (usage.request_count, usage.read_row_count)
+    };
+    let batch = json!({"steps": [{"stmt": {"sql": "SELECT * FROM item"}}]});
+    let batch = serde_json::from_value(batch).unwrap();
+    for first_request in [
+        StreamRequest::SpoolBatch { batch },
+        StreamRequest::SpoolDump,
+    ] {
+        for node in &nodes {
+            let (request_count, row_count) = read_counts().await;
+            let (mut baton, mut request) = (None, first_request.clone());
+            for chunk_count in 1.. {
+                let requests = vec![std::mem::replace(&mut request, StreamRequest::ReadSpool)];
+                let body = node.execute(
+                    &tenant,
+                    PipelineRequest { baton, requests },
+                    Access::ReadOnly,
+                );
+                let response: Value = serde_json::from_slice(&body.await.unwrap()).unwrap();
+                let chunk = response["results"][0]["response"].clone();
+                let chunk: CursorChunk = serde_json::from_value(chunk).unwrap();
+                if chunk.is_last {
+                    assert!(chunk_count >= 3, "{chunk_count} chunks");
+                    break;
+                }
+                baton = response["baton"].as_str().map(str::to_owned);
+            }
+            let expected = (request_count + 1, row_count + 3);
+            assert_eq!(read_counts().await, expected, "{first_request:?}");
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Writes a database as SQL text that the `sqlite3` shell can load.
 
+use std::cell::Cell;
 use std::fmt::Write;
 
 use rusqlite::Connection;
@@ -8,7 +9,7 @@ use rusqlite::types::ValueRef;
 use crate::Error;
 use crate::cursor::SpoolWriter;
 use crate::lexer::{is_any_keyword, split_tokens};
-use crate::statement::{Executor, catch_allocation_failure};
+use crate::statement::{Executor, RowCounts, catch_allocation_failure};
 use crate::table::{TableColumns, is_autoincrement, quote_name};
 
 /// Tables come first, and SQLite's own after those that create them.
@@ -100,7 +101,12 @@ fn format_definition(name: &str, sql: &str) -> String {
     text
 }
 
-fn write_rows(connection: &Connection, table: &str, writer: &mut SpoolWriter) -> Result<(), Error> {
+fn write_rows(
+    connection: &Connection,
+    table: &str,
+    writer: &mut SpoolWriter,
+    row_counts: &Cell<RowCounts>,
+) -> Result<(), Error> {
     let columns = TableColumns::read(connection, table)?.into_copied_names();
     let (name, list) = (quote_name(table), columns.join(","));
     check_name(&list)?;
@@ -111,6 +117,9 @@ fn write_rows(connection: &Connection, table: &str, writer: &mut SpoolWriter) ->
     );
     let prefix_length = line.len();
     while let Some(row) = rows.next()? {
+        let mut counts = row_counts.get();
+        counts.read_row_count += 1;
+        row_counts.set(counts);
         line.truncate(prefix_length);
         for index in 0..columns.len() {
             append_literal(&mut line, catch_allocation_failure(|| row.get_ref(index))??);
@@ -167,7 +176,9 @@ impl Executor {
             }
             has_sequence_table |= is_autoincrement(sql);
             if *is_table {
-                self.run_queries(|connection| write_rows(connection, name, writer))?;
+                self.run_queries(|connection| {
+                    write_rows(connection, name, writer, &self.row_counts)
+                })?;
             }
         }
         writer.write_line("COMMIT;");
