@@ -54,6 +54,6 @@
 - **Symptom:** with all GETs stalled and a `replicated` tenant's standby killed, 10 of 70 writes got `OUTCOME_UNKNOWN`
   and 44 `UNAVAILABLE`. Nothing was lost.
 - **Cause:** the owner replaced the peer once a test write had succeeded, but its seal also needed a GET of the manifest.
-- **Fix:** `wait_until_writable` always waits for a GET too. The other two members go on meanwhile.
+- **Fix:** `wait_until_writable` always waits for a GET too. Commits go to the bucket meanwhile.
 - **Test:** `dead_peer_is_not_replaced_until_the_store_answers_gets`.
 - **Cost:** one GET beside each such test write.

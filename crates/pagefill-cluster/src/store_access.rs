@@ -41,8 +41,9 @@ const SAMPLED_PEER_COUNT: usize = 6;
 /// A peer's probe must be answered within `CHECK_INTERVAL`, and this server's not within this.
 const OWNER_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// The key shares the prefix of the seals and commits that a probe predicts. No object is created.
 fn format_probe_key(store: &Store, tenant: &TenantName) -> String {
-    TenantBucket::new(store, tenant).format_key("access-check")
+    TenantBucket::new(store, tenant).format_key("log/access-check")
 }
 
 async fn probe_write(store: &Store, tenant: &TenantName, probe_timeout: Duration) -> bool {

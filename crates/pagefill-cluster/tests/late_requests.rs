@@ -809,3 +809,24 @@ async fn ping_confirms_a_router_that_has_shut_down() {
         assert!(write.await.is_ok(), "has_relay {has_relay}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_237_read_waits_for_a_renewal_through_a_relay_that_accepts_no_calls()
+ {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, relay) = (&scenario.cluster, scenario.start_relay().await);
+    let write = async {
+        sleep(SECOND / 100).await;
+        cluster.insert_rows(scenario.router, 1).await
+    };
+    let read = async {
+        sleep(SECOND / 10).await;
+        let link = [scenario.owner, relay].map(|index| cluster.processes[index].address.clone());
+        cluster.network.reset_links.send_replace([link].into());
+        let started_at = Instant::now();
+        assert_eq!(scenario.count_rows_after(Duration::ZERO).await, Ok(2));
+        started_at.elapsed()
+    };
+    let ((), (), wait) = tokio::join!(scenario.hold_write_lock(SECOND), write, read);
+    assert!((SECOND / 4..SECOND).contains(&wait), "{wait:?}");
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use futures::future::join_all;
+use pagefill_s3sim::{Fault, FaultKind};
 use pagefill_store::{Priority, Store, StoreOptions};
 use pagefill_testkit::{Cluster, HranaClient, Server, StoreLocation, wait_until};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
@@ -315,4 +316,24 @@ async fn fatal_error_ends_a_server_whose_standard_error_is_full() {
         .kill_on_drop(true);
     let status = tokio::time::timeout(TIMEOUT, command.stderr(writer).status()).await;
     assert_eq!(status.expect("the server hangs").unwrap().code(), Some(1));
+}
+
+#[tokio::test]
+async fn owner_that_cannot_write_below_the_log_prefix_is_replaced() {
+    let fixture = Fixture::new().await;
+    let arguments = ["--wal-size", "8MiB", "--takeover-timeout", "2s"];
+    let cluster = fixture.start_cluster(2, &arguments).await;
+    let admin = cluster.servers[0].admin();
+    admin.create_tenant("acme").await.unwrap();
+    let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
+    (client.execute("acme", "CREATE TABLE items (id)").await).unwrap();
+    let owner = admin.get_tenant("acme").await.unwrap().owner.unwrap();
+    let fault = (Fault::new(FaultKind::Stall).with_method("PUT")).with_client(&owner);
+    (fixture.store).set_faults(vec![fault.with_key_contains("/acme/log/")]);
+    let insert_row = || async {
+        let result = client.execute("acme", "INSERT INTO items VALUES (1)").await;
+        Ok(result.ok())
+    };
+    (wait_until("a write succeeds", TIMEOUT, insert_row).await).unwrap();
+    assert_ne!(admin.get_tenant("acme").await.unwrap().owner, Some(owner));
 }
