@@ -41,4 +41,4 @@ By reading, none loses data or gives a wrong answer.
 | A tenant's writes do not maintain the page checksums of SQLite's checksum VFS | True in a run: that VFS fails to read the restored file until `PRAGMA checksum_verification = OFF; VACUUM`, after which it has every row |
 | A row above `--max-value-size` is written between an import's check and its cutover | True in a run; the open remainder of bug 229 |
 | A copy has the claim of a cutover, but not yet its tenant's manifest | By reading, that takes an import that starts during the last round. `cutover --undo` against the recovered cluster may then need `--force` |
-| Delete markers time listings out | Not tried. By reading, empty pages do not count as progress, so 10 s of them fail a listing. docs/bucket.md gives a lifecycle rule for versioned buckets |
+| Delete markers time listings out | Bug 252. docs/bucket.md gives a lifecycle rule for versioned buckets |

@@ -1,22 +1,26 @@
 //! Listings, one page at a time.
 
-use std::{pin::pin, sync::Arc, time::SystemTime};
+use std::{cell::Cell, pin::pin, sync::Arc, time::SystemTime};
 
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use object_store::path::Path;
+use tokio::time::Instant;
 
 use crate::{
     Priority, Store, StoreError,
     attempt::Attempt,
     error::Failure,
+    http::TRUNCATED_PAGE_CALLBACK,
     request::{Operation, Request},
 };
 
 /// The most keys that S3 returns for one request.
 const PAGE_ENTRY_COUNT: usize = 1000;
+/// Later pages do not count as progress, so a listing that never ends times out.
+const MAX_TRUNCATED_PAGE_COUNT: u32 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ListEntry {
@@ -89,7 +93,7 @@ impl Store {
         prefix: &str,
         priority: Priority,
     ) -> Result<Vec<String>, StoreError> {
-        let read_directories = async |attempt: Attempt| {
+        let read_directories = |attempt: Attempt| async move {
             let backend = attempt.start_request("list");
             let listing = backend
                 .list_with_delimiter(Some(attempt.get_path()))
@@ -98,7 +102,9 @@ impl Store {
             Ok(names.map(str::to_owned).collect())
         };
         Request::new(&self.client, Operation::List, prefix, 0, priority)?
-            .execute(read_directories)
+            .execute(move |attempt| {
+                track_page_progress(attempt.request.clone(), read_directories(attempt))
+            })
             .await
     }
 
@@ -111,9 +117,32 @@ impl Store {
         let offset = (start_after.map(|key| self.client.parse_path(key))).transpose()?;
         let prefix_length = self.client.key_prefix.len();
         Request::new(&self.client, Operation::List, prefix, 0, priority)?
-            .execute(move |attempt| read_page(attempt, offset.clone(), prefix_length))
+            .execute(move |attempt| {
+                track_page_progress(
+                    attempt.request.clone(),
+                    read_page(attempt, offset.clone(), prefix_length),
+                )
+            })
             .await
     }
+}
+
+/// Counts each page of `listing` that no other attempt has reached as progress of `request`. For a
+/// range of delete markers, a versioned bucket returns many pages with few keys or none.
+fn track_page_progress<F: Future>(
+    request: Arc<Request>,
+    listing: F,
+) -> impl Future<Output = F::Output> {
+    let page_count = Cell::new(0);
+    let record_page = move || {
+        page_count.set(MAX_TRUNCATED_PAGE_COUNT.min(page_count.get() + 1));
+        let mut longest_listing = request.longest_listing.lock();
+        if longest_listing.is_none_or(|(longest, _)| longest < page_count.get()) {
+            *longest_listing = Some((page_count.get(), Instant::now()));
+            *request.progressed_at.lock() = Instant::now();
+        }
+    };
+    TRUNCATED_PAGE_CALLBACK.scope(Box::new(record_page), listing)
 }
 
 async fn read_page(

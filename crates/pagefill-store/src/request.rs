@@ -103,6 +103,8 @@ pub(crate) struct Request {
     pub progressed_at: Mutex<Instant>,
     /// The most bytes of the body that any one attempt has received, and when it had them.
     pub longest_body: Mutex<Option<(u64, Instant)>>,
+    /// The most truncated pages of a listing that any one attempt has received, and when it had them.
+    pub longest_listing: Mutex<Option<(u32, Instant)>>,
     pub is_finished: AtomicBool,
     pub large_reply_started: Notify,
 }
@@ -128,6 +130,7 @@ impl Request {
             created_at: Instant::now(),
             progressed_at: Mutex::new(Instant::now()),
             longest_body: Mutex::default(),
+            longest_listing: Mutex::default(),
             is_finished: AtomicBool::new(false),
             large_reply_started: Notify::new(),
         }))
@@ -305,6 +308,9 @@ impl Request {
             if let Some((_, time)) = (*self.longest_body.lock())
                 .filter(|(length, _)| self.size == 0 && *length > SMALL_REQUEST_BYTES)
             {
+                deadline = deadline.max(time + self.get_timeout());
+            }
+            if let Some((_, time)) = *self.longest_listing.lock() {
                 deadline = deadline.max(time + self.get_timeout());
             }
             if reply.is_none() && now < next_attempt_at.min(deadline) {

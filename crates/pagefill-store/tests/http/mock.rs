@@ -137,3 +137,36 @@ async fn proxy_page_with_etag_is_not_returned_as_an_object() {
     let object = store.get("key", Priority::Maintenance).await.unwrap();
     assert_eq!(object.unwrap().bytes, "x");
 }
+
+/// A versioned bucket returns such pages for a range of delete markers.
+#[tokio::test]
+async fn empty_truncated_pages_extend_the_timeout_of_a_listing() {
+    const EMPTY_PAGE_COUNT: u32 = 55;
+    let router = Router::new().fallback(async |uri: axum::http::Uri| {
+        let mut parameters = uri.query().unwrap_or_default().split('&');
+        let token = parameters.find_map(|parameter| parameter.strip_prefix("continuation-token="));
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        let elements = match token.map_or(0, |token| token.parse().unwrap()) {
+            EMPTY_PAGE_COUNT => "<Contents><Key>a/1</Key><Size>1</Size>\
+                <LastModified>2027-01-01T00:00:00Z</LastModified></Contents>\
+                <CommonPrefixes><Prefix>a/b/</Prefix></CommonPrefixes>"
+                .to_owned(),
+            index => format!(
+                "<IsTruncated>true</IsTruncated><NextContinuationToken>{}</NextContinuationToken>",
+                index + 1
+            ),
+        };
+        format!("<ListBucketResult>{elements}</ListBucketResult>")
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let options = StoreOptions::for_stand_in("s3://bucket", &endpoint);
+    let store = Store::connect(&options, Tuning::default()).unwrap();
+    let (entries, directories) = tokio::join!(
+        store.list("a", Priority::Commit),
+        store.list_directories("a", Priority::Commit)
+    );
+    assert_eq!(entries.unwrap()[0].key, "a/1");
+    assert_eq!(directories.unwrap(), ["b"]);
+}

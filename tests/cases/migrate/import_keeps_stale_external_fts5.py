@@ -1,0 +1,59 @@
+"""`import` accepts, without a warning, an external-content FTS5 index that the servers tokenize differently.
+
+Trigger: SQLite 3.40.1 has indexed text that contains NUL with the trigram tokenizer, or, with `--real`, a REAL of
+17 digits with the default tokenizer. There is no fault.
+
+Expected: the import refuses or warns, or the tenant answers as the source does. `--control` uses plain values.
+"""
+
+import sqlite3
+import sys
+
+from migrate_support import open_database, try_sql
+
+from harness import BugFound, Cluster, run_case
+
+SCHEMA = """
+CREATE TABLE notes (id INTEGER PRIMARY KEY, body);
+CREATE VIRTUAL TABLE search USING fts5(body, content=notes, content_rowid=id, tokenize={tokenizer});
+CREATE TRIGGER after_insert AFTER INSERT ON notes BEGIN
+    INSERT INTO search (rowid, body) VALUES (new.id, new.body);
+END;
+CREATE TRIGGER after_update AFTER UPDATE ON notes BEGIN
+    INSERT INTO search (search, rowid, body) VALUES ('delete', old.id, old.body);
+    INSERT INTO search (rowid, body) VALUES (new.id, new.body);
+END;
+"""
+
+
+def run_import_case(cluster: Cluster, is_control: bool) -> str:
+    cluster.start_store("--first-byte-ms", "1-2", "--no-fsync")
+    cluster.start_servers(1)
+    if "--real" in sys.argv:
+        tokenizer, term, value = "unicode61", "3", 0.3 if is_control else 0.1 + 0.2
+    else:
+        tokenizer, term, value = "trigram", "hello", "hello a bcd" if is_control else "hello a\0bcd"
+    path = cluster.directory / "acme.db"
+    source = open_database(path)
+    source.executescript(SCHEMA.format(tokenizer=tokenizer))
+    source.execute("INSERT INTO notes VALUES (1, ?)", (value,))
+    result = cluster.run_cli("import", "acme", path, *cluster.store_flags, check=is_control)
+    if result.returncode != 0 or result.stderr:
+        return f"the import exited with {result.returncode}: {result.stderr}"
+    differences = []
+    for sql in (
+        "INSERT INTO search (search, rank) VALUES ('integrity-check', 1)",
+        "UPDATE notes SET body = 'replaced'",
+        f"SELECT rowid FROM search WHERE search MATCH '{term}'",
+    ):
+        expected, actual = source.execute(sql).fetchall(), try_sql(cluster, "acme", sql)
+        if actual != expected:
+            differences.append(f"`{sql}`: expected {expected}, actual {actual}")
+    if differences:
+        raise BugFound(
+            f"the import of a file of SQLite {sqlite3.sqlite_version} gave no warning; " + "; ".join(differences)
+        )
+    return "the tenant answers as its source does"
+
+
+run_case(run_import_case)
