@@ -373,8 +373,9 @@ impl Log {
         Ok(Some(end))
     }
 
-    /// Reads the log, `window` slots at a time at first, until it finds a free slot. On return the
-    /// head holds every commit that was durable when the call began.
+    /// Reads the log, `window` slots at a time at first, until it finds a free slot or has passed the
+    /// end of its listing by `MAX_WINDOW` slots. On return the head
+    /// holds every commit that was durable when the call began.
     ///
     /// It lists the log meanwhile, and fails if that slot has lost its record. The first call also
     /// waits for whole windows, to detect a seal that has taken such a slot.
@@ -388,11 +389,22 @@ impl Log {
         let mut listing = LogListing::new(self, priority.in_round_of(window as usize));
         // A free slot that should hold a record. It may have been filled since, so it is read again.
         let mut suspect_position = None;
+        let (initial_position, initial_proofs) = (self.get_position(), self.lock_head().proofs);
         loop {
             let (start, is_exhaustive) = match self.lock_head() {
                 head if head.state.is_deleted => return Ok(()),
                 head => (head.state.position, head.end_found_at.is_none()),
             };
+            // An owner can fill slots faster than they are read. The listing has every record that was
+            // durable when the call began, except those that were collected meanwhile.
+            if let Some(slot) = start.slot.get().checked_sub(MAX_WINDOW).map(Slot::new)
+                && (Position { slot, ..start }) >= initial_position
+                && listing.ends_before(Position { slot, ..start }).await?
+                && self.verify_retention(start).await?
+                && !initial_proofs.is_past(start, &self.lock_head().state)
+            {
+                return Ok(());
+            }
             let earlier_proofs = self.lock_head().proofs;
             window = window.clamp(1 + u64::from(is_exhaustive), MAX_WINDOW);
             let reads: FuturesOrdered<_> = (0..window)

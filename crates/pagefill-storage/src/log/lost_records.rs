@@ -106,6 +106,16 @@ impl<'a> LogListing<'a> {
         Ok(())
     }
 
+    /// Returns whether the listing has no record at or after `position`.
+    pub async fn ends_before(&mut self, position: Position) -> Result<bool, StorageError> {
+        while self.positions.iter().flatten().next_back() < Some(&position) {
+            if !self.read_page().await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Records what the records after the free slot `end` prove. Returns whether `end` is listed itself.
     pub async fn find_proofs(&mut self, end: Position) -> Result<bool, StorageError> {
         while self.read_page().await? {}

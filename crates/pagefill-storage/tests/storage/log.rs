@@ -1,7 +1,12 @@
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use object_store::{
+    memory::InMemory,
+    throttle::{ThrottleConfig, ThrottledStore},
+};
 use pagefill_format::{LogRecord, Position, Slot, Txid};
 use pagefill_storage::{COLLECTION_GRACE, CompactionGoal, Log, RestoreTarget, StorageError};
+use pagefill_store::{Store, Tuning};
 use tokio::time::{sleep, timeout};
 
 use crate::support::*;
@@ -31,6 +36,53 @@ async fn reader_catches_up_across_epochs_with_any_window() {
         let reader = open_at_floor(&owner).await;
         reader.catch_up(window, PRIORITY).await.unwrap();
         assert_eq!(reader.lock_head().state, owner.log.lock_head().state);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_reader_catches_up_while_the_owner_keeps_committing() {
+    for (latency_ms, interval_ms) in [(1300, 80), (2500, 8)] {
+        let objects = Arc::new(InMemory::new());
+        let store = Store::from_object_store(objects.clone(), Tuning::default());
+        let config = ThrottleConfig {
+            wait_get_per_call: Duration::from_millis(latency_ms),
+            wait_list_per_call: Duration::from_millis(latency_ms),
+            ..ThrottleConfig::default()
+        };
+        let slow_objects = Arc::new(ThrottledStore::new(objects, config));
+        let slow_store = Store::from_object_store(slow_objects, Tuning::default());
+        let mut owner = Owner::import(&store, "app", Pages::generate(512, 3), DAY).await;
+        owner.commit_small_writes(400).await;
+        let durable_txid = owner.get_txid();
+        let commit_writes = async {
+            loop {
+                owner.commit_small_writes(1).await;
+                sleep(Duration::from_millis(interval_ms)).await;
+            }
+        };
+        let result = tokio::select! {
+            result = timeout(Duration::from_secs(300), open_log(&slow_store, "app")) => result,
+            result = commit_writes => result,
+        };
+        let log =
+            result.unwrap_or_else(|_| panic!("no result in 300 s at latency_ms {latency_ms}"));
+        assert!(log.unwrap().lock_head().state.txid >= durable_txid);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_of_a_long_tail_detects_a_lost_record() {
+    for earlier_count in [127, 128, 191, 192, 320] {
+        let mut owner = Owner::create(DAY).await;
+        owner.commit_small_writes(earlier_count).await;
+        let lost_position = owner.position;
+        owner.commit_small_writes(3).await;
+        owner.delete_record(lost_position).await;
+        let result = open_log(&owner.store, "app").await.map(drop);
+        assert!(
+            matches!(result, Err(StorageError::LogGap { .. })),
+            "{result:?} after {earlier_count} records"
+        );
     }
 }
 

@@ -1,0 +1,16 @@
+# Bug 251: a slow reader never reached the end of a busy tenant's log
+
+- **Found by:** a model-run check of the core.
+- **Case:** `tests/cases/stress/catch_up_never_ends.py`, also with `--sql-read`.
+- **Symptom:** with store reads that took 1.3 s more and 12 writes a second, `restore` was still running after 90 s. With
+  2.5 s and 24 writers, so was a SQL read on the owner. Nothing was lost.
+- **Cause:** `Log::catch_up` needs only the commits that were durable when it began, but ended only at a free slot that no
+  later record contradicted. The owner filled slots faster than they were read.
+- **Fix:** it also ends once the head is 128 slots past both its start and the last record of the call's complete listing,
+  which has every record that was durable at the start. As at a free slot, the manifest must show that nothing at the head
+  was collected, and no proof from before the call may be past the head. A reader stops at a lost record while later ones
+  are listed, so it cannot end this way there.
+- **Test:** `log::slow_reader_catches_up_while_the_owner_keeps_committing` in `pagefill-storage`.
+  `log::reader_of_a_long_tail_detects_a_lost_record` checks that the new end hides no gap.
+- **Cost:** this end relies on the listing. It would miss a commit if a listing omitted more than the last 128 records.
+  The listing's later pages can be read earlier, and there is no further request for them.
