@@ -46,6 +46,7 @@ struct SqliteBackend {
     /// Requests without a baton wait while a test holds this exclusively.
     new_stream_gate: tokio::sync::RwLock<()>,
     running_call_count: AtomicUsize,
+    latest_grant: Mutex<Option<Grant>>,
 }
 
 #[async_trait]
@@ -57,6 +58,7 @@ impl Backend for SqliteBackend {
         grant: Grant,
     ) -> Result<Bytes, RequestError> {
         let _call = websocket_disconnect::RunningCall::start(&self.running_call_count);
+        *self.latest_grant.lock() = Some(grant);
         if request.baton.is_none() {
             drop(self.new_stream_gate.read().await);
         }
@@ -115,6 +117,7 @@ impl Server {
             next_error: Mutex::default(),
             new_stream_gate: Default::default(),
             running_call_count: AtomicUsize::new(0),
+            latest_grant: Mutex::default(),
         });
         let mut state = AppState::new(backend.clone(), authenticator);
         state.backend.buffers = buffers;

@@ -60,6 +60,8 @@ pub(super) struct SocketState {
     pub flow: FlowControl,
     /// The token of the last `hello` that succeeded.
     token: Mutex<Option<String>>,
+    /// The grant of `token`, also once that has expired.
+    pub latest_grant: Mutex<Option<Grant>>,
 }
 
 impl SocketState {
@@ -137,6 +139,7 @@ async fn serve_socket(
         disconnect: CancellationToken::new(),
         drain: Drain::default(),
         flow: FlowControl::new(state.backend.buffers.clone(), tenant.clone()),
+        latest_grant: Mutex::default(),
         token: Mutex::default(),
         state,
         tenant,
@@ -278,6 +281,7 @@ impl Connection {
         let SocketState { state, tenant, .. } = &*self.socket;
         self.grant = Some((state.authenticator).authorize_tenant(token.as_deref(), tenant)?);
         *self.socket.token.lock() = token;
+        *self.socket.latest_grant.lock() = self.grant;
         self.read_limit.remove();
         let response = json!({"type": "hello_ok"}).to_string();
         let _is_disconnected = self.outgoing.send(Outgoing::Control(response.into())).await;

@@ -406,12 +406,13 @@ impl StreamTask {
     /// Keeps an idle stream from expiring, unless it is in a transaction. Ignores errors: if the
     /// stream is lost, its next request reports that.
     async fn send_keepalive(&mut self) {
+        let grant = self.socket.latest_grant.lock().unwrap_or(self.grant);
         if self.transaction.is_none()
             && !(self.failure.is_some() && self.may_be_in_transaction)
             && self.stream.baton.is_some()
             && let Ok(mut results) = self
                 .stream
-                .execute(vec![StreamRequest::GetAutocommit], self.grant)
+                .execute(vec![StreamRequest::GetAutocommit], grant)
                 .await
         {
             self.set_autocommit(is_autocommit(results.pop()));

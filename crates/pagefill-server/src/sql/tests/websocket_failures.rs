@@ -179,6 +179,16 @@ async fn request_with_an_invalid_token_is_not_validated_by_a_later_hello() {
 }
 
 #[tokio::test]
+async fn keepalive_uses_the_token_of_the_latest_hello() {
+    let (server, token) = start_authenticated_server();
+    let mut client = open_client(&server, Some(&token)).await;
+    let previous_grant = server.backend.latest_grant.lock().unwrap();
+    let hello = json!({"type": "hello", "jwt": rotate_key(&server)});
+    assert_eq!(get_outcome(&client.exchange_message(hello).await), "ok");
+    (server.wait_until(|backend| *backend.latest_grant.lock() != Some(previous_grant))).await;
+}
+
+#[tokio::test]
 async fn invalid_token_can_close_but_cannot_fail_a_committed_cursor() {
     let (server, token) = start_authenticated_server();
     let mut client = open_client(&server, Some(&token)).await;
