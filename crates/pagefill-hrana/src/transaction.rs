@@ -8,7 +8,9 @@ use std::time::Instant;
 
 use rusqlite::TransactionState as LockState;
 
-use crate::lexer::{StatementKind, classify_statement, has_rollback_clause, is_full_rollback};
+use crate::lexer::{
+    StatementKind, classify_statement, has_rollback_clause, is_any_keyword, is_full_rollback,
+};
 use crate::pragma::PragmaKind;
 use crate::read_log::{ReadLog, ResultHasher};
 use crate::statement::{Executor, RowSink};
@@ -57,6 +59,29 @@ impl Default for RequestState {
             has_tried_to_end: false,
         }
     }
+}
+
+/// Returns whether `kind` is a setting under which a statement of `read_log` could have another result.
+fn may_change_earlier_reads(kind: StatementKind<'_>, read_log: &ReadLog) -> bool {
+    let is_setting = |kind: StatementKind<'_>| {
+        matches!(
+            kind,
+            StatementKind::Pragma {
+                kind: PragmaKind::Setting,
+                ..
+            }
+        )
+    };
+    // A rollback resets the first, and the second cannot change inside a transaction.
+    let is_exempt = |name| is_any_keyword(name, &["defer_foreign_keys", "foreign_keys"]);
+    let mut logged_kinds = read_log
+        .reads
+        .iter()
+        .map(|read| classify_statement(&read.sql));
+    is_setting(kind)
+        && !matches!(kind, StatementKind::Pragma { name, .. } if is_exempt(name))
+        && logged_kinds
+            .any(|kind| !(kind.is_begin() || kind == StatementKind::Savepoint || is_setting(kind)))
 }
 
 impl Executor {
@@ -203,7 +228,9 @@ impl Executor {
         );
         // `set_change_count` writes to `temp` too.
         let has_temporary_write = has_written("temp") && self.sandbox.lock().has_temporary_objects;
-        let is_repeatable = !(has_written("main") || (is_setting && has_temporary_write));
+        let is_repeatable = !(has_written("main")
+            || (is_setting && has_temporary_write)
+            || may_change_earlier_reads(kind, &read_log));
         let step_count = self.sandbox.lock().pacer.step_count - first_step;
         self.transaction.read_log = match &result {
             _ if !is_repeatable => None,

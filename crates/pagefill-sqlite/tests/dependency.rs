@@ -461,6 +461,30 @@ async fn temporary_writes_conflict_only_if_their_results_change() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn read_is_not_repeated_under_a_later_setting() {
+    run_on_tenant(|tenant| {
+        let read = "SELECT count(*) FROM account WHERE name LIKE 'ann'";
+        let setting = "PRAGMA case_sensitive_like = ON";
+        tenant.execute(&mut tenant.connect(), "CREATE TABLE account (name)");
+        for (statements, other_name, expected_code) in [
+            ([read, setting], "Ann", "SQLITE_BUSY"),
+            ([setting, read], "Ann", "OK"),
+            ([read, "PRAGMA defer_foreign_keys = ON"], "Bob", "OK"),
+        ] {
+            let connection = &mut tenant.connect();
+            tenant.execute(connection, "DELETE FROM account");
+            tenant.execute(connection, &format!("BEGIN; {}", statements.join("; ")));
+            let other_script = format!("INSERT INTO account VALUES ('{other_name}')");
+            tenant.execute(&mut tenant.connect(), &other_script);
+            let outcome = tenant.execute(connection, "INSERT INTO account VALUES ('ann')");
+            assert_eq!(outcome.get_code(), expected_code, "{statements:?}");
+            assert_eq!(tenant.execute(connection, "ROLLBACK").get_code(), "OK");
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn snapshot_has_the_schema_that_the_transaction_has_used() {
     run_on_tenant(|tenant| {
         let connection = &mut tenant.connect();
