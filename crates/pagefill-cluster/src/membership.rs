@@ -6,7 +6,7 @@ use std::{
 };
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use pagefill_format::NodeIdentity;
+use pagefill_format::{NodeIdentity, compute_checksum};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -21,7 +21,8 @@ pub(crate) fn format_record_prefix(incarnation: u64) -> String {
 }
 
 /// A server's registration. It is encoded in its key, so one listing reads them all.
-/// Fields may only be appended, as older servers ignore trailing bytes.
+/// A listing has no checksum, so one follows `versions`. Fields may only be appended after it,
+/// as older servers ignore trailing bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MemberRecord {
     pub identity: NodeIdentity,
@@ -30,7 +31,9 @@ pub(crate) struct MemberRecord {
 
 impl MemberRecord {
     pub fn format_key(&self) -> String {
-        let encoded = BASE64_URL_SAFE_NO_PAD.encode(encode_message(self));
+        let fields = encode_message(self);
+        let checksum = compute_checksum(&[&fields]).to_le_bytes();
+        let encoded = BASE64_URL_SAFE_NO_PAD.encode([&fields[..], &checksum].concat());
         let prefix = format_record_prefix(self.identity.incarnation);
         format!("{prefix}{},2,{encoded}", self.identity.id)
     }
@@ -45,7 +48,15 @@ impl MemberRecord {
                 identity: postcard::from_bytes(&bytes).ok()?,
                 versions: VersionRange::UNNEGOTIATED,
             }),
-            "2" => postcard::from_bytes(&bytes).ok(),
+            "2" => {
+                let (record, trailer) = postcard::take_from_bytes(&bytes).ok()?;
+                let fields = &bytes[..bytes.len() - trailer.len()];
+                let expected = compute_checksum(&[fields]).to_le_bytes();
+                // Earlier releases write no checksum.
+                let is_intact =
+                    (trailer.first_chunk()).is_none_or(|checksum| *checksum == expected);
+                is_intact.then_some(record)
+            }
             _ => None,
         }
     }
@@ -197,6 +208,24 @@ mod tests {
             let (identity, versions) = (identity.clone(), VersionRange { min, max });
             let expected = MemberRecord { identity, versions };
             assert_eq!(MemberRecord::parse_key(key), Some(expected), "{key}");
+        }
+    }
+
+    #[test]
+    fn key_with_a_flipped_bit_names_no_other_identity_for_its_process() {
+        let identity = create_identity("server", u64::MAX);
+        let (key, _) = create_listing(&[&identity]).remove(0);
+        for bit_index in 0..8 * key.len() {
+            let mut bytes = key.clone().into_bytes();
+            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            let corrupt_key = String::from_utf8_lossy(&bytes);
+            if let Some(MemberRecord {
+                identity: other, ..
+            }) = MemberRecord::parse_key(&corrupt_key)
+                && (other.incarnation, &other.address) == (identity.incarnation, &identity.address)
+            {
+                assert_eq!(other, identity, "{corrupt_key}");
+            }
         }
     }
 

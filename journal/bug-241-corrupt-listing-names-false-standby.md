@@ -1,0 +1,16 @@
+# Bug 241: one flipped bit in a listing left a tenant without an owner
+
+- **Found by:** a model-run check with the fault harness.
+- **Cases:** `tests/cases/groups/corrupt_listing_names_false_standby.py`. It also fails on `2c31e40`.
+- **Symptom:** 12 s after a period of corrupt response bodies, a `bucket` tenant lost its owner. No server took
+  over in four minutes, three of them without any fault, until all servers restarted. Nothing was lost.
+- **Cause:** a server's identity is encoded in its record's key, and a listing has no checksum. The tenant's seal
+  named the standby `servej-2`, with the incarnation and address of `server-2`. That process answered pings, so the
+  others left the takeover to it, but it did not recognize itself as the standby.
+- **A wrong guess:** the preceding faults had frozen that server while it was the owner. 352 faults of those kinds
+  showed nothing. The seal in the kept bucket did.
+- **Fix:** the key ends with a checksum, which earlier releases ignore. A record that fails it is left out of that
+  listing, as a malformed one already was. Comparing with the id in the key's prefix would not have covered the rack.
+- **Tests:** `membership::tests::key_with_a_flipped_bit_names_no_other_identity_for_its_process`.
+- **Cost:** up to six more characters in each key.
+- **Limit:** servers of `2c31e40` neither write nor verify the checksum, so the fix is whole only after an upgrade.
