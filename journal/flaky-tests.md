@@ -73,5 +73,5 @@ Ten of the `cli` failures and six of the others are the two deterministic regres
 ## What still depends on time
 
 - `startup_check_refuses_conditional_writes_that_are_not_atomic` needs 16 writes to arrive within 200 ms. With a stall every 0.7 s it once missed the first race and refused the store in the second, with another message. It passed 32 of 32 runs without stalls.
-- Tests with `MAX_ATTEMPT_COUNT` set their state up again if a stall prevents it.
+- `commit_without_bucket` and `lost_reply_keeps_the_epoch_and_open_transactions` fail if a stall changes the group between their last status and their write's end.
 - A process that is stopped for 3 s loses its tenants in any test.

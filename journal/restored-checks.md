@@ -11,7 +11,7 @@ A change of the product can change what a seed does.
 | Recovery times | 11 s after any faults, 2.7 s after lost servers, and 5.7, 10.7 or 11 s with one server cut off from the store. Cutoffs with descheduled threads keep 30 s. `pagefill-faults run` allows 11 s and 5.7 s | Found [bug 143](bug-143-successor-names-two-lost-peers.md). 300 seeds of `store-cutoff` pass. Real processes recovered in at most 4.2 s |
 | Unexplained errors | The simulation fails on an error of a request or command unless a fault that can cause it was active within 11 s. The fault harness always fails on `INTERNAL` and unlisted errors, and in its long form on errors between faults | None in 1,200 seeds. One of three real clusters had five, on a busy machine; the three that were printed were `STREAM_EXPIRED` |
 | Model-check scenarios | All are back in `search` | At `replicated` no violation in `failover-read-lease` (6,144,583 states), `outsider-owner-read` (8,932,471) and `two-candidates` (11,964,305). Neither `revocation` finished in 30 minutes on one thread |
-| Repetition until a pass | `accept-data-loss` has one attempt. A late commit excuses only a difference between the audited files | Passes. The repeated setups in `fencing.rs`, `lost_replies.rs` and `replica_groups.rs` remain. With one attempt, `hot_read_after_a_failure_needs_no_store_request` failed 1 run of 12 at a load average of about 50; not diagnosed |
+| Repetition until a pass | `accept-data-loss` has one attempt. A late commit excuses only a difference between the audited files | Passes. The black-box tests [set their state up once](#setups-that-were-repeated) |
 | Two accepted errors | `SQLITE_FULL` needs an active disk fault, and an import is not repeated after `Superseded` | Passes in 1,200 seeds |
 
 Seed 563 failed on `CURSOR_FAILED` under a disk fault. The checker was wrong: a large cursor waits in a
@@ -26,12 +26,32 @@ In 2,500 later seeds, four failed:
 | An owner that could not write kept its tenant for 11.4 s, where 11 s are allowed | [Bug 197](bug-197-slow-handover-without-store-writes.md) |
 | Idle servers sent 5 store requests a second, where 4 are allowed | [Bug 198](bug-198-fork-source-swept-for-ever.md) |
 
+## Setups that were repeated
+
+Five places repeated their setup up to five times. What a stall can prevent on real processes is now required in
+virtual time, at the first attempt and with default timeouts, by `crates/pagefill-cluster/tests/short_faults.rs`.
+
+| Test | On real processes | In virtual time |
+|---|---|---|
+| Two of a write behind a stalled commit | It may be refused only if the stall outlasted its wait of 1 s | It succeeds 900 ms before the stall ends |
+| A lost reply keeps the epoch | Required, with `--takeover-timeout 3s` | Required |
+| A commit without the bucket | Required, once a commit that is not in the bucket has shown a whole group | |
+| A hot read needs no store | With `--takeover-timeout 3s`, some read is answered while the store is stalled, unless a member is revoked | The first is answered within 200 ms |
+
+All four tests in virtual time failed on a build with three mutations: a wait of 500 ms behind a stall, a retry that
+needs a later epoch, and an owner that allows no reads.
+
+With the processes of four test runs on two cores, the first hot read went unanswered in 9 of 44 clusters, and no
+member had been revoked. By reading, a vote that takes over 25 ms passes the read to a successor, whose seal needs
+the store. With eight runs on two cores and the read repeated, 1 of 40 runs failed, in which a live owner was deposed;
+with the longer timeout, 0 of 56. The other tests passed 15 runs on eight cores.
+
 ## New requests and faults
 
 The fault harness also sends savepoints, `INSERT OR ROLLBACK`, a second `COMMIT` after a failed one and
 abandoned transactions. Its long form sends commits of over 4 MiB; no run with that size is recorded. New faults
 are `kill-owner-with-late-writes`, `outbound-partition` and `store-proxy-pages`. On `2c31e40` it finds bug 106
-within 3 s. It still has no WebSockets, tokens, `copy` or cutover, and does not check that a read settles an
+within 3 s. It has [WebSockets, tokens, `copy` and cutovers](fault-workloads.md#websockets-tokens-copy-and-cutovers), but does not check that a read settles an
 unknown outcome.
 
 With one batch in 40 at 1.5 MB, a server of three `replicated` tenants kept 677 MB for 60 s after the

@@ -318,14 +318,14 @@ async fn start_waiting_write(scenario: &Scenario, duration: Duration) -> Result<
     }
 }
 
-/// Sends a second write behind `first`, whose commit is stalled, and ends the stall. Returns whether
-/// `first` then ended within the time that the second must wait, which a busy machine can prevent.
-/// If it did, the second must succeed.
+/// Sends a second write behind `first`, whose commit is stalled, and ends the stall. The second may
+/// be refused only if `first` outlasts `STALL_WAIT`, as it can on a busy machine. The cluster crate's
+/// `short_faults.rs` requires its success, in virtual time.
 async fn end_stall_behind_write(
     scenario: &Scenario,
     first: PendingWrite,
     links: &[Link],
-) -> Result<bool> {
+) -> Result<()> {
     let (second_sql, sent_at) = ("PRAGMA application_id = 78", Instant::now());
     let client = scenario.build_client();
     let second = async { (client.execute(TENANT, second_sql).await, sent_at.elapsed()) };
@@ -338,15 +338,13 @@ async fn end_stall_behind_write(
         tokio::join!(second, end_stall);
     scenario.compare_result(STALLED_WRITE, first_result?)?;
     if first_delay < STALL_WAIT || !second_result.as_ref().is_err_and(is_stall_refusal) {
-        return scenario
-            .compare_result(second_sql, second_result)
-            .map(|()| true);
+        return scenario.compare_result(second_sql, second_result);
     }
     ensure!(
         second_delay >= STALL_WAIT,
         "the write was refused after only {second_delay:?}"
     );
-    Ok(false)
+    Ok(())
 }
 
 fn is_stall_refusal(error: &HranaError) -> bool {
@@ -357,43 +355,35 @@ fn is_stall_refusal(error: &HranaError) -> bool {
 async fn stalled_owner_refuses_a_write_only_if_the_stall_lasts() -> Result<()> {
     let scenario = Scenario::start_paused(1).await?;
     let links = [(Endpoint::Server(0), Endpoint::Store)];
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        scenario.deployment.network.block_links(&links);
-        let first = start_waiting_write(&scenario, Duration::from_secs(7)).await?;
-        let refusal = scenario
-            .build_client()
-            .execute(TENANT, "PRAGMA application_id = 1")
-            .await;
-        ensure!(
-            refusal.as_ref().is_err_and(is_stall_refusal),
-            "expected a refusal during the stall, got {refusal:?}"
-        );
-        if end_stall_behind_write(&scenario, first, &links).await? {
-            return scenario.finish().await;
-        }
-    }
-    bail!("no stalled write ended within {STALL_WAIT:?} of the next one's arrival")
+    scenario.deployment.network.block_links(&links);
+    let first = start_waiting_write(&scenario, Duration::from_secs(7)).await?;
+    let refusal = scenario
+        .build_client()
+        .execute(TENANT, "PRAGMA application_id = 1")
+        .await;
+    ensure!(
+        refusal.as_ref().is_err_and(is_stall_refusal),
+        "expected a refusal during the stall, got {refusal:?}"
+    );
+    end_stall_behind_write(&scenario, first, &links).await?;
+    scenario.finish().await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn write_to_a_stalled_and_deposed_owner_reaches_the_successor() -> Result<()> {
     let mut scenario = Scenario::start_paused_with_options(build_options(2, "4")).await?;
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        let owner = scenario.find_owner().await?;
-        let mut links = list_links_across(&[owner], 2);
-        links.push((Endpoint::Server(owner), Endpoint::Store));
-        scenario.entry_index = owner;
-        scenario.deployment.network.block_links(&links);
-        let first = start_waiting_write(&scenario, Duration::from_secs(1)).await?;
-        scenario.entry_index = 1 - owner;
-        let takeover = scenario.execute("UPDATE item SET tag = tag + 1 WHERE id = 1");
-        tokio::join!(takeover, sleep(Duration::from_secs(6))).0?;
-        scenario.entry_index = owner;
-        if end_stall_behind_write(&scenario, first, &links).await? {
-            return scenario.finish().await;
-        }
-    }
-    bail!("no stalled write ended within {STALL_WAIT:?} of the next one's arrival")
+    let owner = scenario.find_owner().await?;
+    let mut links = list_links_across(&[owner], 2);
+    links.push((Endpoint::Server(owner), Endpoint::Store));
+    scenario.entry_index = owner;
+    scenario.deployment.network.block_links(&links);
+    let first = start_waiting_write(&scenario, Duration::from_secs(1)).await?;
+    scenario.entry_index = 1 - owner;
+    let takeover = scenario.execute("UPDATE item SET tag = tag + 1 WHERE id = 1");
+    tokio::join!(takeover, sleep(Duration::from_secs(6))).0?;
+    scenario.entry_index = owner;
+    end_stall_behind_write(&scenario, first, &links).await?;
+    scenario.finish().await
 }
 
 #[tokio::test(flavor = "multi_thread")]

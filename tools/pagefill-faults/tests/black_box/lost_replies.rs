@@ -1,6 +1,6 @@
 //! Requests that took effect while their reply, or a later step, was lost.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use pagefill_faults::{
     audit,
     network::{Endpoint, Link},
@@ -142,38 +142,27 @@ async fn retry_does_not_run_in_a_later_tenant_of_the_same_name() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_reply_keeps_the_epoch_and_open_transactions() -> Result<()> {
-    let mut scenario = Scenario::start(build_options(SERVER_COUNT, "4"), CREATE_TABLE).await?;
+    // The cluster crate's `short_faults.rs` has the default takeover timeout, in virtual time.
+    let mut scenario =
+        Scenario::start(build_stable_options(SERVER_COUNT, "4"), CREATE_TABLE).await?;
     scenario.open_tenant().await?;
-    // A busy machine can cause a change of epoch by itself, but not in every attempt.
-    for value in 0..MAX_ATTEMPT_COUNT {
-        scenario
-            .deployment
-            .wait_for_owner_and_standby(TENANT)
-            .await?;
-        let epoch = scenario.get_status().await?.epoch;
-        let write =
-            start_held_write(&scenario, value, |owner| vec![Endpoint::Server(owner)]).await?;
-        let client = scenario.deployment.build_client(write.owner);
-        let mut stream = client.open_stream(TENANT);
-        let count = format!("SELECT count(*) FROM entry WHERE value = {value}");
-        stream
-            .execute_each(&["BEGIN".into(), count.as_str().into()])
-            .await?;
-        let result = write.lose_reply(&scenario).await?;
-        require_possible_commit(&result)?;
-        audit::compare_rows(
-            &client.execute(TENANT, count.as_str()).await?.rows,
-            &[vec![1.into()]],
-        )?;
-        if result.is_ok()
-            && stream.execute("COMMIT").await.is_ok()
-            && scenario.get_status().await?.epoch == epoch
-        {
-            scenario.deployment.directory.disable_cleanup(false);
-            return Ok(());
-        }
-    }
-    bail!("each of {MAX_ATTEMPT_COUNT} lost replies ended the epoch or an unrelated transaction")
+    scenario.wait_for_group().await?;
+    let epoch = scenario.get_status().await?.epoch;
+    let write = start_held_write(&scenario, 1, |owner| vec![Endpoint::Server(owner)]).await?;
+    let client = scenario.deployment.build_client(write.owner);
+    let mut stream = client.open_stream(TENANT);
+    let count = "SELECT count(*) FROM entry WHERE value = 1";
+    stream.execute_each(&["BEGIN".into(), count.into()]).await?;
+    write.lose_reply(&scenario).await??;
+    audit::compare_rows(
+        &client.execute(TENANT, count).await?.rows,
+        &[vec![1.into()]],
+    )?;
+    stream.execute("COMMIT").await?;
+    let status = scenario.get_status().await?;
+    ensure!(status.epoch == epoch, "epoch {epoch} became {status:?}");
+    scenario.deployment.directory.disable_cleanup(false);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

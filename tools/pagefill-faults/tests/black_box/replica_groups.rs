@@ -1,8 +1,8 @@
 //! Groups of three, and the `replicated` level.
 
-use std::time::Duration;
+use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use pagefill_faults::{
     disk,
     interposer::DiskState,
@@ -28,22 +28,6 @@ async fn start_scenario(server_count: usize, durability: &str) -> Result<Scenari
     Ok(scenario)
 }
 
-/// Commits in an epoch with three running members, and returns its owner, standby and witness.
-async fn wait_for_group(scenario: &Scenario) -> Result<[usize; 3]> {
-    wait_until("the tenant has a group of three", TIMEOUT, || async {
-        let epoch = scenario.get_status().await?.epoch;
-        scenario.open_tenant().await?;
-        let status = scenario.get_status().await?;
-        Ok(match scenario.deployment.find_member_indexes(&status) {
-            [Some(owner), Some(standby), Some(witness)] if status.epoch == epoch => {
-                Some([owner, standby, witness])
-            }
-            _ => None,
-        })
-    })
-    .await
-}
-
 async fn fail_log_uploads(scenario: &Scenario) -> Result<()> {
     scenario
         .set_store_faults(&[build_fault_point(FaultKind::Down, "PUT", "/log/")])
@@ -52,18 +36,21 @@ async fn fail_log_uploads(scenario: &Scenario) -> Result<()> {
 
 /// Commits a row that is only on the disks of the members, which it returns. Uploads to the log keep failing.
 async fn commit_without_bucket(scenario: &Scenario) -> Result<[usize; 3]> {
-    // The status can name a member whose process has been replaced. The write then needs the bucket.
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        let members = wait_for_group(scenario).await?;
-        fail_log_uploads(scenario).await?;
-        let mut write = std::pin::pin!(scenario.execute(INSERT));
-        if let Ok(result) = timeout(WAIT_DURATION, &mut write).await {
-            return result.map(|()| members);
-        }
-        scenario.set_store_faults(&[]).await?;
-        write.await?;
-    }
-    bail!("no replicated commit was acknowledged without the bucket")
+    // The status can name a member whose process has been replaced. A commit that is not yet in
+    // the bucket shows that every member is the running process.
+    let members = wait_until("the group acknowledges a commit", TIMEOUT, || async {
+        let members = scenario.wait_for_group().await?;
+        let status = scenario.get_status().await?;
+        let is_same_group = scenario.deployment.find_member_indexes(&status) == members.map(Some);
+        let has_tail = status.is_replicating && status.stored_txid < Some(status.txid);
+        Ok((is_same_group && has_tail).then_some(members))
+    })
+    .await?;
+    fail_log_uploads(scenario).await?;
+    // Through another server, a stall of 45 ms would start a takeover, which needs the bucket.
+    let owner_client = scenario.deployment.build_client(members[0]);
+    scenario.compare_result(INSERT, owner_client.execute(TENANT, INSERT).await)?;
+    Ok(members)
 }
 
 async fn kill_servers(scenario: &Scenario, indexes: &[usize]) -> Result<()> {
@@ -168,7 +155,7 @@ async fn last_running_member_keeps_the_replicated_commits() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn loss_of_all_three_disks_is_reported_until_an_operator_accepts_it() -> Result<()> {
     let mut scenario = start_scenario(4, "replicated").await?;
-    wait_for_group(&scenario).await?;
+    scenario.wait_for_group().await?;
     scenario.execute(INSERT).await?;
     // A restore includes the commits that only the members have, and so leaves them in the bucket.
     scenario.check_restore().await?;
@@ -306,29 +293,41 @@ async fn replicated_commits_go_to_the_bucket_while_both_peers_disks_stall() -> R
 }
 
 async fn check_hot_read(durability: &str, freezes_owner: bool) -> Result<()> {
-    let mut scenario = start_scenario(3, durability).await?;
-    // Nothing shows when the standby has every hot page, so each attempt gives it more time.
-    for attempt_count in 1..=MAX_ATTEMPT_COUNT as u32 {
-        scenario.deployment.start_stopped_servers().await?;
-        let [owner, _, witness] = wait_for_group(&scenario).await?;
-        scenario.entry_index = witness;
-        scenario.execute(INSERT).await?;
-        scenario.execute(SELECT).await?;
-        sleep(Duration::from_millis(500) * attempt_count).await;
-        let tenant_requests = Fault::new(FaultKind::Stall).with_key_contains(format!("/{TENANT}/"));
-        scenario.set_store_faults(&[tenant_requests]).await?;
-        match freezes_owner {
-            true => scenario.deployment.servers[owner].freeze()?,
-            false => scenario.deployment.kill_server(owner).await?,
-        }
-        let is_answered = scenario.attempt_read(SELECT).await?;
-        scenario.set_store_faults(&[]).await?;
-        scenario.deployment.kill_server(owner).await?;
-        if is_answered {
-            return scenario.finish().await;
-        }
+    // With the default timeout, a stall can start a takeover before the failure.
+    let mut scenario = Scenario::start(build_stable_options(3, "100"), SETUP).await?;
+    let admin = scenario.deployment.servers[0].admin();
+    admin.set_durability(TENANT, durability).await?;
+    let [owner, _, witness] = scenario.wait_for_group().await?;
+    scenario.entry_index = witness;
+    scenario.execute(INSERT).await?;
+    scenario.execute(SELECT).await?;
+    // The owner allows its peers to confirm reads once it has been idle for 10 ms.
+    sleep(WAIT_DURATION).await;
+    let tenant_requests = Fault::new(FaultKind::Stall).with_key_contains(format!("/{TENANT}/"));
+    scenario.set_store_faults(&[tenant_requests]).await?;
+    match freezes_owner {
+        true => scenario.deployment.servers[owner].freeze()?,
+        false => scenario.deployment.kill_server(owner).await?,
     }
-    bail!("every hot read of a {durability} tenant waited for the store")
+    // A vote that takes over 25 ms passes one read to a successor, and a member that stalls for
+    // 100 ms is revoked, after which all reads need the seal. The cluster crate's `short_faults.rs`
+    // requires the first read's answer, in virtual time.
+    let deadline = Instant::now() + TIMEOUT;
+    while !scenario.attempt_read(SELECT).await?
+        && scenario
+            .deployment
+            .list_objects("revocations/")
+            .await?
+            .is_empty()
+    {
+        ensure!(
+            Instant::now() < deadline,
+            "every hot read of a {durability} tenant waited for the store"
+        );
+    }
+    scenario.set_store_faults(&[]).await?;
+    scenario.deployment.kill_server(owner).await?;
+    scenario.finish().await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -345,7 +344,7 @@ async fn hot_read_after_a_failure_needs_no_store_request() -> Result<()> {
 async fn commit_in_doubt_holds_back_only_the_reads_that_depend_on_it() -> Result<()> {
     let mut scenario = start_scenario(3, "bucket").await?;
     scenario.execute(INSERT).await?;
-    let [owner, standby, witness] = wait_for_group(&scenario).await?;
+    let [owner, standby, witness] = scenario.wait_for_group().await?;
     scenario.entry_index = standby;
     let upload = build_fault_point(FaultKind::Down, "PUT", "/log/");
     scenario
@@ -377,7 +376,7 @@ async fn commit_in_doubt_holds_back_only_the_reads_that_depend_on_it() -> Result
 async fn check_lagging_reader(durability: &str, is_outsider: bool) -> Result<()> {
     let mut scenario = start_scenario(4, durability).await?;
     scenario.execute(INSERT).await?;
-    let members = wait_for_group(&scenario).await?;
+    let members = scenario.wait_for_group().await?;
     let outsider = (0..4).find(|index| !members.contains(index)).unwrap();
     let (owner, reader) = (members[0], if is_outsider { outsider } else { members[1] });
     scenario.entry_index = reader;

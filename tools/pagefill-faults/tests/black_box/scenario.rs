@@ -24,8 +24,6 @@ pub const TENANT: &str = "tenant";
 pub const TIMEOUT: Duration = Duration::from_secs(90);
 /// A request that has not ended after this long counts as waiting.
 pub const WAIT_DURATION: Duration = Duration::from_secs(2);
-/// How often a test may set up a state that a busy machine can prevent, such as an unchanged owner.
-pub const MAX_ATTEMPT_COUNT: usize = 5;
 const UNAVAILABILITY_CODES: [&str; 2] = ["SQLITE_IOERR", "UNAVAILABLE"];
 /// Reads every page of the table that [`build_item_table`] creates.
 pub const SCAN_ITEMS: &str =
@@ -278,6 +276,22 @@ impl Scenario {
             .query_row("PRAGMA user_version", [], |row| row.get(0))?;
         self.execute(&format!("PRAGMA user_version = {}", version + 1))
             .await
+    }
+
+    /// Commits in an epoch with three running members, and returns its owner, standby and witness.
+    pub async fn wait_for_group(&self) -> Result<[usize; 3]> {
+        wait_until("the tenant has a group of three", TIMEOUT, || async {
+            let epoch = self.get_status().await?.epoch;
+            self.open_tenant().await?;
+            let status = self.get_status().await?;
+            Ok(match self.deployment.find_member_indexes(&status) {
+                [Some(owner), Some(standby), Some(witness)] if status.epoch == epoch => {
+                    Some([owner, standby, witness])
+                }
+                _ => None,
+            })
+        })
+        .await
     }
 
     /// Opens the tenant, pauses its fill and requires that it is incomplete.
