@@ -31,9 +31,24 @@ The harness also stopped at its first failed step, so a refused `drain` discarde
 
 Two effects were not known before: a stray 404 also gave stale reads from a running server, and could leave a deleted tenant's rows in the next one of its name. The second row also reported two writes that nobody had sent. Those are probably probes that the harness cancelled, unrecorded, when an availability check had already failed.
 
-The same kinds of fault found nothing after the fixes; [promise-check.md](promise-check.md) has those runs. Not reproduced by the harness on 5647c01: a fork's layers being deleted (the forks lost a row first), and the memory growth on a failed disk, for which its write rate is too low. It does not try copied buckets, tokens or retention flags.
+The same kinds of fault found nothing after the fixes; [promise-check.md](promise-check.md) has those runs. Not reproduced by the harness on 5647c01: a fork's layers being deleted (the forks lost a row first), and the memory growth on a failed disk, for which its write rate is too low. It does not try retention flags.
 
 Of the directed tests, these fail on 5647c01: the three of `lost_replies`, and in `availability` the burst and the two with a server without the store.
+
+## WebSockets, tokens, `copy` and cutovers
+
+The harness passed on `2c31e40` without ever sending these. Each new check was seen to fail, in one run of three servers:
+
+| Workload | Run against | Violation |
+|---|---|---|
+| WebSockets | `2c31e40` | A write after a refused `BEGIN` was applied although it was rolled back (bug 21) |
+| `--commands revoke` | `2c31e40` | A queued write committed after the revocation (bug 54) |
+| `--commands cutover` | `2c31e40` | The source accepted `CREATE TABLE` beside its tenant (bug 24) |
+| `--commands copy` | A wrapper that adds `--shipped` to `copy` | The copies of all three tenants lacked acknowledged writes |
+
+`copy` of `2c31e40` passed its short run: its bugs need a damaged source, a second copier or a kill at one request, and remain with their cases. The workloads also lack `import --follow`, token expiry and key rotation. WebSockets are in every run. `cargo test` has one run of the three commands under four faults, beside the other tests, and judges only the order of events.
+
+The first long runs, 4 clusters with 55 faults each, found [bug 241](bug-241-corrupt-listing-names-false-standby.md), which does not depend on the new requests. After its fix, 4 clusters with 60 faults each passed, with 85 complete rounds of `copy`, 344 cutovers, 318 undos and 59 revocations.
 
 ## Clocks, disks and power loss
 
@@ -67,7 +82,7 @@ The test for the fourth passed at first, bug included. A proxy used to find a co
 
 ## Tests that could pass without checking
 
-`attempt_read` accepted any error. It now accepts only a timeout or an error that means unavailable, and the two tests that could pass with no answer require one. Three tests slept to provoke a race; they now wait until a request has met a counted rule of the stand-in. Two needed a stall to end within 900 ms. They now measure whether it did: if so the next write must succeed, and if not it must have waited its full second and the test sets the state up again.
+`attempt_read` accepted any error. It now accepts only a timeout or an error that means unavailable, and the two tests that could pass with no answer require one. Three tests slept to provoke a race; they now wait until a request has met a counted rule of the stand-in. Two needed a stall to end within 900 ms. They now measure whether it did: if so the next write must succeed, and if not it must have waited its full second. Tests in virtual time [require the success](restored-checks.md#setups-that-were-repeated).
 
 ## A burst of opens
 

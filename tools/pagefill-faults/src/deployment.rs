@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{TryStreamExt, future::try_join_all};
 use object_store::{ObjectMeta, ObjectStore, aws::AmazonS3Builder, prefix::PrefixStore};
 use pagefill_testkit::{
-    AdminClient, HranaClient, Server, Store, StoreLocation, TenantStatus, build_http_client,
+    AdminClient, HranaClient, Server, Store, StoreLocation, TenantStatus, build_authorized_client,
     wait_until,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -151,7 +151,10 @@ impl Deployment {
     }
 
     pub fn list_endpoints(&self) -> Endpoints {
-        Endpoints::from_urls(self.servers.iter().map(Server::url).collect())
+        Endpoints {
+            admin_token: self.servers[0].admin_token.clone(),
+            ..Endpoints::from_urls(self.servers.iter().map(Server::url).collect())
+        }
     }
 
     pub fn open_bucket(&self) -> Result<impl ObjectStore + use<>> {
@@ -204,7 +207,7 @@ impl Deployment {
             .find(|server| server.is_running())
             .context("no server is running")?;
         Ok(AdminClient::with_http_client(
-            build_http_client(RECOVERY_TIMEOUT),
+            build_authorized_client(RECOVERY_TIMEOUT, server.admin_token.as_deref())?,
             &server.url(),
         ))
     }

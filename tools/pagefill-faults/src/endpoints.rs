@@ -10,7 +10,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use pagefill_testkit::{AdminClient, HranaClient, build_authorized_client, build_http_client};
 
-const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// Returns a client with a short timeout and no token. All share one HTTP client, because building

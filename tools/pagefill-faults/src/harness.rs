@@ -13,6 +13,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     audit,
+    cluster_key::ClusterKey,
+    copies::run_copies,
+    cutovers::run_cutovers,
     deployment::{Deployment, DeploymentOptions},
     disk_images::DiskImages,
     fault::Fault,
@@ -22,6 +25,7 @@ use crate::{
     recreation::run_recreation,
     report::{Report, SharedReport},
     restores::record_restores,
+    revocations::{self, run_revocations},
     rounds::run_fault_rounds,
     schema,
     undo::run_undo,
@@ -36,6 +40,15 @@ const TENANT_PRAGMAS: [&str; 3] = [
 ];
 const RECREATED_NAME_COUNT: usize = 2;
 
+/// An operator's command that is repeated and checked during the faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum OperatorCommand {
+    Copy,
+    Cutover,
+    /// Servers then require tokens, and no tenant is forked, recreated or restored in place
+    Revoke,
+}
+
 /// The parameters of a run with faults.
 #[derive(Clone)]
 pub struct RunOptions {
@@ -48,6 +61,7 @@ pub struct RunOptions {
     pub durability: Durability,
     /// Whether to restore a tenant in place and undelete it, which needs a retention longer than the run.
     pub checks_undo: bool,
+    pub commands: Vec<OperatorCommand>,
     /// Whether recovery must take the manual's times, and requests may fail only under a fault. A
     /// busy machine stalls servers, which is a fault that the harness has no record of.
     pub checks_timing: bool,
@@ -93,7 +107,11 @@ pub async fn run_with_faults(options: RunOptions) -> Result<Report> {
     Ok(report)
 }
 
-async fn import_tenants(deployment: &Deployment, row_count: i64) -> Result<Vec<Arc<Recorder>>> {
+async fn import_tenants(
+    deployment: &Deployment,
+    row_count: i64,
+    key: Option<&ClusterKey>,
+) -> Result<Vec<Arc<Recorder>>> {
     let mut recorders = Vec::new();
     for (index, pragmas) in TENANT_PRAGMAS.iter().enumerate() {
         let tenant = format!("tenant-{index}");
@@ -102,11 +120,19 @@ async fn import_tenants(deployment: &Deployment, row_count: i64) -> Result<Vec<A
             schema::create_database(&path, pragmas, row_count).map(drop)
         })?;
         deployment.location.import_tenant(&tenant, &path).await?;
-        recorders.push(Recorder::new(
-            &tenant,
-            row_count,
-            &deployment.list_endpoints(),
-        ));
+        let mut endpoints = deployment.list_endpoints();
+        if let Some(key) = key {
+            key.add_tenant_token(&mut endpoints, &tenant).await?;
+        }
+        recorders.push(Recorder::new(&tenant, row_count, &endpoints));
+    }
+    if key.is_some() {
+        let path = deployment.build_path("revoked.db");
+        rusqlite::Connection::open(&path)?.execute_batch(revocations::CREATE_TABLE)?;
+        deployment
+            .location
+            .import_tenant(revocations::TENANT, &path)
+            .await?;
     }
     Ok(recorders)
 }
@@ -116,8 +142,13 @@ async fn load_and_check(
     options: &RunOptions,
     report: &Arc<SharedReport>,
 ) -> Result<()> {
-    let recorders = import_tenants(deployment, options.row_count).await?;
-    let mut fork_chain = ForkChain::create(deployment).await?;
+    let has_command = |command| options.commands.contains(&command);
+    // The workloads that create tenants send no tokens.
+    let (key, mut fork_chain) = match has_command(OperatorCommand::Revoke) {
+        true => (Some(ClusterKey::create(deployment).await?), None),
+        false => (None, Some(ForkChain::create(deployment).await?)),
+    };
+    let recorders = import_tenants(deployment, options.row_count, key.as_ref()).await?;
     deployment.start_stopped_servers().await?;
 
     let (mut rng, stop) = (Rng::with_seed(options.seed), CancellationToken::new());
@@ -145,7 +176,7 @@ async fn load_and_check(
         let restores = stop.clone().run_until_cancelled_owned(restores);
         tasks.spawn(async { restores.await.unwrap_or_default() });
     }
-    for index in 0..RECREATED_NAME_COUNT {
+    for index in (0..RECREATED_NAME_COUNT).filter(|_| key.is_none()) {
         let (endpoints, rng, report, stop) =
             (endpoints.clone(), rng.fork(), report.clone(), stop.clone());
         let started_at = recorders[0].started_at;
@@ -155,31 +186,52 @@ async fn load_and_check(
             report.lock().record_result("recreation", result);
         });
     }
-    let forks = stop.run_until_cancelled(fork_chain.run_steps(rng.fork(), report));
+    let forks = fork_chain
+        .as_mut()
+        .map(|chain| chain.run_steps(rng.fork(), report));
+    let forks = OptionFuture::from(forks.map(|steps| stop.run_until_cancelled(steps)));
     let is_replicated = options.durability != Durability::Bucket;
     let undo = run_undo(&endpoints, is_replicated, rng.fork(), report);
     let undo = OptionFuture::from(options.checks_undo.then(|| stop.run_until_cancelled(undo)));
+    let (location, directory) = (deployment.location.clone(), deployment.build_path(""));
+    let commands = join_all(options.commands.iter().map(async |&command| {
+        // A generator of its own keeps the faults of a seed independent of `options.commands`.
+        let rng = Rng::with_seed(options.seed ^ ((command as u64 + 1) << 32));
+        let result = match command {
+            OperatorCommand::Copy => {
+                run_copies(&location, &directory, &recorders, rng, report, &stop).await
+            }
+            OperatorCommand::Cutover => {
+                run_cutovers(&location, &directory, rng, report, &stop).await
+            }
+            OperatorCommand::Revoke => {
+                let key = key.as_ref().expect("`Revoke` creates a key");
+                run_revocations(key, &endpoints, rng, report, &stop).await
+            }
+        };
+        report.lock().record_result(&format!("{command:?}"), result);
+    }));
     let rounds = async {
         let _guard = stop.drop_guard_ref();
         run_fault_rounds(deployment, options, &recorders, rng, report).await
     };
-    let (rounds_result, forks_result, undo_result) = tokio::join!(rounds, forks, undo);
+    let (rounds_result, forks_result, undo_result, _) = tokio::join!(rounds, forks, undo, commands);
     report
         .lock()
         .record_result("undo", undo_result.flatten().transpose());
     report.lock().record_result("recovery", rounds_result);
     report
         .lock()
-        .record_result("fork", forks_result.transpose());
+        .record_result("fork", forks_result.flatten().transpose());
     tasks.join_all().await;
-    run_final_checks(deployment, options, &recorders, &fork_chain, report).await
+    run_final_checks(deployment, options, &recorders, fork_chain.as_ref(), report).await
 }
 
 async fn run_final_checks(
     deployment: &mut Deployment,
     options: &RunOptions,
     recorders: &[Arc<Recorder>],
-    fork_chain: &ForkChain,
+    fork_chain: Option<&ForkChain>,
     report: &SharedReport,
 ) -> Result<()> {
     let retains_nothing =
@@ -211,9 +263,9 @@ async fn run_final_checks(
     };
     let (results, fork_result) = tokio::join!(
         join_all(recorders.iter().map(check_history)),
-        fork_chain.check_newest_fork()
+        OptionFuture::from(fork_chain.map(ForkChain::check_newest_fork))
     );
-    report.lock().record_result("fork", fork_result);
+    report.lock().record_result("fork", fork_result.transpose());
     results.into_iter().collect::<Result<()>>()?;
 
     // The objects of a run that has failed are evidence.

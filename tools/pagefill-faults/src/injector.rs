@@ -10,7 +10,7 @@ use crate::{
     deployment::Deployment,
     disk,
     disk_images::DiskImages,
-    endpoints::build_probe_client,
+    endpoints::{PROBE_TIMEOUT, build_probe_client},
     fault::Fault,
     interposer::DiskState,
     network::{Endpoint, Link, list_links_across},
@@ -286,14 +286,25 @@ impl<'a> Injector<'a> {
         }
     }
 
+    async fn probe_status(
+        &self,
+        index: usize,
+        tenant: &str,
+    ) -> Result<pagefill_testkit::TenantStatus> {
+        let endpoints = self.deployment.list_endpoints();
+        let admin = match endpoints.admin_token {
+            Some(_) => endpoints.build_admin_clients(PROBE_TIMEOUT)?.remove(index),
+            None => build_probe_client(&endpoints.urls[index]),
+        };
+        admin.get_tenant(tenant).await
+    }
+
     /// Asks a random server for the owner, the standby and the witness. A role that it does not name
     /// in time goes to a random server, if possible one without another role.
     async fn find_members(&mut self, tenant: &str) -> [usize; 3] {
         let mut indexes: Vec<_> = (0..self.deployment.servers.len()).collect();
         self.rng.shuffle(&mut indexes);
-        let url = self.deployment.servers[indexes[0]].url();
-        let admin = build_probe_client(&url);
-        let status = admin.get_tenant(tenant).await;
+        let status = self.probe_status(indexes[0], tenant).await;
         let members = status.map_or([None; 3], |status| {
             self.deployment.find_member_indexes(&status)
         });
@@ -378,6 +389,12 @@ impl<'a> Injector<'a> {
             let mut command = tokio::process::Command::new(&self.deployment.location.binary);
             command
                 .args(["drain", "--url", &server.url(), &server.node_id])
+                .envs(
+                    server
+                        .admin_token
+                        .iter()
+                        .map(|token| ("PAGEFILL_TOKEN", token)),
+                )
                 .kill_on_drop(true);
             let output = tokio::time::timeout(RECOVERY_TIMEOUT, command.output()).await??;
             ensure!(

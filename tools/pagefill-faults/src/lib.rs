@@ -6,6 +6,9 @@
 mod attribution;
 pub mod audit;
 pub mod checker;
+mod cluster_key;
+mod copies;
+mod cutovers;
 pub mod deployment;
 pub mod disk;
 pub mod disk_images;
@@ -24,6 +27,7 @@ pub mod record;
 pub mod recreation;
 pub mod report;
 mod restores;
+mod revocations;
 mod rounds;
 pub mod schema;
 mod transaction;

@@ -8,7 +8,7 @@ use pagefill_faults::{
     deployment::DeploymentOptions,
     disk_images::DiskImages,
     fault::Fault,
-    harness::{RunOptions, run_with_faults},
+    harness::{OperatorCommand, RunOptions, run_with_faults},
     maintenance::Durability,
     open_burst::{BurstOptions, run_open_burst},
     record::{RecordOptions, record_histories},
@@ -81,6 +81,9 @@ struct RunArguments {
     /// Also restore tenants in place and undelete them; needs `-- --retention 1h` or longer
     #[arg(long)]
     undo: bool,
+    /// Commands to repeat and check during the faults, such as copy,cutover
+    #[arg(long, value_delimiter = ',')]
+    commands: Vec<OperatorCommand>,
     /// Allow 60 s for each recovery, and errors between faults, because the machine stalls servers
     #[arg(long)]
     busy_machine: bool,
@@ -205,6 +208,10 @@ async fn run_clusters(arguments: RunArguments) -> Result<Report> {
     };
     faults.retain(|fault| !arguments.skip_faults.contains(fault));
     ensure!(!faults.is_empty(), "--skip-faults leaves no fault");
+    ensure!(
+        !(arguments.undo && arguments.commands.contains(&OperatorCommand::Revoke)),
+        "--undo sends no tokens, so it cannot run with --commands revoke"
+    );
     let binary = arguments.binary;
     let options = RunOptions {
         deployment: DeploymentOptions {
@@ -227,6 +234,7 @@ async fn run_clusters(arguments: RunArguments) -> Result<Report> {
         checks_timing: !arguments.busy_machine,
         has_large_batches: true,
         checks_undo: arguments.undo,
+        commands: arguments.commands,
         idle_server_count: arguments.idle_server_count,
         long_fault_duration: arguments.long_fault_duration,
         disk_images: DiskImages::default(),

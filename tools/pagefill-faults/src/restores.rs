@@ -1,6 +1,7 @@
 //! Eager restores as reads of every register.
 
 use std::{
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant, UNIX_EPOCH},
@@ -83,45 +84,58 @@ pub async fn record_restores(
         report
             .lock()
             .add_count(format!("restore/{target}/checked"), 1);
-        let completed_at = recorder.read_clock();
-        let (reads, outcome) =
-            match tokio::task::block_in_place(|| read_registers(&path, recorder.row_count)) {
-                Ok(rows) => (
-                    vec![decode_read(
-                        AccessPath::Key,
-                        0..recorder.row_count,
-                        completed_at,
-                        &rows,
-                    )],
-                    Outcome::Acknowledged {
-                        sequences: Vec::new(),
-                    },
-                ),
-                Err(error) => (
-                    Vec::new(),
-                    Outcome::Refused {
-                        error: format!("malformed restore: {error:#}"),
-                    },
-                ),
-            };
+        let period = invoked_at..recorder.read_clock();
+        let description = format!("pagefill restore of the {target} state");
+        record_registers(
+            &recorder,
+            description,
+            period,
+            read_registers(&path, &recorder),
+        );
         _ = std::fs::remove_file(&path);
-        recorder.record_operation(Operation {
-            description: format!("pagefill restore of the {target} state"),
-            invoked_at,
-            completed_at,
-            reads,
-            writes: Vec::new(),
-            outcome,
-        });
     }
 }
 
-fn read_registers(path: &Path, row_count: i64) -> Result<Vec<Vec<Value>>> {
-    audit::check_integrity(path)?;
-    let sql = AccessPath::Key.build_select(true);
-    Ok(audit::query_rows(
-        &audit::open_immutable(path)?,
-        &sql,
-        [0, row_count],
-    )?)
+/// Records `rows` as a read of every register during `period`. An error is a violation.
+pub fn record_registers(
+    recorder: &Recorder,
+    description: String,
+    period: Range<Duration>,
+    rows: Result<Vec<Vec<Value>>>,
+) {
+    let (reads, outcome) = match rows {
+        Ok(rows) => {
+            let read = decode_read(AccessPath::Key, 0..recorder.row_count, period.end, &rows);
+            let sequences = Vec::new();
+            (vec![read], Outcome::Acknowledged { sequences })
+        }
+        Err(error) => {
+            let error = format!("malformed restore: {error:#}");
+            (Vec::new(), Outcome::Refused { error })
+        }
+    };
+    recorder.record_operation(Operation {
+        description,
+        invoked_at: period.start,
+        completed_at: period.end,
+        reads,
+        writes: Vec::new(),
+        outcome,
+    });
+}
+
+/// Checks the restored file at `path`, and returns its registers.
+pub fn read_registers(path: &Path, recorder: &Recorder) -> Result<Vec<Vec<Value>>> {
+    tokio::task::block_in_place(|| {
+        audit::check_integrity(path)?;
+        let (connection, sql) = (
+            audit::open_immutable(path)?,
+            AccessPath::Key.build_select(true),
+        );
+        Ok(audit::query_rows(
+            &connection,
+            &sql,
+            [0, recorder.row_count],
+        )?)
+    })
 }

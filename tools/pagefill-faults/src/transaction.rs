@@ -10,7 +10,7 @@ use crate::{
     attribution::{CLOSED_STREAM_MESSAGE, ROLLBACK_MESSAGE},
     history::{Operation, Outcome, Read, Register, Write},
     schema::{self, AccessPath},
-    workload::{MAX_THINK_TIME_MS, Recorder},
+    workload::{LONG_REQUEST_TIMEOUT, MAX_THINK_TIME_MS, Recorder, SHORT_REQUEST_TIMEOUT},
 };
 
 const HOT_KEY_COUNT: i64 = 8;
@@ -43,6 +43,24 @@ pub enum RequestKind {
     Savepoints,
     /// A transaction whose stream is closed with no `COMMIT`.
     Abandoned,
+    /// A write and a `ROLLBACK` on a WebSocket, after a `BEGIN` that the server has refused.
+    RefusedBegin,
+}
+
+impl RequestKind {
+    /// Returns whether to use a WebSocket, as a third of the transactions on a stream do.
+    fn choose_websocket(self, rng: &mut Rng) -> bool {
+        match self {
+            Self::RefusedBegin => true,
+            Self::AutocommitRead
+            | Self::AutocommitWrite
+            | Self::Batch
+            | Self::FailingBatch
+            | Self::LargeBatch
+            | Self::CursorWrite => false,
+            _ => rng.usize(..3) == 0,
+        }
+    }
 }
 
 /// The statements of one transaction and the answers received so far.
@@ -54,6 +72,7 @@ struct Transaction<'a> {
     /// Writes that do not share the outcome of the transaction, because their statement failed.
     separate_writes: Vec<(Write, Outcome)>,
     is_commit_sent: bool,
+    uses_websocket: bool,
 }
 
 /// Runs one transaction through `client`, records it and returns its outcome.
@@ -64,6 +83,8 @@ pub async fn run_transaction(
     kind: RequestKind,
     rng: &mut Rng,
 ) -> Outcome {
+    let uses_websocket = kind.choose_websocket(rng);
+    let transport = if uses_websocket { "WebSocket" } else { "HTTP" };
     let mut transaction = Transaction {
         recorder,
         rng,
@@ -71,6 +92,7 @@ pub async fn run_transaction(
         writes: Vec::new(),
         separate_writes: Vec::new(),
         is_commit_sent: false,
+        uses_websocket,
     };
     let invoked_at = recorder.read_clock();
     let outcome = match transaction.execute_request(client, kind).await {
@@ -84,7 +106,7 @@ pub async fn run_transaction(
     };
     let record_operation = |reads, writes, outcome| {
         recorder.record_operation(Operation {
-            description: format!("{kind:?} at {url}"),
+            description: format!("{kind:?} over {transport} at {url}"),
             invoked_at,
             completed_at: recorder.read_clock(),
             reads,
@@ -161,7 +183,12 @@ impl Transaction<'_> {
         kind: RequestKind,
     ) -> Result<Vec<usize>> {
         let tenant = &self.recorder.tenant;
-        let mut stream = client.open_stream(tenant);
+        let mut stream = if self.uses_websocket {
+            let timeout = [SHORT_REQUEST_TIMEOUT, LONG_REQUEST_TIMEOUT][self.rng.usize(..2)];
+            Box::pin(client.open_websocket(tenant, timeout)).await?
+        } else {
+            client.open_stream(tenant)
+        };
         let result = match kind {
             RequestKind::AutocommitRead => {
                 self.execute_read(async |select| client.execute(tenant, select).await)
@@ -198,6 +225,7 @@ impl Transaction<'_> {
                 self.execute_pipeline_despite_errors(&mut stream).await
             }
             RequestKind::Savepoints => self.execute_savepoints(&mut stream).await,
+            RequestKind::RefusedBegin => self.execute_after_refused_begin(&mut stream).await,
             RequestKind::CursorWrite => self.execute_cursor_write(&mut stream).await,
         };
         if stream.is_open() {
@@ -237,6 +265,19 @@ impl Transaction<'_> {
         self.end_transaction(stream, kind != RequestKind::InteractiveRollback)
             .await?;
         Ok(sequences)
+    }
+
+    async fn execute_after_refused_begin(
+        &mut self,
+        stream: &mut HranaStream,
+    ) -> Result<Vec<usize>> {
+        // A client sends this `BEGIN` if its `store_sql` has failed.
+        let begin = serde_json::json!({"type": "execute", "stmt": {"sql_id": 1}});
+        _ = stream.send_requests(vec![begin]).await;
+        stream
+            .execute_each(&[self.build_write(), "ROLLBACK".into()])
+            .await?;
+        bail!(ROLLBACK_MESSAGE)
     }
 
     async fn execute_savepoints(&mut self, stream: &mut HranaStream) -> Result<Vec<usize>> {

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// Not above a server's own timeouts, so that clients disconnect from requests in progress.
-const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Above a server's own timeouts, so that clients receive the errors that these cause.
 pub const LONG_REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
 /// How long a tenant may stay unavailable after the last fault has ended, or during a fault that
@@ -64,7 +64,7 @@ impl Traffic {
         if self != Self::Mixed {
             return self.list_probes()[rng.usize(..self.list_probes().len())];
         }
-        match rng.usize(..if has_writes { 22 } else { 5 }) {
+        match rng.usize(..if has_writes { 23 } else { 5 }) {
             0..4 => RequestKind::AutocommitRead,
             4 => RequestKind::InteractiveRead,
             5..11 => RequestKind::AutocommitWrite,
@@ -76,6 +76,7 @@ impl Traffic {
             17..19 => RequestKind::PipelineDespiteErrors,
             19 => RequestKind::Savepoints,
             20 => RequestKind::Abandoned,
+            21 => RequestKind::RefusedBegin,
             _ => RequestKind::CursorWrite,
         }
     }

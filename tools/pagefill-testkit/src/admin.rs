@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::http::{build_http_client, send_request};
+use crate::http::{build_authorized_client, send_request};
 
 /// The answer of `GET /admin/v1/tenants/TENANT`.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -42,7 +42,13 @@ pub struct AdminClient {
 impl AdminClient {
     /// Creates a client whose timeout allows for a snapshot of a large tenant.
     pub fn new(server_url: &str) -> Self {
-        Self::with_http_client(build_http_client(Duration::from_secs(600)), server_url)
+        Self::with_token(server_url, None)
+    }
+
+    /// Like [`Self::new`], and sends `token`, if any.
+    pub fn with_token(server_url: &str, token: Option<&str>) -> Self {
+        let http = build_authorized_client(Duration::from_secs(600), token);
+        Self::with_http_client(http.expect("the token is a valid header"), server_url)
     }
 
     pub fn with_http_client(http: reqwest::Client, server_url: &str) -> Self {

@@ -1,4 +1,4 @@
-//! A Hrana client over HTTP. It never retries.
+//! A Hrana client over HTTP or a WebSocket. It never retries.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
+use crate::websocket::WebSocket;
 use crate::{Value, build_http_client};
 
 #[derive(Clone, Debug, Serialize)]
@@ -74,7 +75,7 @@ impl HranaError {
         matches!(self, Self::Transport(_)) || self.get_code().as_deref() == Some("OUTCOME_UNKNOWN")
     }
 
-    fn from_json(error: &Json) -> Self {
+    pub(crate) fn from_json(error: &Json) -> Self {
         Self::Statement {
             code: error["code"].as_str().map(str::to_owned),
             message: error["message"].as_str().unwrap_or_default().to_owned(),
@@ -129,7 +130,17 @@ impl HranaClient {
             url: format!("{}/t/{tenant}/v3", self.server_url),
             baton: None,
             token: self.tokens.get(tenant).cloned(),
+            websocket: None,
         }
+    }
+
+    /// Returns a stream on a WebSocket of its own, with `timeout` for each request. It has no cursors.
+    pub async fn open_websocket(&self, tenant: &str, timeout: Duration) -> Result<HranaStream> {
+        let url = format!("{}/t/{tenant}", self.server_url.replacen("http", "ws", 1));
+        let mut stream = self.open_stream(tenant);
+        let websocket = WebSocket::connect(&url, stream.token.as_deref(), timeout).await?;
+        stream.websocket = Some(websocket.into());
+        Ok(stream)
     }
 
     /// Executes one statement on a new stream and closes it, in one HTTP request.
@@ -214,6 +225,7 @@ pub struct HranaStream {
     url: String,
     baton: Option<String>,
     token: Option<String>,
+    websocket: Option<Box<WebSocket>>,
 }
 
 impl HranaStream {
@@ -227,9 +239,10 @@ impl HranaStream {
         self.send_requests(requests).await.map(drop)
     }
 
-    /// Returns whether the server has returned a baton, without which a request starts a new stream.
+    /// Returns whether the server has returned a baton, without which a request starts a new stream,
+    /// or whether the WebSocket is connected.
     pub fn is_open(&self) -> bool {
-        self.baton.is_some()
+        self.baton.is_some() || self.websocket.as_deref().is_some_and(WebSocket::is_open)
     }
 
     /// Executes `statements` in one request, each whatever the outcome of the earlier ones.
@@ -303,6 +316,9 @@ impl HranaStream {
         struct PipelineResponse {
             baton: Option<String>,
             results: Vec<Json>,
+        }
+        if let Some(websocket) = &mut self.websocket {
+            return Box::pin(websocket.send_requests(requests)).await;
         }
         let request_count = requests.len();
         let body = json!({"baton": self.baton, "requests": requests});

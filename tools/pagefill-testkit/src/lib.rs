@@ -9,6 +9,7 @@ mod http;
 mod server;
 mod store;
 mod value;
+mod websocket;
 
 pub use admin::{AdminClient, TenantStatus};
 pub use cluster::Cluster;

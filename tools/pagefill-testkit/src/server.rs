@@ -26,6 +26,8 @@ pub struct Server {
     pub arguments: Vec<String>,
     /// Further environment variables of the process.
     pub environment: Vec<(String, OsString)>,
+    /// If set, the server requires tokens, and `arguments` must name its key file.
+    pub admin_token: Option<String>,
     process: Option<Process>,
 }
 
@@ -42,6 +44,7 @@ impl Server {
             store: store.clone(),
             arguments: Vec::new(),
             environment: Vec::new(),
+            admin_token: None,
             process: None,
         }
     }
@@ -51,7 +54,7 @@ impl Server {
     }
 
     pub fn admin(&self) -> AdminClient {
-        AdminClient::new(&self.url())
+        AdminClient::with_token(&self.url(), self.admin_token.as_deref())
     }
 
     /// Returns the most recently started process, which may have exited.
@@ -75,7 +78,8 @@ impl Server {
             .args(["--listen", &self.address.to_string()])
             .args(["--peer-listen", &self.peer_address.to_string()])
             .args(["--node-id", &self.node_id, "--rack", &self.rack])
-            .args(["--no-auth", "--data-dir"])
+            .args(self.admin_token.is_none().then_some("--no-auth"))
+            .arg("--data-dir")
             .arg(&self.data_directory)
             .args(&self.arguments)
             .envs(self.environment.iter().cloned());

@@ -7,7 +7,7 @@ use pagefill_faults::{
     disk,
     disk_images::DiskImages,
     fault::Fault,
-    harness::{RunOptions, run_with_faults},
+    harness::{OperatorCommand, RunOptions, run_with_faults},
     maintenance::Durability,
     record::{RecordOptions, record_histories},
     report::Report,
@@ -36,6 +36,7 @@ fn build_run_options(faults: &[Fault], durability: Durability) -> RunOptions {
         checks_timing: false,
         has_large_batches: false,
         checks_undo: false,
+        commands: Vec::new(),
         idle_server_count: 0,
         long_fault_duration: Duration::from_secs(5),
         disk_images: DiskImages::default(),
@@ -75,6 +76,21 @@ async fn history_is_linearizable_under_every_kind_of_fault() -> Result<()> {
             "recreation/delete/acknowledged",
             "fork/checked",
         ],
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_cutovers_and_revocations_are_correct_under_faults() -> Result<()> {
+    use {Fault::*, OperatorCommand::*};
+    let faults = [KillMembers, PartitionMembers, FreezeMembers, StoreSlowness];
+    let options = RunOptions {
+        commands: vec![Copy, Cutover, Revoke],
+        row_count: 1000,
+        ..build_run_options(&faults, Durability::Replicated)
+    };
+    check_counts(
+        &run_with_faults(options).await?,
+        &["copy/checked", "cutover/complete", "revocation/checked"],
     )
 }
 
