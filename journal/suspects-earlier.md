@@ -13,7 +13,19 @@ A model-run check on `e451a5a`. Runs used real processes on one busy machine, on
 | Seals are never deleted | Reading | An epoch's first seal fences a frozen owner, so it must stay; docs/format.md states that |
 | Slow recovery from asymmetric faults, and stalls that depose owners | The [restored checks](restored-checks.md) of recovery times and of the default takeover timeout | See there |
 
-Not tried: a restore in place across 100,000 records, and two live clusters that copy `nodes/` to each other, which the
+One `wipe-owner-and-standby` once took 35.5 s, and kept no files. In a run of `b7658d8` with 175 of them, the longest timed recovery took
+6.9 s. [Bug 241](bug-241-corrupt-listing-names-false-standby.md) showed after that fault too, but did not end by itself.
+
+Three suspected places are unchanged. By reading, each has a bound:
+
+| Place | Bound |
+|---|---|
+| A peer connection's queue of replies has no limit | It holds one reply for each call, and the caller's requests are limited |
+| A handover awaits its successor with the write lock | The successor gives up after 12 s without a seal, and a silent one fails the call |
+| A worker thread parses a response again to report discarded state | `--max-response-size` |
+
+Not tried: a uniformly slow store under a low descriptor limit, a burst of opens on too few cores, a restore in place
+across 100,000 records, and two live clusters that copy `nodes/` to each other, which the
 manual excludes.
 
 ## Second reading of fixes that had none

@@ -28,6 +28,22 @@ A model-run check of suspicions that earlier checks had left. "By reading" means
 | A `VACUUM` after a cutover is reported as lost commits | Bug 24: it is refused |
 | A server that is cut off from owner and standby fails writes | Bug 96 |
 
+## Slow shutdowns
+
+SIGTERM to the owner of a tenant under writes, among four servers of `b7658d8`, once at each level. No acknowledged row was lost in the 28 runs.
+
+| Condition | Time to the exit |
+|---|---|
+| No fault, also together with the standby | 0.7 to 1.2 s |
+| One or both peers frozen, or both killed | 2.0 to 4.8 s |
+| The store is down or stalled for 5 s | 5.6 to 6.2 s |
+| No peer is reachable, or all servers stop together | 15 to 16 s, as the last requests wait out their routing timeout |
+| Only this server lacks the store | 19 s |
+| The store stays down, and a server outside the group stops instead | 10 to 15 s |
+| The store stays down or stalled | 36 s once, and three times the 60 s of `--shutdown-timeout`, with status 1 |
+
+So shutdowns of 30 s or more took a store outage. The timeouts of up to four rounds of handovers, of the record's deletion and of the usage upload add up. That is left as it is: an earlier exit would stop a `replicated` tenant that still works, and lose the handover if the store returns.
+
 ## Not settled
 
 By reading, none loses data or gives a wrong answer.
@@ -35,7 +51,6 @@ By reading, none loses data or gives a wrong answer.
 | Suspicion | What is known |
 |---|---|
 | Large responses delay other tenants' commits | True by reading: `exchange_frames` writes whole frames in order, and all requests between two servers share the data lane |
-| Some shutdowns take 30 to 50 s | Bug 69 fixed one cause. Others were not looked for |
 | A 307 on PUT fails | True, with a proxy that redirects every request: `serve` and `import` exit at once with `PutObject: HTTP 307`. Left as it is, since the error is clear and `--store-endpoint` can name the target |
 | A restore in place fails with "object does not exist" during rapid compactions | Seen once, and not in 54 restores to the latest txid under six writers. By reading, it retries once if a compaction releases its layers, and then returns `UNAVAILABLE` without an effect |
 | A tenant's writes do not maintain the page checksums of SQLite's checksum VFS | True in a run: that VFS fails to read the restored file until `PRAGMA checksum_verification = OFF; VACUUM`, after which it has every row |
