@@ -1,10 +1,12 @@
 """A call that no timeout stops keeps the write lock, and the commit that precedes it in its request stays undurable.
 
-Trigger: one request has an INSERT, a json_extract() with 999 paths into 2 million elements, and another INSERT.
+Trigger: one request has an INSERT, an FTS4 matchinfo() with 300 phrases on a large row, and another INSERT.
 Expected: others read the first row and write while the call runs, and the second INSERT is refused.
-`--answer` also expects the call to end soon after the timeout of 1 s. `--control` uses one path.
+`--answer` also expects the call to end soon after the timeout of 1 s. `--control` uses one phrase or path.
+`--answer --json` calls json_extract() with 999 paths into 7 million elements instead.
 """
 
+import sqlite3
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -19,20 +21,30 @@ MAX_SECONDS = 8
 def check_other_requests(cluster: Cluster, is_control: bool) -> str:
     cluster.start_store("--no-fsync")
     cluster.start_server("s1", "--statement-timeout", "1s")
-    cluster.call_admin("PUT", "tenants/acme")
-    element_count = 7_000_000 if "--answer" in sys.argv else 2_000_000
-    array = f"'[' || replace(printf('%.*c', {element_count}, 'a'), 'a', '1,') || '1]'"
-    cluster.execute_sql("acme", "CREATE TABLE t (x)", f"CREATE TABLE documents AS SELECT {array} AS body")
+    if "--json" in sys.argv:
+        array = "'[' || replace(printf('%.*c', 7000000, 'a'), 'a', '1,') || '1]'"
+        setup = [f"CREATE TABLE documents AS SELECT {array} AS body"]
+        paths = ", ".join(["'$[#-1]'"] * (1 if is_control else 999))
+        query = f"SELECT length(json_extract(body, {paths})) FROM documents"
+    else:
+        body = "replace(printf('%.*c', 100000, 'a'), 'a', 'a ')"
+        setup = ["CREATE VIRTUAL TABLE words USING fts4 (body)", f"INSERT INTO words VALUES ({body})"]
+        phrases = " OR ".join(["a"] * (1 if is_control else 300))
+        query = f"SELECT length(matchinfo(words, 's')) FROM words WHERE words MATCH '{phrases}'"
+    # The server's timeout could interrupt these statements.
+    connection = sqlite3.connect(path := cluster.directory / "source.sqlite")
+    connection.executescript(";".join(["CREATE TABLE t (x)", *setup]))
+    connection.close()
+    cluster.run_cli("import", "acme", path, *cluster.store_flags)
+    cluster.execute_sql("acme", "INSERT INTO t VALUES (0)")
     wait_until(lambda: cluster.call_admin("GET", "tenants/acme")["missing_page_count"] == 0, "the fill")
-    paths = ", ".join(["'$[#-1]'"] * (1 if is_control else 999))
-    query = f"SELECT length(json_extract(body, {paths})) FROM documents"
     stream = cluster.open_stream("acme")
     if "--answer" in sys.argv:
         stream.timeout = MAX_SECONDS
         try:
             return f"the call returned {run_pipeline(stream, query, close=True)[0]}"
         except RequestError as error:
-            raise BugFound(f"expected json_extract to end within {MAX_SECONDS} s; got {error.code}") from error
+            raise BugFound(f"expected the call to end within {MAX_SECONDS} s; got {error.code}") from error
     stream.timeout = 300
     with ThreadPoolExecutor() as executor:
         statements = ["INSERT INTO t VALUES (1)", query, "INSERT INTO t VALUES (4)"]
