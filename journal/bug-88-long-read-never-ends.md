@@ -12,11 +12,13 @@
 
 **Fix.** Before a checkpoint passes a reader, `replaced_pages.rs` copies the versions that the reader needs to a verified temporary file. All readers of a tenant share it, and each version is copied once. Stopping the writers instead would give that power to a read-only token. Merging versions in memory would still bound a read by the page memory.
 
-**Limits.** The readers still expire, with the cause, if the file exceeds `--max-temporary-size` or cannot be written, if a replaced page is not local, or if the database shrinks by over 64 MiB between two checkpoints. So they do at the `checkpoint` command's timeout, on a stalled disk, and when a missing page's layer has been collected. The manual names only the first of these limits, so the rest is open: `tests/cases/leads/long_read_expires_when_database_shrinks.py` is an expected failure.
+**Missing and truncated pages.** Readers at first expired if a replaced page was not local, or if the database shrank by over 64 MiB (`tests/cases/leads/long_read_expires_when_database_shrinks.py`). The disk task now fetches the missing pages first, without any lock, and passes the readers only up to the txid for which it has fetched. It flushes after each round: without that, a small page memory evicted the pages before they were copied. A timeout replaces the limit of 64 MiB.
 
-**Tests:** in pagefill-volume's `resources`, `overlapping_readers_outlast_commits_that_exceed_the_budget`, `reader_on_another_thread_sees_its_snapshot_during_checkpoints` and `reader_expires_if_a_replaced_page_is_not_local`. In pagefill-cluster's `backpressure`, `read_outlasts_commits_that_exceed_the_page_memory`. `read_whose_snapshot_has_expired_names_the_page_memory` there now expires its reader by the `checkpoint` command, and has the same assertions. `expired_reads` covers the expiry by memory pressure, the repetition and its 10 s limit.
+**Limits.** Writers may be waiting for the checkpoint, so the readers still expire if its fetch takes over 3 s, or its copying of truncated pages over 5 s. No case shows these two, and only the first has a test. They also expire, with the cause, if the file exceeds `--max-temporary-size` or cannot be written, at the `checkpoint` command's timeout, on a stalled disk, and when a missing page's layer has been collected.
 
-**Cost.** A checkpoint that passes readers also reads and writes each version that they need. The file counts toward the tenant's temporary space, and its index is in memory.
+**Tests:** in pagefill-volume's `resources`, `overlapping_readers_outlast_commits_that_exceed_the_budget`, `reader_on_another_thread_sees_its_snapshot_during_checkpoints`, `reader_outlasts_a_large_truncation`, `readers_outlast_commits_that_replace_missing_pages` and `reader_expires_if_a_replaced_page_cannot_be_fetched`. The last one and `memory_pressure_expires_only_the_readers_that_cause_it` relied on the bug to expire a reader. They now stall the store, and keep their assertions. In pagefill-cluster's `backpressure`, `read_outlasts_commits_that_exceed_the_page_memory`. `read_whose_snapshot_has_expired_names_the_page_memory` there now expires its reader by the `checkpoint` command, and has the same assertions. `expired_reads` covers the expiry by memory pressure, the repetition and its 10 s limit.
+
+**Cost.** A checkpoint that passes readers also reads and writes each version that they need. The file counts toward the tenant's temporary space, and its index is in memory. Missing and truncated pages can delay that checkpoint, and writers that wait for page memory, by up to 8 s.
 
 One client updated 40 MB in a loop for 30 s, beside four read transactions of 1.5 to 7.5 s, with 256 MiB of page memory. Each row is one run on a busy machine:
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefill_format::{LayerId, PageNumber};
+use pagefill_format::{LayerId, PageNumber, Txid};
 use pagefill_storage::{StorageError, Writeback, run_blocking};
 use parking_lot::MutexGuard;
 use roaring::RoaringBitmap;
@@ -94,14 +94,14 @@ impl Volume {
         result.or_else(|error| self.prepare_file().and(Err(error)))
     }
 
-    /// Like `checkpoint`, but passes the readers if their changes take too much memory. They expire
-    /// only if their pages cannot be saved.
-    pub(crate) fn checkpoint_within_budget(&self) -> Result<(), VolumeError> {
+    /// Like `checkpoint`, but passes the readers, up to `max_txid`, if their changes take too much
+    /// memory. They expire only if their pages cannot be saved.
+    pub(crate) fn checkpoint_within_budget(&self, max_txid: Txid) -> Result<(), VolumeError> {
         self.close_unused_page_file();
         if !self.must_pass_readers() {
             return self.checkpoint(false);
         }
-        let saved = self.save_replaced_pages().inspect_err(|error| {
+        let saved = self.save_replaced_pages(max_txid).inspect_err(|error| {
             tracing::warn!(tenant = %self.get_tenant(), %error, "long reads expire, as their pages cannot be saved");
         });
         let result = self.checkpoint(saved.is_err());

@@ -63,7 +63,8 @@ impl Volume {
             self.checkpoint_due.notified().await;
             while has_checkpoint() || self.replaced_pages.lock().has_unused_file() {
                 sleep(CHECKPOINT_INTERVAL).await;
-                let write = self.run_write(Self::checkpoint_within_budget);
+                let max_txid = self.fetch_replaced_pages().await;
+                let write = self.run_write(move |volume| volume.checkpoint_within_budget(max_txid));
                 tokio::select! { biased; _ = write => {}, () = skip_stalled_checkpoints() => {} }
             }
         }

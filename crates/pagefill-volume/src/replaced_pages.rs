@@ -4,16 +4,27 @@
 //! entry for that page after the snapshot's txid holds the snapshot's version. A version is copied at
 //! most once, however many snapshots need it, so readers at most double the work of a checkpoint.
 
-use std::{collections::BTreeMap, io, ops::Bound::*, os::unix::fs::FileExt, sync::Arc};
+use std::{
+    collections::BTreeMap, io, ops::Bound::*, os::unix::fs::FileExt, sync::Arc, time::Duration,
+};
 
 use pagefill_format::{PageNumber, Txid};
 use pagefill_scratch::{TemporarySpace, VerifiedFile};
 use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Volume, disk_task::CHECKPOINT_TIMEOUT, state::State};
+use crate::{
+    FetchOptions, Volume,
+    disk_task::{CHECKPOINT_INTERVAL, CHECKPOINT_TIMEOUT},
+    state::State,
+};
 
-/// Copying more than this for a database that has shrunk would hold up the checkpoint, and so writers.
-const MAX_TRUNCATED_BYTES: u64 = 64 << 20;
+/// How long one checkpoint copies truncated pages, whose number the page memory does not bound.
+/// Writers may be waiting for that checkpoint.
+const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The reads of a fetch continue after its timeout, so it requests at most this much at once.
+const MAX_FETCH_BYTES: usize = 32 << 20;
 
 /// No disk is used under the lock of this index, which the end of a snapshot takes.
 #[derive(Default)]
@@ -32,6 +43,26 @@ fn list_readers(state: &State) -> Vec<Txid> {
         .range(state.min_readable_txid..)
         .map(|(txid, _)| *txid);
     txids.filter(|txid| *txid < durable_txid).collect()
+}
+
+/// Returns up to `max_count` pages that need a fetch before the changes up to `max_txid` can be saved.
+fn list_missing_pages(state: &State, max_txid: Txid, max_count: usize) -> Vec<PageNumber> {
+    let Some(reader_txid) = state.find_oldest_reader() else {
+        return Vec::new();
+    };
+    let (mut replaced, mut in_memory) = (RoaringBitmap::new(), RoaringBitmap::new());
+    for change in (state.changes.iter()).take_while(|change| change.txid <= max_txid) {
+        let pages = match change.txid > reader_txid.max(state.saved_txid) {
+            true => &mut replaced,
+            false => &mut in_memory,
+        };
+        pages.extend(change.pages.iter().map(|(page_number, _)| *page_number));
+        pages.insert_range(change.page_count + 1..=state.base.stack.get_page_count());
+    }
+    ((replaced - in_memory - &state.present).into_iter())
+        .filter(|page_number| state.needs_fetch(*page_number))
+        .take(max_count)
+        .collect()
 }
 
 impl ReplacedPages {
@@ -107,12 +138,43 @@ impl Volume {
         Ok(())
     }
 
-    /// Saves what older snapshots need, so that a checkpoint can reach the newest durable state.
-    /// After an error, that checkpoint must expire them.
-    pub(crate) fn save_replaced_pages(&self) -> io::Result<()> {
+    /// Fetches the missing pages that `save_replaced_pages` must copy, for at most `CHECKPOINT_TIMEOUT`.
+    /// Returns its `max_txid`, as the changes that arrive meanwhile may replace other missing pages.
+    pub(crate) async fn fetch_replaced_pages(self: &Arc<Self>) -> Txid {
+        if self.count_missing_pages() == 0 {
+            return Txid::MAX;
+        }
+        if !self.must_pass_readers() {
+            return Txid::ZERO;
+        }
+        let max_txid = self.state.read().get_durable_txid();
+        let max_count = MAX_FETCH_BYTES / self.page_size.get();
+        let fetch = async {
+            loop {
+                let pages = list_missing_pages(&self.state.read(), max_txid, max_count);
+                if pages.is_empty() {
+                    return;
+                }
+                let result = self.fetch_pages(pages, FetchOptions::default()).await;
+                // Staged pages can be evicted before they are copied, and even before the fetch ends.
+                _ = self.run_write(Self::flush_staged_pages).await;
+                if result.is_err() {
+                    sleep(CHECKPOINT_INTERVAL).await;
+                }
+            }
+        };
+        // After a timeout, `save_replaced_pages` reports the page that is still missing.
+        _ = timeout(CHECKPOINT_TIMEOUT, fetch).await;
+        max_txid
+    }
+
+    /// Saves what older snapshots need, so that a checkpoint can reach the newest durable state up
+    /// to `max_txid`. After an error, that checkpoint must expire them.
+    pub(crate) fn save_replaced_pages(&self, max_txid: Txid) -> io::Result<()> {
         let _file = self.file_lock.lock();
         let state = self.state.read();
-        let (saved_txid, durable_txid) = (state.saved_txid, state.get_durable_txid());
+        let saved_txid = state.saved_txid;
+        let durable_txid = state.get_durable_txid().min(max_txid.max(saved_txid));
         let readers = list_readers(&state);
         if readers.is_empty() {
             return Ok(());
@@ -122,7 +184,7 @@ impl Volume {
         let changes = Vec::from_iter(changes.cloned());
         drop(state);
 
-        let (mut page, mut truncated_bytes) = (vec![0; self.page_size.get()], 0);
+        let (mut page, mut truncation_time) = (vec![0; self.page_size.get()], Duration::ZERO);
         for change in changes {
             let (old_txid, old_page_count) =
                 std::mem::replace(&mut previous, (change.txid, change.page_count));
@@ -131,14 +193,6 @@ impl Volume {
             let Some(&reader_txid) = reader_txid.filter(|_| change.txid > saved_txid) else {
                 continue;
             };
-            truncated_bytes += self
-                .page_size
-                .to_byte_count(old_page_count.saturating_sub(change.page_count));
-            if truncated_bytes > MAX_TRUNCATED_BYTES {
-                let message =
-                    format!("the database has shrunk by over {MAX_TRUNCATED_BYTES} bytes");
-                return Err(io::Error::other(message));
-            }
             let page_numbers = (change.pages.iter().map(|(page_number, _)| *page_number))
                 .take_while(|page_number| *page_number <= old_page_count)
                 .chain(change.page_count + 1..=old_page_count);
@@ -151,12 +205,19 @@ impl Volume {
                 {
                     continue;
                 }
+                if truncation_time > TRUNCATION_TIMEOUT {
+                    return Err(io::Error::other(format!(
+                        "the pages by which the database has shrunk were not copied within {TRUNCATION_TIMEOUT:?}"
+                    )));
+                }
+                let started_at = (page_number > change.page_count).then(Instant::now);
                 let version =
                     self.read_local_page(self.state.read(), page_number, old_txid, &mut page);
                 (version.map_err(io::Error::other)?)
                     .ok_or_else(|| io::Error::other(format!("page {page_number} is not local")))?;
                 self.insert_replaced_page((page_number, change.txid), &page)?;
                 self.write_progress.notify_waiters();
+                truncation_time += started_at.map_or(Duration::ZERO, |time| time.elapsed());
             }
         }
         self.state.write().saved_txid = durable_txid;

@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use object_store::{memory::InMemory, throttle::ThrottledStore};
 use pagefill_storage::CompactionGoal;
+use pagefill_store::Store;
 use pagefill_volume::{BackgroundLimits, ResourceBudget, Snapshot, VolumeError};
 
 use crate::{faulty_disk::*, server::*, support::*};
@@ -18,6 +20,13 @@ fn limit_memory() -> Arc<BackgroundLimits> {
         page_memory_bytes: MEMORY_BYTES,
         ..ResourceBudget::default()
     })
+}
+
+async fn create_throttled_owner() -> (Owner, Arc<ThrottledStore<InMemory>>) {
+    let objects = Arc::new(ThrottledStore::new(InMemory::new(), Default::default()));
+    let store = Store::from_object_store(objects.clone(), Default::default());
+    let owner = Owner::import(&store, "app", Pages::generate(512, 5000), Duration::ZERO).await;
+    (owner, objects)
 }
 
 async fn commit_pages(owner: &mut Owner, page_count: usize) {
@@ -166,7 +175,7 @@ async fn compacted_commit_layers_that_a_stalled_disk_retains_count_toward_the_bu
 
 #[tokio::test(start_paused = true)]
 async fn memory_pressure_expires_only_the_readers_that_cause_it() {
-    let (mut owner, limits) = (create_owner(5000).await, limit_memory());
+    let ((mut owner, objects), limits) = (create_throttled_owner().await, limit_memory());
     let quiet = Server::start_with_limits(&owner, &limits).await;
     let busy = Server::start_with_limits(&owner, &limits).await;
     let snapshots = [&quiet, &busy].map(|server| server.volume.begin_snapshot());
@@ -176,7 +185,8 @@ async fn memory_pressure_expires_only_the_readers_that_cause_it() {
         commit_pages(&mut owner, 100).await;
     }
     busy.log.catch_up(8, PRIORITY).await.unwrap();
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    objects.config_mut(|config| config.wait_get_per_call = DAY);
+    tokio::time::sleep(Duration::from_secs(4)).await;
     let is_valid = snapshots.map(|snapshot| snapshot.read_page(1, &mut [0; 512]).is_ok());
     assert_eq!(is_valid, [true, false]);
 }
@@ -331,15 +341,66 @@ async fn reader_on_another_thread_sees_its_snapshot_during_checkpoints() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reader_expires_if_a_replaced_page_is_not_local() {
-    let (mut owner, limits) = (create_owner(5000).await, limit_memory());
-    let server = Server::start_with_limits(&owner, &limits).await;
+async fn reader_outlasts_a_large_truncation() {
+    let (store, pages) = (create_slow_store(LATENCY), Pages::generate(65536, 27_000));
+    assert!(pages.count_pages() > 1024 + 20);
+    let mut owner = Owner::import(&store, "app", pages, Duration::ZERO).await;
+    let server = Server::start_with_limits(&owner, &limit_memory()).await;
+    server.check_filled_file(&owner).await;
+    let snapshot = server.volume.begin_snapshot();
+    let write = owner.get_pages().generate_write(100, 20);
+    server.submit(&write);
+    owner.commit(&write, 1).await;
+    follow_within_budget(&server).await;
+    check_snapshot(&snapshot, &owner);
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_outlast_commits_that_replace_missing_pages() {
+    for seed in list_seeds(3) {
+        eprintln!("PAGEFILL_TEST_SEED={seed}");
+        fastrand::seed(seed);
+        let (mut owner, limits) = (create_owner(5000).await, limit_memory());
+        let server = Server::start_with_limits(&owner, &limits).await;
+        let mut snapshots = Vec::new();
+        // Commits also arrive during the fetches.
+        for index in 0..40 {
+            if index % 10 == 0 {
+                snapshots.push(server.volume.begin_snapshot());
+            }
+            let pages = owner.get_pages();
+            let write = pages.generate_write(30, pages.count_pages() - 20);
+            owner.commit(&write, 1).await;
+            server.log.catch_up(4, PRIORITY).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        follow_within_budget(&server).await;
+        for snapshot in &snapshots {
+            for (page_number, expected) in (1..).zip(&owner.states[&snapshot.txid].0) {
+                let page = server.read_page(snapshot, page_number).await.unwrap();
+                assert!(page == expected, "page {page_number} differs");
+            }
+        }
+        server.check_reads(&owner).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_expires_if_a_replaced_page_cannot_be_fetched() {
+    let (mut owner, objects) = create_throttled_owner().await;
+    let server = Server::start_with_limits(&owner, &limit_memory()).await;
     let snapshot = server.volume.begin_snapshot();
     for _ in 0..4 {
         commit_pages(&mut owner, 100).await;
-        follow_within_budget(&server).await;
     }
+    server.log.catch_up(4, PRIORITY).await.unwrap();
+    objects.config_mut(|config| config.wait_get_per_call = DAY);
+    tokio::time::sleep(Duration::from_millis(3300)).await;
+    assert!(server.volume.get_change_bytes() <= MEMORY_BYTES / 2);
+    objects.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
     let result = server.read_page(&snapshot, 1).await;
     assert!(matches!(result, Err(VolumeError::SnapshotExpired)));
+    // A new read would join the stalled ones until they time out.
+    tokio::time::sleep(Duration::from_secs(120)).await;
     server.check_reads(&owner).await;
 }
