@@ -1,21 +1,20 @@
 # Bug 224: a script that changes the schema blocks every read until it ends
 
-- **Status:** narrowed. It is open for reads that depend on a script's earlier commits.
+- **Status:** fixed.
 - **Found by:** a model-run check of the core.
-- **Case:** `tests/cases/sql/script_blocks_all_reads.py`.
+- **Cases:** `tests/cases/sql/script_blocks_all_reads.py` and `tests/cases/sql/growing_script_blocks_size_reads.py`.
 - **Symptom:** one request runs `ALTER TABLE` and then a write of about 25 s. Reads of other tables wait, and fail after
   15 s with `UNAVAILABLE`. As two requests, the statements delay no read. No answer is wrong.
 - **Cause:** a request's first commit is visible at once, but is submitted only when the request ends, so that a failover
   keeps the request whole. Every read depends on the schema, and so waits for a txid that is not submitted.
-- **Fix:** a writer publishes its snapshot before each commit, until one has changed page 1. Other connections then begin on
-  that snapshot. The writer withdraws it before its changes are submitted. No client can have seen those changes, so the
-  history is one in which the writer's thread was paused before that commit. The longest gap between reads is 0.2 s.
-- **Rejected:** using the state before the request's first commit once the schema has changed. A reader's second statement
-  could then see an older state than its first.
-- **Test:** `schema_change_is_invisible_until_its_request_ends` in pagefill-sqlite's `dependency`.
-- **Cost:** one more mutex for each snapshot and commit, not measured. A deferred transaction that begins during such a
-  script reads the old schema instead of waiting, so its first write can fail with `SQLITE_BUSY`.
-- **Open:** that snapshot includes the script's commits before its schema change, which are not submitted either. If they
-  grow the database, a dump, `PRAGMA page_count` and `PRAGMA data_version` depend on them, and fail after 15 s with
-  `UNAVAILABLE`. A read of another table succeeds. A model-run check of the fix found this, and
-  `tests/cases/sql/growing_script_blocks_size_reads.py` is an expected failure. No fix was tried beyond the rejected one.
+- **First fix:** other connections read the state before a running request's first change of page 1. That state included
+  its earlier commits, so a dump, `PRAGMA page_count` and `PRAGMA data_version` still failed. A model-run check found this.
+- **Fix:** a writer publishes the snapshot before its request's first commit, and other connections begin on that
+  snapshot. The writer withdraws it before its changes are submitted. No client can have seen those changes, so the
+  history is one in which the writer's thread was paused before that commit. The longest gap between reads is 0.1 s.
+- **Rejected:** using that snapshot only once the schema has changed. A reader's second statement could then see an older
+  state than its first.
+- **Tests:** `schema_change_is_invisible_until_its_request_ends` and `no_read_depends_on_the_commits_of_a_running_request`
+  in pagefill-sqlite's `dependency`.
+- **Cost:** one more mutex for each snapshot and commit, not measured. A deferred transaction that begins after a running
+  request's first commit reads the earlier state instead of waiting, so its first write fails with `SQLITE_BUSY`.

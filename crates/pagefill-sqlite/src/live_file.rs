@@ -82,7 +82,7 @@ pub(crate) struct LiveFile {
     pub lock_state: LockState,
     changes: Vec<Arc<Change>>,
     change_page_count: u64,
-    /// The state before the first of `changes` that changed page 1, or else before the last of them.
+    /// The state before the first of `changes`.
     pre_commit_snapshot: Option<Arc<Snapshot>>,
     /// Shared by the database's connections.
     published_snapshot: Arc<Mutex<Weak<Snapshot>>>,
@@ -173,8 +173,8 @@ impl LiveFile {
         }
     }
 
-    /// Returns the newest state, or the one before a running request's change of page 1. Every read
-    /// depends on that page, and so would wait until that request ends and submits its changes.
+    /// Returns the newest state, or the one before a running request's first commit. A read that
+    /// depended on its changes would wait until that request ends and submits them.
     ///
     /// No client has seen those changes, so the result is the same as if they were committed later.
     fn begin_visible_snapshot(&self) -> Arc<Snapshot> {
@@ -184,16 +184,14 @@ impl LiveFile {
         let published = published.filter(|published| {
             self.write_guard.is_none()
                 && published.generation == newest.generation
-                && published.txid < newest.header_txid
+                && (newest.durable_txid..newest.txid).contains(&published.txid)
         });
         published.unwrap_or_else(|| newest.into())
     }
 
-    /// Must precede a commit on `snapshot`.
+    /// Must precede a commit on `snapshot`, which fails unless that is the newest.
     fn publish_snapshot(&mut self, snapshot: Arc<Snapshot>) {
-        if (self.pre_commit_snapshot.as_ref())
-            .is_none_or(|earlier| snapshot.header_txid <= earlier.txid)
-        {
+        if self.pre_commit_snapshot.is_none() && snapshot.is_newest() {
             *self.published_snapshot.lock() = Arc::downgrade(&snapshot);
             self.pre_commit_snapshot = Some(snapshot);
         }

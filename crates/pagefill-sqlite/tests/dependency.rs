@@ -699,3 +699,34 @@ async fn schema_change_is_invisible_until_its_request_ends() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_read_depends_on_the_commits_of_a_running_request() {
+    run_on_tenant(|tenant| {
+        const READS: &str = "SELECT sum(value) FROM a; PRAGMA page_count; PRAGMA data_version";
+        let (tenant, (sender, receiver)) = (Arc::new(tenant), mpsc::channel());
+        tenant.expect(&mut tenant.connect(), "UPDATE a SET value = 2", ("OK", 1));
+        let initial = tenant.execute(&mut tenant.connect(), READS);
+        let hook = BeginHook({
+            let tenant = tenant.clone();
+            move || (sender.send(tenant.execute(&mut tenant.connect(), READS))).unwrap()
+        });
+        let writer = Tenant {
+            database: tenant.database.clone(),
+            write_access: tenant.write_access.with_admission(Arc::new(hook)),
+        };
+        let script = "UPDATE a SET value = 3; INSERT INTO b (value) VALUES (zeroblob(10000));
+            ALTER TABLE b ADD c; UPDATE b SET c = 1";
+        writer.expect(&mut tenant.connect(), script, ("OK", 5));
+        let outcomes: Vec<_> = receiver.try_iter().collect();
+        assert_eq!(outcomes.len(), 4);
+        for outcome in outcomes {
+            assert_eq!(
+                (outcome.dependency, &outcome.results),
+                (1, &initial.results)
+            );
+        }
+        tenant.expect(&mut tenant.connect(), READS, ("OK", 5));
+    })
+    .await;
+}
