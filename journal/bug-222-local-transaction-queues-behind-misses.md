@@ -1,6 +1,6 @@
 # Bug 222: a transaction on local pages queues behind other requests' misses
 
-- **Status:** narrowed. It is open while writers hold the reserve permits.
+- **Status:** fixed.
 - **Found by:** a model-run check of the core.
 - **Case:** `tests/cases/pages/local_transaction_queues_behind_misses.py`.
 - **Symptom:** GETs of layers stall while 400 requests miss pages. `BEGIN`, a read of a local page and `COMMIT` then take
@@ -13,8 +13,9 @@
 - **Test:** `local_transaction_runs_while_misses_hold_every_cold_thread` in pagefill-cluster's `cold_requests`.
 - **Cost:** that pass. A job that misses a page after all, such as a pragma that run-ahead skips, keeps its reserve permit
   while it waits. So 16 of a tenant's 128 threads can never block on a page, where 32 could not before.
-- **Open:** a writer keeps its reserve permit for its 8 s wait for the write lock. If the lock's holder waits for the store,
-  40 writers delay a local read transaction by 10 s, and 8 by 0.2 s. A model-run check of the fix found this, and
-  `tests/cases/pages/writers_hold_reserve_permits.py` is an expected failure. No fix was tried. Without reserve permits,
-  local write transactions would queue behind misses again. A permit taken after the lock could deadlock, since the
-  holders of permits wait for that lock.
+- **Writers:** a writer keeps its permit for its 8 s wait for the write lock. While the lock's holder waited for the store,
+  40 writers took the whole reserve, and delayed a local read transaction by 10 s. A model-run check of the fix found this
+  (`tests/cases/pages/writers_hold_reserve_permits.py`). Jobs that may write now have their own reserve of 8 permits, and
+  that transaction takes at most 0.6 s on a busy machine. A permit taken after the lock could deadlock, since the holders
+  of permits wait for that lock. The test is `local_transaction_runs_while_writers_wait_for_the_lock_behind_misses`.
+  The cost is up to 8 more blocked threads for a tenant, and 48 for a server.

@@ -25,6 +25,8 @@ pub(crate) struct RequestLimits {
     cold_threads: Arc<Semaphore>,
     /// More such threads, for jobs of which run-ahead predicts no miss.
     reserve_threads: Arc<Semaphore>,
+    /// The reserve of jobs that may wait for the write lock, whose holder may wait for the store.
+    writer_reserve_threads: Arc<Semaphore>,
 }
 
 impl RequestLimits {
@@ -35,6 +37,7 @@ impl RequestLimits {
             threads: Semaphore::new(thread_count).into(),
             cold_threads: Semaphore::new(thread_count * 3 / 4).into(),
             reserve_threads: Semaphore::new(thread_count / 8).into(),
+            writer_reserve_threads: Semaphore::new(thread_count / 16).into(),
         }
     }
 
@@ -117,6 +120,7 @@ impl Node {
         &self,
         replica: &Replica,
         workload: &Arc<Workload>,
+        may_write: bool,
     ) -> Permits {
         let mut cold = std::pin::pin!(self.acquire_permits(replica, |limits| &limits.cold_threads));
         // Tokio's cooperative yield must not cause a run-ahead pass.
@@ -127,7 +131,11 @@ impl Node {
             if replica.database.predicts_miss(workload).await {
                 std::future::pending::<()>().await;
             }
-            (self.acquire_permits(replica, |limits| &limits.reserve_threads)).await
+            let permits = match may_write {
+                true => self.acquire_permits(replica, |limits| &limits.writer_reserve_threads),
+                false => self.acquire_permits(replica, |limits| &limits.reserve_threads),
+            };
+            permits.await
         };
         tokio::select! { biased; permits = cold => permits, permits = reserve => permits }
     }

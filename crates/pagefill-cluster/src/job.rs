@@ -279,7 +279,9 @@ impl Node {
         let needs_permits = !job.holds_write_lock();
         let may_block = !job.may_abort && replica.volume.count_missing_pages() > 0;
         let _cold_permits = match needs_permits && may_block {
-            true => Some(self.acquire_cold_thread(&replica, &job.workload).await),
+            true => {
+                Some((self.acquire_cold_thread(&replica, &job.workload, job.may_write())).await)
+            }
             false => None,
         };
         let outcome = match job.owner.clone().filter(|_| job.needs_write_lock()) {

@@ -157,3 +157,37 @@ async fn local_transaction_runs_while_misses_hold_every_cold_thread() {
     set_read_latency(&network, Duration::ZERO);
     cold_streams.join_all().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn local_transaction_runs_while_writers_wait_for_the_lock_behind_misses() {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 1).await;
+    let tenant = open_sparse_tenant(directory.path(), &network, &nodes[0]).await;
+    // Virtual time would not advance while the threads are blocked.
+    tokio::time::resume();
+    set_read_latency(&network, Duration::from_secs(8));
+    let mut streams = JoinSet::new();
+    let mut spawn_transaction = |begin_sql: &'static str, sql: String| {
+        let (node, tenant) = (nodes[0].clone(), tenant.clone());
+        streams.spawn(async move {
+            execute_on_stream(&node, &tenant, &[begin_sql, &sql, "ROLLBACK"]).await
+        });
+    };
+    let create_cold_read = |id: usize| format!("SELECT version FROM item WHERE id = {id}");
+    spawn_transaction("BEGIN IMMEDIATE", create_cold_read(19_900));
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    (0..120).for_each(|index| spawn_transaction("BEGIN", create_cold_read(1000 + 150 * index)));
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    for _ in 0..20 {
+        spawn_transaction("BEGIN", HOT_WRITE.into());
+        spawn_transaction("BEGIN IMMEDIATE", HOT_WRITE.into());
+    }
+    for _ in 0..5 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        execute_on_stream(&nodes[0], &tenant, &["BEGIN", HOT_READ, "COMMIT"]).await;
+    }
+    assert!(streams.try_join_next().is_none());
+    set_read_latency(&network, Duration::ZERO);
+    // A writer may reach the lock's timeout before the stalled reads end.
+    while streams.join_next().await.is_some() {}
+}
