@@ -24,7 +24,8 @@ const PAGES_PER_FLUSH: usize = 1024;
 const MAX_TRANSIENT_BYTES: u64 = 64 << 10;
 
 impl Volume {
-    /// Converts the result of a file operation. An error stays in the status until pages are written again.
+    /// Converts the result of a file operation. An error stays in the status until pages are written
+    /// again or, if it began with a sync, until one succeeds.
     fn record_disk_result<T>(&self, result: io::Result<T>) -> Result<T, VolumeError> {
         result.map_err(|error| {
             let error = StorageError::for_path(&self.file.get_path())(error);
@@ -252,6 +253,23 @@ impl Volume {
     /// Makes the present pages durable, and clears the incomplete marker once they are all present.
     pub(crate) fn sync(&self) -> Result<(), VolumeError> {
         let _syncing = self.sync_lock.lock();
+        let had_error = self.has_disk_error();
+        let result = self.sync_file();
+        let (mut disk_error, mut sync_error) = (self.disk_error.lock(), self.sync_error.lock());
+        match result {
+            // An idle standby writes no page that would clear the error.
+            Ok(()) => {
+                let sync_error = sync_error.take();
+                disk_error.take_if(|error| sync_error.as_ref() == Some(error));
+            }
+            Err(_) if !had_error || sync_error.is_some() => sync_error.clone_from(&disk_error),
+            Err(_) => {}
+        }
+        result
+    }
+
+    /// The caller holds the sync lock.
+    fn sync_file(&self) -> Result<(), VolumeError> {
         let file = self.lock_file()?;
         let page_count = self.get_base_stack().get_page_count();
         self.record_disk_result(self.file.resize(page_count))?;

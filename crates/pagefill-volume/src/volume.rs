@@ -58,6 +58,8 @@ pub struct Volume {
     /// Whether a sync has found every page present, and none has been missing at a write since.
     pub(crate) is_filled: AtomicBool,
     pub(crate) disk_error: Mutex<Option<String>>,
+    /// The `disk_error` of the latest sync, if that failed and the errors began with a sync.
+    pub(crate) sync_error: Mutex<Option<String>>,
     pub(crate) closing: CancellationToken,
     /// Earlier volumes may change the directory until all of these are cancelled.
     pub(crate) earlier_closures: Vec<CancellationToken>,
@@ -136,6 +138,7 @@ impl Volume {
             needs_scrub: keeps_pages.into(),
             is_filled: false.into(),
             disk_error: Mutex::default(),
+            sync_error: Mutex::default(),
             closing: CancellationToken::new(),
             earlier_closures,
         });

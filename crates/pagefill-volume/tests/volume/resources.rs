@@ -36,6 +36,22 @@ async fn commit_pages(owner: &mut Owner, page_count: usize) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn successful_sync_of_an_incomplete_file_clears_the_error_of_a_failed_one() {
+    let mut owner = create_owner(1000).await;
+    let server = Server::start_owner(&mut owner, &Disk::new()).await;
+    let write = (owner.get_pages()).generate_write(20, owner.get_pages().count_pages());
+    server.commit(&mut owner, &write).await;
+    server.volume.checkpoint_and_sync().await.unwrap();
+    let fault = inject_fault(&server.directory, DiskFault::Sync(libc::ENOSPC));
+    assert!(server.volume.checkpoint_and_sync().await.is_err());
+    assert!(server.volume.has_disk_error());
+    drop(fault);
+    server.volume.checkpoint_and_sync().await.unwrap();
+    assert!(!server.volume.is_complete());
+    assert_eq!(server.volume.get_status().disk_error, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn failed_sync_drops_exactly_the_unsynced_pages() {
     for error_number in [libc::ENOSPC, libc::EIO] {
         let mut owner = create_owner(1000).await;
