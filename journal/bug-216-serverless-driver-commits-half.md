@@ -35,3 +35,12 @@ An expired baton names no stream and has the autocommit flag, so the next statem
 - **Tests:** `serverless_autocommit_refresh_keeps_an_expired_baton`, `serverless_statement_reports_the_lost_stream_after_a_failed_rollback`, and `serverless_rollback_succeeds_after_an_unknown_outcome`, which had asserted the missing baton.
 - **Cost:** one more statement fails after such a `ROLLBACK`, even if the stream had no settings.
 - **Open:** a network error, or a refused token or body, of that `get_autocommit` still loses settings silently. For a pipeline, the driver reports `STREAM_EXPIRED` only as "HTTP error! status: 400".
+
+## A lost response to `COMMIT`, found by a model-run check of the clients
+
+Behind nginx, the server that forwarded a `COMMIT` was killed. The driver dropped its baton after the 502, and `transaction()` threw the "no transaction is active" of its `ROLLBACK` in place of the 502, although the transaction had committed (`serverless_rollback_hides_lost_commit_response.py`).
+
+A `sequence` of one `ROLLBACK` with `get_autocommit` and no baton now succeeds. It makes no backend call, whose error would hide the first in the same way. A statement that has autocommitted since the network error has given the driver a baton, so the `ROLLBACK` after it still fails.
+
+- **Test:** `serverless_rollback_succeeds_only_directly_after_a_dropped_baton`.
+- **Cost:** `exec("ROLLBACK")` as a connection's first request succeeds, where SQLite fails. It checks the token's signature, but neither revocations nor that the tenant exists.

@@ -5,6 +5,7 @@
 //! may answer and commit, so failure detection (`peers`) and `takeover` affect only speed.
 //! `docs/guarantees.md` states the protocol.
 
+mod abandoned_transaction;
 mod admin;
 mod admission;
 mod backpressure;
@@ -64,6 +65,7 @@ mod working_set;
 mod workload;
 mod write_admission;
 
+pub use abandoned_transaction::{BatonIssuer, create_discarded_baton};
 pub use error::{ErrorKind, RequestError};
 pub use failure_detector::Liveness;
 pub use grant::Grant;

@@ -27,6 +27,7 @@ use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use pagefill_cluster::BatonIssuer;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
@@ -55,6 +56,7 @@ pub struct AppState {
     /// The connections, WebSockets included, that shutdown waits for.
     pub tasks: TaskTracker,
     http_drain: Arc<HttpDrain>,
+    baton_issuer: BatonIssuer,
 }
 
 impl AppState {
@@ -67,8 +69,17 @@ impl AppState {
             },
             authenticator,
             http_drain: HttpDrain::new(&shutdown).into(),
+            baton_issuer: BatonIssuer::new(""),
             shutdown,
             tasks: TaskTracker::new(),
+        }
+    }
+
+    /// Lets the server recognize the batons of earlier processes with the same `node_id`.
+    pub fn with_node_id(self, node_id: &str) -> Self {
+        Self {
+            baton_issuer: BatonIssuer::new(node_id),
+            ..self
         }
     }
 

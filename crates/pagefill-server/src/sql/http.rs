@@ -4,16 +4,18 @@ use std::io;
 
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use pagefill_cluster::{Grant, create_expired_baton, has_autocommit_flag};
+use pagefill_cluster::{
+    BatonIssuer, Grant, create_discarded_baton, create_expired_baton, has_autocommit_flag,
+};
 use pagefill_format::TenantName;
 use pagefill_hrana::{
     Batch, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse,
     ServerlessRequestKind, StreamRequest, StreamResponse, StreamResult, answer_expired_stream,
     answer_rollback, classify_serverless_cursor, classify_serverless_pipeline,
-    find_discarded_state, has_comma_limit, restrict_lone_setting,
+    find_discarded_state, has_comma_limit, is_lone_begin, restrict_lone_setting,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -26,8 +28,9 @@ use super::stream::{BackendStream, Cursor, report_invalid_response};
 use super::tenant::Tenant;
 use crate::buffer_budget::{Reservation, attach_reservation};
 use crate::request_body::read_body;
-use crate::{ApiError, AppState, get_bearer_token};
+use crate::{ApiError, AppState, ErrorKind, RequestError, get_bearer_token};
 
+const JSON_HEADERS: [(HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
 const BODY_CHUNK_BYTES: usize = 64 << 10;
 /// Follows a baton that was returned with `OUTCOME_UNKNOWN`. The backend never sees it.
 const UNKNOWN_OUTCOME_SUFFIX: &str = ".unknown";
@@ -79,6 +82,44 @@ fn strip_baton_suffix(baton: &str) -> String {
     baton.trim_end_matches(UNKNOWN_OUTCOME_SUFFIX).to_owned()
 }
 
+/// Removes the tag of `baton`. If this server has restarted since it added that, rolls the
+/// transaction back and fails: the client may have sent a ROLLBACK meanwhile, and kept its baton.
+async fn check_baton_issuer(
+    state: &AppState,
+    tenant: &TenantName,
+    baton: &mut Option<String>,
+    grant: Grant,
+) -> Result<(), ApiError> {
+    if !(baton.as_mut()).is_some_and(|baton| state.baton_issuer.remove_tag(baton)) {
+        return Ok(());
+    }
+    let mut stream = BackendStream {
+        backend: state.backend.clone(),
+        tenant: tenant.clone(),
+        baton: baton.clone(),
+    };
+    stream.close(grant).await;
+    Err(ApiError::from(RequestError {
+        kind: ErrorKind::StreamExpired,
+        message: "the stream has expired, because this server restarted during its transaction; \
+                  this request was not run"
+            .into(),
+    }))
+}
+
+/// Adds the tag of `issuer` to the baton of `json`, an encoded `PipelineResponse`.
+fn tag_response(json: Bytes, issuer: BatonIssuer) -> Bytes {
+    let Some((baton_length, tagged_baton)) =
+        find_baton(&json).and_then(|baton| Some((baton.len(), issuer.tag_baton(baton)?)))
+    else {
+        return json;
+    };
+    let (prefix, remainder) = json.split_at(br#"{"baton":""#.len());
+    [prefix, tagged_baton.as_bytes(), &remainder[baton_length..]]
+        .concat()
+        .into()
+}
+
 /// Returns the baton that the serverless driver keeps after `error`, or `None` for an HTTP error.
 /// That error makes it open a new stream, so it must be `STREAM_EXPIRED` and reach the application.
 fn select_kept_baton(
@@ -104,6 +145,14 @@ fn select_kept_baton(
 /// Its baton is expired, so the next statement reports the loss of the stream's settings.
 fn answer_rollback_after_unknown_outcome(request: &PipelineRequest) -> Option<PipelineResponse> {
     (request.baton.as_ref()?).strip_suffix(UNKNOWN_OUTCOME_SUFFIX)?;
+    answer_serverless_rollback(request, Some(create_expired_baton()))
+}
+
+/// If `request` is the ROLLBACK of that driver's `transaction()`, returns a success with `baton`.
+fn answer_serverless_rollback(
+    request: &PipelineRequest,
+    baton: Option<String>,
+) -> Option<PipelineResponse> {
     let [
         rollback @ StreamRequest::Sequence(_),
         StreamRequest::GetAutocommit,
@@ -118,7 +167,7 @@ fn answer_rollback_after_unknown_outcome(request: &PipelineRequest) -> Option<Pi
         },
     ];
     Some(PipelineResponse {
-        baton: Some(create_expired_baton()),
+        baton,
         base_url: None,
         results: responses
             .map(|response| StreamResult::Ok { response })
@@ -150,6 +199,13 @@ pub(super) async fn serve_pipeline(
             "the libsql package swaps the operands of `LIMIT offset, count`; write `LIMIT count OFFSET offset`",
         ));
     }
+    // The serverless driver drops its baton after a network error, and then rolls back. An error
+    // of that ROLLBACK would replace the first, which is the only sign that a COMMIT may have run.
+    if body.baton.is_none()
+        && let Some(answer) = answer_serverless_rollback(&body, None)
+    {
+        return Ok((JSON_HEADERS, encode_response(&answer)));
+    }
     let serverless_kind = classify_serverless_pipeline(&body.requests).filter(|_| !is_libsql);
     let serverless_request = body.baton.clone().zip(serverless_kind);
     let request_count = body.requests.len();
@@ -160,11 +216,23 @@ pub(super) async fn serve_pipeline(
     let expired_answer = answer_expired_stream(&body);
     let rollback_answer = answer_rollback_after_unknown_outcome(&body);
     body.baton = body.baton.as_deref().map(strip_baton_suffix);
+    let issuer_check = check_baton_issuer(&state, &tenant, &mut body.baton, grant).await;
+    // Node.js's `transaction()` sends no ROLLBACK after a failed BEGIN, and would keep an expired baton.
+    let discarded_baton = (body.baton.as_deref())
+        .filter(|_| is_libsql && is_lone_begin(&body.requests))
+        .and_then(create_discarded_baton);
     let closes_stream = matches!(body.requests.last(), Some(StreamRequest::Close));
     let tracked_request = (state.http_drain).track_request(body.baton.as_deref(), closes_stream);
-    let result = state.backend.execute(&tenant, body, grant).await;
+    let result = match issuer_check {
+        Ok(()) => state.backend.execute(&tenant, body, grant).await,
+        Err(error) => Err(error),
+    };
     let next_baton = result.as_ref().map(|(json, _)| find_baton(json));
     tracked_request.finish_request(next_baton).await;
+    let result = result.map(|(json, reservation)| match is_libsql {
+        true => (tag_response(json, state.baton_issuer), reservation),
+        false => (json, reservation),
+    });
     let json = match (result, discarded_state) {
         (Ok((json, reservation)), None) => attach_reservation(json, reservation),
         (Ok((json, reservation)), Some(state)) => {
@@ -176,7 +244,8 @@ pub(super) async fn serve_pipeline(
             attach_reservation(encode_response(&response), reservation)
         }
         (Err(error), _) => {
-            let kept_baton = select_kept_baton(serverless_request, &error);
+            let kept_baton = select_kept_baton(serverless_request, &error)
+                .or(discarded_baton.filter(|_| error.code == "STREAM_EXPIRED"));
             encode_response(&match (rollback_answer, kept_baton) {
                 (Some(answer), _) => answer,
                 (None, baton @ Some(_)) => PipelineResponse {
@@ -190,7 +259,7 @@ pub(super) async fn serve_pipeline(
             })
         }
     };
-    Ok(([(header::CONTENT_TYPE, "application/json")], json))
+    Ok((JSON_HEADERS, json))
 }
 
 /// Returns the baton of an encoded `PipelineResponse`, without parsing its results.
@@ -221,13 +290,16 @@ pub(super) async fn serve_cursor(
         _reservations,
     }: Authorized<CursorRequest>,
 ) -> Result<impl IntoResponse, ApiError> {
+    let mut baton = body.baton.as_deref().map(strip_baton_suffix);
+    check_baton_issuer(&state, &tenant, &mut baton, grant).await?;
+    let is_libsql = is_libsql_package(&headers);
     let mut stream = BackendStream {
         backend: state.backend,
         tenant,
-        baton: body.baton.as_deref().map(strip_baton_suffix),
+        baton,
     };
     let serverless_request = body.baton.zip(classify_serverless_cursor(&body.batch));
-    let setting_error = match is_libsql_package(&headers) {
+    let setting_error = match is_libsql {
         true => restrict_lone_setting(&mut body.batch),
         false => None,
     };
@@ -247,9 +319,11 @@ pub(super) async fn serve_cursor(
         }
         (Ok(cursor), _) => cursor,
     };
+    let tagged_baton = (stream.baton.as_deref().filter(|_| is_libsql))
+        .and_then(|baton| state.baton_issuer.tag_baton(baton));
     let first_line = format!(
         "{}\n",
-        serde_json::json!({"baton": stream.baton, "base_url": null})
+        serde_json::json!({"baton": tagged_baton.or(stream.baton), "base_url": null})
     );
     Ok(create_spooled_response(
         "application/x-ndjson",

@@ -106,8 +106,11 @@ struct Failure {
 /// The statements that end a failure.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Recovery {
-    /// No transaction was open, and no pragma or temporary object was among the failed requests.
+    /// No transaction was open, or its COMMIT has failed too, and no pragma or temporary object
+    /// was among the failed requests.
     BeginOrRollback,
+    /// Becomes `BeginOrRollback` when a COMMIT fails, after which some clients send no ROLLBACK.
+    RollbackUntilCommit,
     Rollback,
     /// The stream's pragmas or temporary objects are lost.
     Impossible,
@@ -249,12 +252,18 @@ impl StreamTask {
         }
         let failure = self.failure.as_ref()?;
         if failure.recovery == Recovery::BeginOrRollback && effects.starts_with_begin {
-            self.failure = None;
-            return None;
+            if !self.may_be_in_transaction {
+                self.failure = None;
+            } else if let Err(error) = self.roll_back().await {
+                return Some(Err(error));
+            }
+            return (self.failure.as_ref()).map(|failure| Err(failure.error.clone()));
         }
         let is_cursor = matches!(job.operation, Operation::OpenCursor(_));
         let Some(response) = answer_rollback(request).filter(|_| !is_cursor) else {
-            return Some(Err(failure.error.clone()));
+            let error = failure.error.clone();
+            self.allow_begin_after_commit(effects);
+            return Some(Err(error));
         };
         if !matches!(request, StreamRequest::Describe(_))
             && let Err(error) = self.roll_back().await
@@ -346,6 +355,11 @@ impl StreamTask {
                     self.record_failure(error.clone());
                     if effects.iter().any(|effects| effects.may_modify_connection) {
                         self.require_rollback();
+                    }
+                    if let Some(effects) =
+                        effects.iter().rfind(|effects| effects.statement_count > 0)
+                    {
+                        self.allow_begin_after_commit(effects);
                     }
                     self.fail_requests(zip(responders, rollback_responses), &error)
                         .await;
@@ -521,10 +535,21 @@ impl StreamTask {
         self.record_failure(Error::new("TRANSACTION_ABORTED", message));
     }
 
+    /// Lets a BEGIN end the failure, if the failed request with `effects` only ends a transaction.
+    fn allow_begin_after_commit(&mut self, effects: &StreamEffects) {
+        if let Some(failure) = &mut self.failure
+            && failure.recovery == Recovery::RollbackUntilCommit
+            && effects.statement_count == 1
+            && effects.boundaries == [Boundary::End]
+        {
+            failure.recovery = Recovery::BeginOrRollback;
+        }
+    }
+
     /// Keeps a BEGIN from ending the failure, as it may have been sent to follow a pragma that was lost.
     fn require_rollback(&mut self) {
         if let Some(failure) = &mut self.failure
-            && failure.recovery == Recovery::BeginOrRollback
+            && failure.recovery != Recovery::Impossible
         {
             failure.recovery = Recovery::Rollback;
         }
@@ -533,7 +558,7 @@ impl StreamTask {
     fn record_failure(&mut self, error: Error) {
         self.transaction = None;
         let recovery = match self.may_be_in_transaction {
-            true => Recovery::Rollback,
+            true => Recovery::RollbackUntilCommit,
             false => Recovery::BeginOrRollback,
         };
         self.failure.get_or_insert(Failure { error, recovery });

@@ -7,10 +7,10 @@ use tokio::time::sleep;
 
 use crate::fixture::{Fixture, TIMEOUT};
 
-const INSERT: &str = "INSERT INTO items VALUES (1)";
+pub const INSERT: &str = "INSERT INTO items VALUES (1)";
 
 /// Creates tenant `acme`, and returns its owner and the other server.
-async fn create_tenant(cluster: &Cluster) -> (&Server, &Server) {
+pub async fn create_tenant(cluster: &Cluster) -> (&Server, &Server) {
     let admin = cluster.servers[0].admin();
     admin.create_tenant("acme").await.unwrap();
     let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);

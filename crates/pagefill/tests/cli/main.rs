@@ -1,5 +1,6 @@
 //! Runs the `pagefill` binary as a user does.
 
+mod abandoned_transactions;
 mod backup;
 mod credentials;
 mod dev;

@@ -182,3 +182,23 @@ async fn serverless_statement_reports_the_lost_stream_after_a_failed_rollback() 
         assert_eq!((status, &lines[0]["code"]), (400, &json!("STREAM_EXPIRED")));
     }
 }
+
+#[tokio::test]
+async fn serverless_rollback_succeeds_only_directly_after_a_dropped_baton() {
+    let server = Server::start(Authenticator::disabled());
+    let write = create_script_request(&Value::Null, "CREATE TABLE t (a)");
+    let autocommit_baton = server.post(PIPELINE, &[], write).await.1[0]["baton"].take();
+    for (baton, sql, backend_error, expected_type) in [
+        (Value::Null, "ROLLBACK", None, "ok"),
+        (Value::Null, "ROLLBACK", Some(ErrorKind::Unavailable), "ok"),
+        (Value::Null, "COMMIT", None, "error"),
+        (Value::Null, "ROLLBACK TO a", None, "error"),
+        (Value::Null, "DELETE FROM t; ROLLBACK", None, "error"),
+        (autocommit_baton, "ROLLBACK", None, "error"),
+    ] {
+        *server.backend.next_error.lock() = backend_error;
+        let request = create_script_request(&baton, sql);
+        let (_, lines) = server.post(PIPELINE, &[], request).await;
+        assert_eq!(lines[0]["results"][0]["type"], expected_type, "{sql}");
+    }
+}

@@ -112,6 +112,49 @@ async fn transaction_does_not_begin_without_the_pragma_that_was_sent_before_it()
 }
 
 #[tokio::test]
+async fn begin_after_a_failed_commit_starts_a_new_transaction() {
+    let (insert, expired, overloaded) =
+        ("INSERT INTO t VALUES (1)", "STREAM_EXPIRED", "OVERLOADED");
+    for (code, failed_statements) in [
+        (expired, &["COMMIT;", insert][..]),
+        (overloaded, &["COMMIT"]),
+        (
+            overloaded,
+            &[insert, "BEGIN", "RELEASE a", "BEGIN", "COMMIT"],
+        ),
+    ] {
+        let server = Server::start(Authenticator::disabled());
+        let mut client = open_client(&server, None).await;
+        (client.assert_outcomes(&[("BEGIN", "ok"), (insert, "ok")])).await;
+        match code == expired {
+            true => server.backend.sessions.lock().clear(),
+            false => *server.backend.next_error.lock() = Some(ErrorKind::Overloaded),
+        }
+        for sql in failed_statements {
+            client.assert_outcomes(&[(sql, code)]).await;
+        }
+        (client.assert_outcomes(&[("BEGIN;", "ok"), (insert, "ok"), ("COMMIT", "ok")])).await;
+        assert_eq!(client.query_integer("SELECT count(*) FROM t").await, "1");
+    }
+}
+
+#[tokio::test]
+async fn begin_after_a_failed_commit_does_not_hide_a_lost_pragma() {
+    let server = Server::start(Authenticator::disabled());
+    for (script, failed_script) in [
+        ("PRAGMA foreign_keys = OFF; BEGIN", "SELECT 1"),
+        ("BEGIN", FOREIGN_KEYS_OFF),
+    ] {
+        let mut client = open_client(&server, None).await;
+        client.run_script(script).await;
+        server.backend.sessions.lock().clear();
+        for sql in [failed_script, "COMMIT", "BEGIN", "COMMIT", "BEGIN"] {
+            assert_eq!(get_outcome(&client.run_script(sql).await), "STREAM_EXPIRED");
+        }
+    }
+}
+
+#[tokio::test]
 async fn rollback_succeeds_as_the_first_request_after_expiry() {
     let server = Server::start(Authenticator::disabled());
     let mut client = open_client(&server, None).await;
