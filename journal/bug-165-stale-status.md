@@ -13,7 +13,9 @@
 | `txid` lacked unshipped commits if a whole `replicated` group had stopped, or its takeover took over 20 s | The status asks for a takeover, and returns its result or its error. `pagefill accept-data-loss` now reads the epoch alone, with `?field=epoch` | `status_of_a_stopped_replicated_group_fails_until_its_members_return`, `status_fails_during_a_long_takeover` |
 | A stopped owner's deletion or restore reached the store after a status had shown the earlier state | The same takeover, if the bucket has what precedes such a seal: a request for a sweep, or a staged restore of this epoch. Other closed tenants stay closed | `status_settles_a_dead_owners_deletion`, `status_settles_a_dead_owners_restore`, bounded by `status_does_not_open_a_dead_owners_bucket_tenant` |
 | The list showed a replaced owner's status | Each owner confirms each of its tenants | `replaced_owner_does_not_list_its_old_status` |
-| The list showed the tenants of an unreachable owner, and those in a failover, as `closed` | It reads the members from the bucket, and asks a silent one through three others. If a cached route names a member that stays silent, it waits for a successor or for the probe of the bucket, and fails if that member is running | `list_is_relayed_to_a_server_that_cannot_reach_the_owner`, `list_waits_for_the_successor_of_a_dead_owner`, `list_fails_for_an_unreachable_owner_until_that_has_stopped` |
+| The list showed the tenants of an unreachable owner, and those in a failover, as `closed` | It reads the members from the bucket, and asks a silent one through three others. If a cached route names a member that stays silent, it waits for a successor or for the probe of the bucket, and shows the tenant as `unconfirmed` if that member is running | `list_is_relayed_to_a_server_that_cannot_reach_the_owner`, `list_waits_for_the_successor_of_a_dead_owner`, `list_shows_a_tenant_as_unconfirmed_until_its_unreachable_owner_has_stopped` |
+| That fix at first failed the whole list for one such tenant, so the status page and `pagefill status` showed no tenant in an outage (`one_tenant_fails_list.py`) | The new state. The two tests that required the error now require that state, without a txid | The same |
+| The list showed the tenant of a lost `replicated` group as `closed`, although no request could open it | It is `unconfirmed` while the route names a stopped owner of a replicated group. A route older than 30 s is read from the log again | `list_shows_the_tenant_of_a_lost_replicated_group_as_unconfirmed` |
 
 `replaced_owner_does_not_report_its_old_status` used to accept the wrong `closed`, as it compared only the epoch and txid. It now requires the error, and makes that comparison after the partition. `loss_is_accepted_only_for_the_epoch_of_the_command` now reads its epoch as the command does; its assertions are unchanged.
 
@@ -21,7 +23,7 @@
 
 Each has a test named `expected_failure_of_bug_165_*`.
 
-- The list shows a tenant as `closed` if its owner is cut off from the listing server and its relays, and that server never learned the route. Only the log names such an owner. Reading every closed tenant's log takes dozens of requests each, at every poll of the status page. Failing the list whenever any running server is cut off would end the status page in every partition. I rejected both by reading.
+- The list shows a tenant as `closed` if the listing server has no route for it, and its owner is cut off from that server and its relays, or lost with its `replicated` group. Only the log names such an owner. Reading every closed tenant's log takes dozens of requests each, at every poll of the status page. Marking all closed tenants whenever any server is silent would hide the affected ones among them. I rejected both by reading.
 - A sweep, which runs about every 10 minutes, withdraws its request if the log has no deletion yet. If that happens while a stopped owner's seal is in transit, a status of a `bucket` tenant does not settle it. Sealing after every stopped owner would, but the status page would then open every tenant that it shows after a crash of the cluster.
 
 An owner that no server reaches, and that misses the 4 s probe of the bucket, counts as stopped. The list keeps that result until the owner answers a ping. The list settles no deletion.
@@ -32,7 +34,8 @@ An owner that no server reaches, and that misses the 4 s probe of the bucket, co
 - In a store outage a `bucket` tenant has no status, just as it has no reads. Two earlier fixes let its owner answer without proof after 1 s, but an owner cannot tell an outage from its own partition.
 - If the log names a dead owner that is still registered, and no successor appears, `closed` takes 4 s and a PUT, a GET and a DELETE. With an unregistered owner it takes one listing. If that PUT is denied, the status is `UNAVAILABLE`.
 - A status opens a `replicated` tenant whose owner has stopped, and a `bucket` one with a request for a sweep or a staged restore. If a live member cannot take over, it fails after 20 to 30 s.
-- A list takes one more listing, and a confirmation for each open tenant, which is that of a read. It waits for a failover, and once for 4 s after the loss of an owner that nobody succeeds.
-- One tenant of unknown state fails the whole list, after 5 s. The status page then shows the error over its last figures, and `pagefill status` prints only the servers.
+- A list takes one more listing, and a confirmation for each open tenant, which is that of a read. It waits 2 s for a failover, and once for 4 s after the loss of an owner that nobody succeeds.
+- While a running owner is unreachable, each list takes 2 s, and 4 s once in 10 s. It spends up to 2 s more on the logs of lost groups, eight at a time.
+- The CLI of `2c31e40` cannot parse a list while that has an `unconfirmed` tenant. It accepts only three states, and each would be false.
 
 The fixture of `tests/detection.rs` asked for the status at the instant of its faults. It now asks 1 s earlier, and the faults still begin at 15 s. That instant matters: the witness answers in 48 ms if the pings of each whole second meet the fault, and in 79 ms at the other phases that I tried.

@@ -68,8 +68,11 @@ impl Node {
     /// Returns whether the route's txid is recent enough for a write to be retried after a failover.
     pub(crate) fn has_recent_route(&self, tenant: &TenantName) -> bool {
         self.find_owner(tenant).is_some()
-            || (self.routes.0.lock().get(tenant))
-                .is_some_and(|(_, learned_at)| learned_at.elapsed() < MAX_WRITE_ROUTE_AGE)
+            || (self.get_route_age(tenant)).is_some_and(|age| age < MAX_WRITE_ROUTE_AGE)
+    }
+
+    pub(crate) fn get_route_age(&self, tenant: &TenantName) -> Option<Duration> {
+        (self.routes.0.lock().get(tenant)).map(|(_, learned_at)| learned_at.elapsed())
     }
 
     /// Returns the members that hear of a change of the tenant's route at once.

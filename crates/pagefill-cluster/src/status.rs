@@ -13,6 +13,9 @@ pub enum TenantState {
     Closed,
     Incomplete,
     Complete,
+    /// The last known owner gives no confirmed status, and is running or may have left unshipped
+    /// commits. Only the list of tenants has this state. It is never sent to a peer.
+    Unconfirmed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,17 +9,18 @@ use std::{
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, Shared, join_all},
-    stream::FuturesUnordered,
+    stream::{self, FuturesUnordered},
 };
 use pagefill_format::{NodeIdentity, TenantName};
-use pagefill_storage::{StorageError, list_existing_tenants};
+use pagefill_storage::{Log, StorageError, TenantBucket, list_existing_tenants};
+use pagefill_store::Priority;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ErrorKind, Node, RequestError, TenantState, TenantStatus,
     admin::CONFIRMATION_TIMEOUT,
-    message::{Reply, Request},
+    message::{Reply, Request, Route},
     wire::LEASE_VERSION,
 };
 
@@ -27,6 +28,9 @@ use crate::{
 const LIST_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const RELAY_COUNT: usize = 3;
+/// An older route of a replicated group whose owner has stopped is read from the log again.
+const MAX_UNSEALED_ROUTE_AGE: Duration = Duration::from_secs(30);
+const LOG_READ_CONCURRENCY: usize = 8;
 /// Concurrent and successive lists share a check for this long. A stopped process is not checked
 /// again while all its pings fail.
 const RUNNING_CHECK_MAX_AGE: Duration = Duration::from_secs(10);
@@ -44,11 +48,13 @@ struct OwnerReports {
     statuses: BTreeMap<TenantName, TenantStatus>,
     /// The servers that acted as a tenant's owner, and could not confirm it.
     unconfirmed_owners: BTreeMap<TenantName, NodeIdentity>,
+    reporting_members: BTreeSet<NodeIdentity>,
     silent_members: BTreeSet<NodeIdentity>,
 }
 
 impl OwnerReports {
     fn add_statuses(&mut self, member: &NodeIdentity, statuses: Vec<TenantStatus>) {
+        self.reporting_members.insert(member.clone());
         for status in statuses {
             if status.state == TenantState::Closed {
                 self.unconfirmed_owners.insert(status.name, member.clone());
@@ -140,41 +146,80 @@ impl Node {
         None
     }
 
+    /// Returns the owner in the cached route of `tenant` if that gave no report, and whether its
+    /// group is replicated.
+    fn find_silent_owner(
+        &self,
+        tenant: &TenantName,
+        reports: &OwnerReports,
+    ) -> Option<(NodeIdentity, bool)> {
+        let ownership = self.get_route(tenant)?.ownership?;
+        (!reports.reporting_members.contains(&ownership.owner))
+            .then_some((ownership.owner, ownership.is_replicated))
+    }
+
+    /// A tenant may have been closed since its route was cached. On an error the route stays.
+    async fn refresh_old_route(&self, tenant: &TenantName) {
+        if (self.get_route_age(tenant)).is_none_or(|age| age >= MAX_UNSEALED_ROUTE_AGE)
+            && let bucket = TenantBucket::new(&self.store, tenant)
+            && let Ok(log) = Log::open_settled(bucket, Priority::Commit).await
+            && log.read_to_end(Priority::Commit).await.is_ok()
+        {
+            let route = Route::from(&log.lock_head().state);
+            self.learn_route(tenant, route);
+        }
+    }
+
     /// Lists every tenant. One that no server owns has only its name and state.
-    /// It fails if a running server may own a tenant, and gives no confirmed status.
+    /// An `Unconfirmed` one also has its last known owner.
     pub async fn list_tenants(self: &Arc<Self>) -> Result<Vec<TenantStatus>, RequestError> {
+        let deadline = Instant::now() + LIST_CONFIRMATION_TIMEOUT;
         let (tenants, mut reports) = tokio::try_join!(biased; list_existing_tenants(&self.store), self.collect_owner_reports())?;
-        let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
-        loop {
-            let (mut unknown_tenants, mut is_checking) = (Vec::new(), false);
+        let (mut unconfirmed_tenants, unsealed_tenants) = loop {
+            // An unsealed tenant's owner has stopped, and may have left commits that the bucket lacks.
+            let (mut unconfirmed_tenants, mut unsealed_tenants) = (Vec::new(), Vec::new());
+            let mut is_checking = false;
             for tenant in (tenants.iter()).filter(|name| !reports.statuses.contains_key(*name)) {
                 if let Some(owner) = reports.unconfirmed_owners.get(tenant) {
-                    unknown_tenants.push((tenant, owner));
-                } else if !reports.silent_members.is_empty()
-                    && let Some(route) = self.get_route(tenant)
-                    && let Some(owner) = route.get_owner()
-                    && let Some(owner) = reports.silent_members.get(owner)
+                    unconfirmed_tenants.push((tenant, owner.clone()));
+                } else if let Some((owner, is_replicated)) =
+                    self.find_silent_owner(tenant, &reports)
                 {
-                    let is_stopped = self.poll_stopped_check(owner);
+                    let is_stopped = match reports.silent_members.contains(&owner) {
+                        true => self.poll_stopped_check(&owner),
+                        false => Some(true),
+                    };
                     is_checking |= is_stopped.is_none();
-                    unknown_tenants.extend((is_stopped != Some(true)).then_some((tenant, owner)));
+                    if is_stopped != Some(true) {
+                        unconfirmed_tenants.push((tenant, owner));
+                    } else if is_replicated {
+                        unsealed_tenants.push(tenant);
+                    }
                 }
             }
-            let Some((tenant, owner)) = unknown_tenants.first() else {
-                break;
-            };
-            if !is_checking && Instant::now() >= deadline {
-                return Err(ErrorKind::Unavailable.with_message(format!(
-                    "the state of {} of {} tenants is unknown: the owner of {tenant} ({}) does not \
-                     answer server {}, or cannot confirm that it is still the owner",
-                    unknown_tenants.len(),
-                    tenants.len(),
-                    owner.id,
-                    self.identity.id
-                )));
+            if unconfirmed_tenants.is_empty() || (!is_checking && Instant::now() >= deadline) {
+                break (unconfirmed_tenants, unsealed_tenants);
             }
             sleep(RETRY_DELAY).await;
             reports = self.collect_owner_reports().await?;
+        };
+        let refreshes = stream::iter(&unsealed_tenants)
+            .for_each_concurrent(LOG_READ_CONCURRENCY, |tenant| {
+                self.refresh_old_route(tenant)
+            });
+        _ = timeout(LIST_CONFIRMATION_TIMEOUT, refreshes).await;
+        for tenant in unsealed_tenants {
+            if let Some((owner, true)) = self.find_silent_owner(tenant, &reports) {
+                unconfirmed_tenants.push((tenant, owner));
+            }
+        }
+        for (tenant, owner) in unconfirmed_tenants {
+            let status = TenantStatus {
+                state: TenantState::Unconfirmed,
+                owner: Some(owner.id.to_string()),
+                ..TenantStatus::new_unopened(tenant.clone())
+            };
+            reports.statuses.insert(tenant.clone(), status);
         }
         for tenant in tenants {
             let entry = reports.statuses.entry(tenant);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crashes::{Cluster, SETTLING_TIME, STALL_DURATION};
 use futures::future::join_all;
-use pagefill_cluster::{ErrorKind, TenantState};
+use pagefill_cluster::{ErrorKind, TenantState, TenantStatus};
 use pagefill_format::{Durability, LogState, Txid};
 use pagefill_storage::{Log, RestoreTarget, TenantBucket};
 use pagefill_store::{Priority, Store};
@@ -572,14 +572,19 @@ async fn list_is_relayed_to_a_server_that_cannot_reach_the_owner() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn list_fails_for_an_unreachable_owner_until_that_has_stopped() {
+async fn list_shows_a_tenant_as_unconfirmed_until_its_unreachable_owner_has_stopped() {
     let cluster = Cluster::start(4, Durability::Bucket).await;
     let group = cluster.get_group(0).await;
     let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
     let node = cluster.get_node(outsider);
     cluster.isolate_server(outsider);
-    let error = node.list_tenants().await.unwrap_err();
-    assert_eq!(error.kind, ErrorKind::Unavailable);
+    let tenant = "other".parse().unwrap();
+    node.create_tenant(&tenant).await.unwrap();
+    (support::execute_sql(node, &tenant, "CREATE TABLE item (body)").await).unwrap();
+    let statuses = node.list_tenants().await.unwrap();
+    assert_unconfirmed(&statuses[0], group[0]);
+    assert_eq!(statuses[1].state, TenantState::Complete);
+    assert_eq!(statuses[1].owner, Some(outsider.to_string()));
     cluster.crash_servers(&group);
     // Only the first list waits for the probe of the bucket.
     for max_wait in [10, 2, 2].map(Duration::from_secs) {
@@ -597,8 +602,31 @@ async fn replaced_owner_does_not_list_its_old_status() {
     cluster.network.stores.lock()[&cluster.processes[owner].address]
         .config_mut(|config| config.wait_get_per_call = STALL_DURATION);
     cluster.insert_rows(standby, 1).await;
-    let error = cluster.get_node(owner).list_tenants().await.unwrap_err();
-    assert_eq!(error.kind, ErrorKind::Unavailable);
+    let statuses = cluster.get_node(owner).list_tenants().await.unwrap();
+    assert_unconfirmed(&statuses[0], owner);
+}
+
+fn assert_unconfirmed(status: &TenantStatus, last_owner: usize) {
+    assert_eq!(status.state, TenantState::Unconfirmed);
+    assert_eq!(status.owner, Some(last_owner.to_string()));
+    assert_eq!(status.txid, pagefill_format::Txid::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_shows_the_tenant_of_a_lost_replicated_group_as_unconfirmed() {
+    let mut cluster = Cluster::start(4, Durability::Replicated).await;
+    let group = cluster.get_group(0).await;
+    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+    cluster.insert_rows(outsider, 1).await;
+    cluster.crash_servers(&group);
+    let statuses = cluster.get_node(outsider).list_tenants().await.unwrap();
+    assert_unconfirmed(&statuses[0], group[0]);
+    for index in group {
+        cluster.start_server(index, None).await;
+    }
+    sleep(4 * SETTLING_TIME).await;
+    let statuses = cluster.get_node(outsider).list_tenants().await.unwrap();
+    assert_unconfirmed(&statuses[0], group[0]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,7 +15,7 @@ use serde_json::json;
 use crate::admin_client::AdminOptions;
 use crate::output::{create_table, format_bytes, print_line, print_result};
 
-/// `status` shows at most this many fills and failovers.
+/// `status` shows at most this many unconfirmed tenants, fills and failovers.
 const MAX_STATUS_ROW_COUNT: usize = 10;
 
 #[derive(Args)]
@@ -31,19 +31,23 @@ impl StatusArgs {
             self.admin.get_json::<Vec<TenantStatus>>(&["tenants"])
         );
         let nodes = nodes?;
-        // A partition can fail the list of tenants, and the servers' states then show the cause.
+        // The list of tenants needs the store, and that of the servers does not.
         if tenants.is_err() && !self.admin.json {
             print_line(build_node_table(&nodes).trim_fmt())?;
         }
         let tenants = tenants?;
         let tenant_count = tenants.len();
-        let mut incomplete = tenants;
+        let (mut unconfirmed, mut incomplete): (Vec<_>, Vec<_>) =
+            (tenants.into_iter()).partition(|tenant| tenant.state == TenantState::Unconfirmed);
         incomplete.retain(|tenant| tenant.state == TenantState::Incomplete);
         incomplete.sort_by_key(|tenant| Reverse(compute_missing_bytes(tenant)));
         if self.admin.json {
-            return print_line(
-                json!({"nodes": nodes, "tenant_count": tenant_count, "incomplete_tenants": incomplete}),
-            );
+            return print_line(json!({
+                "nodes": nodes,
+                "tenant_count": tenant_count,
+                "incomplete_tenants": incomplete,
+                "unconfirmed_tenants": unconfirmed,
+            }));
         }
         print_line(format!(
             "Servers: {}. Tenants: {tenant_count}. Filling: {}, with {} left.\n\n{}",
@@ -53,7 +57,13 @@ impl StatusArgs {
             build_node_table(&nodes).trim_fmt()
         ))?;
         incomplete.truncate(MAX_STATUS_ROW_COUNT);
+        let unconfirmed_title = format!(
+            "Unconfirmed tenants: {}. `pagefill tenants TENANT` gives the cause.",
+            unconfirmed.len()
+        );
+        unconfirmed.truncate(MAX_STATUS_ROW_COUNT);
         for (title, table) in [
+            (unconfirmed_title.as_str(), build_tenant_table(&unconfirmed)),
             ("Largest fills", build_tenant_table(&incomplete)),
             ("Recent failovers", build_failover_table(&nodes)?),
         ] {
@@ -251,7 +261,7 @@ fn compute_missing_bytes(tenant: &TenantStatus) -> u64 {
 fn describe_fill(tenant: &TenantStatus) -> String {
     let missing_page_count = f64::from(tenant.missing_page_count);
     let percent = match tenant.state {
-        TenantState::Closed => return "-".to_owned(),
+        TenantState::Closed | TenantState::Unconfirmed => return "-".to_owned(),
         TenantState::Complete => return "100%".to_owned(),
         TenantState::Incomplete => {
             (100.0 - 100.0 * missing_page_count / f64::from(tenant.page_count)).floor()

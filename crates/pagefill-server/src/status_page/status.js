@@ -23,7 +23,7 @@ const MAX_CLOSED_TENANT_REQUEST_COUNT = 3;
 const MAX_TENANT_ROW_COUNT = 100;
 const MAX_FAILOVER_ROW_COUNT = 20;
 const PRESENCE_BUCKET_COUNT = 128;
-const STATE_ORDER = ["incomplete", "complete", "closed"];
+const STATE_ORDER = ["unconfirmed", "incomplete", "complete", "closed"];
 /** @type {Record<string, string>} */
 const SERVER_STATE_CLASSES = { up: "healthy", draining: "warning" };
 
@@ -82,6 +82,7 @@ function createDurabilityCell(tenant) {
 
 /** @param {Tenant} tenant */
 function createFillCell(tenant) {
+  if (tenant.state === "unconfirmed") return createCell(tenant.state, "error");
   if (tenant.state !== "incomplete") return createCell(tenant.state, "muted");
   const percent = `${Math.floor(100 * (1 - tenant.missing_page_count / Math.max(1, tenant.page_count)))}%`;
   if (tenant.fill_error) return createCell(`${percent} · ${tenant.fill_error}`, "error");
@@ -94,7 +95,7 @@ function createFillCell(tenant) {
 function createPresenceMap(tenant) {
   const map = createElement("div", "presence-map");
   map.title = `${tenant.missing_page_count} of ${tenant.page_count} pages are missing`;
-  const bucketCount = tenant.state === "closed" ? 1 : PRESENCE_BUCKET_COUNT;
+  const bucketCount = ["closed", "unconfirmed"].includes(tenant.state) ? 1 : PRESENCE_BUCKET_COUNT;
   for (let index = 0; index < bucketCount; index++) {
     const bucket = map.appendChild(document.createElement("i"));
     const percent = tenant.state === "complete" ? 100 : (tenant.presence_map[index] ?? 0);
@@ -110,6 +111,8 @@ function renderSummary() {
   const otherCounts = Object.entries(others).map(([state, members]) => `${members?.length} ${state}`);
   /** @type {Record<string, string>} */
   const notes = { "Servers up": otherCounts.join(" · "), Failovers: "since each server started" };
+  const unconfirmedCount = tenants.filter((tenant) => tenant.state === "unconfirmed").length;
+  if (unconfirmedCount) notes.Tenants = `${unconfirmedCount.toLocaleString()} unconfirmed`;
   const figures = {
     "Servers up": `${up.length} of ${servers.length}`,
     Tenants: tenants.length.toLocaleString(),
@@ -151,7 +154,7 @@ function renderRacks() {
  * @param {Tenant} tenant
  */
 function getTenantDetails(tenant) {
-  if (tenant.page_size) {
+  if (tenant.page_size || tenant.state === "unconfirmed") {
     closedTenants.delete(tenant.name);
     return tenant;
   }
