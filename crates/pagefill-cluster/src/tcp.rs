@@ -3,11 +3,18 @@
 //! The control lane runs on a thread of its own. The kernel wakes that idle thread promptly, so a
 //! server whose workers are saturated still answers pings and is not taken for dead.
 
-use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    task::Poll,
+    time::Duration,
+};
 
 use async_trait::async_trait;
-use bytes::{Buf, Bytes};
-use futures::StreamExt;
+use bytes::{Buf, Bytes, BytesMut};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
@@ -27,6 +34,11 @@ use crate::{
 
 /// A frame with this call id asks the client to send its further calls on a new connection.
 const GO_AWAY_CALL_ID: u64 = 0;
+/// Set in the id of a call whose reply may be split. An earlier release only echoes it.
+const ACCEPTS_FRAGMENTS_FLAG: u64 = 1 << 62;
+/// Set in the call id of each frame of a reply but the last.
+const MORE_FRAGMENTS_FLAG: u64 = 1 << 63;
+const FRAGMENT_BYTES: usize = 64 << 10;
 /// The calls in flight on a connection whose key was retired have this long to finish.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -102,9 +114,12 @@ async fn exchange_frames(
     let send_frames = async {
         // Small messages share a TLS record. A large one bypasses the buffer, and is not copied.
         let mut writer = BufWriter::new(writer);
-        let mut batches = std::pin::pin!(outgoing.ready_chunks(MAX_FRAMES_PER_FLUSH));
-        while let Some(batch) = batches.next().await {
-            for (call_id, message) in batch {
+        let mut outgoing = std::pin::pin!(outgoing.fuse());
+        while let Some(first_frame) = outgoing.next().await {
+            // Each frame is chosen only once the previous one is written.
+            let ready_frames = std::iter::from_fn(|| outgoing.next().now_or_never()?);
+            let batch = std::iter::once(first_frame).chain(ready_frames);
+            for (call_id, message) in batch.take(MAX_FRAMES_PER_FLUSH) {
                 let length = size_of_val(&call_id) + message.len();
                 if length > MAX_FRAME_BYTES {
                     return Err(io::Error::other(format!(
@@ -129,6 +144,60 @@ async fn exchange_frames(
     tokio::select! {
         result = send_frames => result,
         result = receive_frames => result,
+    }
+}
+
+/// Splits large replies. Fragments come in turn from the oldest and from the shortest of them.
+/// Up to `FRAGMENT_BYTES` of whole replies precede each fragment.
+fn interleave_replies(
+    mut replies: mpsc::UnboundedReceiver<(u64, Bytes)>,
+) -> impl futures::Stream<Item = (u64, Bytes)> {
+    let (mut large_replies, mut bytes_since_fragment) = (VecDeque::<(u64, Bytes)>::new(), 0);
+    let mut selects_oldest = false;
+    futures::stream::poll_fn(move |context| {
+        while large_replies.is_empty() || bytes_since_fragment < FRAGMENT_BYTES {
+            match replies.poll_recv(context) {
+                Poll::Ready(Some((call_id, reply))) => {
+                    if reply.len() <= FRAGMENT_BYTES || call_id & ACCEPTS_FRAGMENTS_FLAG == 0 {
+                        bytes_since_fragment += reply.len();
+                        return Poll::Ready(Some((call_id, reply)));
+                    }
+                    large_replies.push_back((call_id, reply));
+                }
+                poll if large_replies.is_empty() => return poll,
+                _ => break,
+            }
+        }
+        bytes_since_fragment = 0;
+        selects_oldest = !selects_oldest;
+        let shortest = (0..large_replies.len()).min_by_key(|index| large_replies[*index].1.len());
+        let index = shortest.filter(|_| !selects_oldest).unwrap_or(0);
+        let (call_id, reply) = &mut large_replies[index];
+        if reply.len() <= FRAGMENT_BYTES {
+            return Poll::Ready(large_replies.remove(index));
+        }
+        let fragment = reply.split_to(FRAGMENT_BYTES);
+        Poll::Ready(Some((*call_id | MORE_FRAGMENTS_FLAG, fragment)))
+    })
+}
+
+/// The received fragments of a connection's unfinished replies, by call id.
+#[derive(Default)]
+struct PartialReplies(HashMap<u64, BytesMut>);
+
+impl PartialReplies {
+    /// Returns the whole reply if `frame` is its last.
+    fn add_frame(&mut self, call_id: u64, frame: Bytes) -> Option<Bytes> {
+        if call_id & MORE_FRAGMENTS_FLAG != 0 {
+            let reply = self.0.entry(call_id & !MORE_FRAGMENTS_FLAG).or_default();
+            reply.extend_from_slice(&frame);
+            return None;
+        }
+        let Some(mut reply) = self.0.remove(&call_id) else {
+            return Some(frame);
+        };
+        reply.extend_from_slice(&frame);
+        Some(reply.freeze())
     }
 }
 
@@ -177,7 +246,8 @@ async fn run_link(
     let pending = Mutex::new(HashMap::<u64, ReplySender>::new());
     let result = async {
         let (stream, key) = timeout(CONNECT_TIMEOUT, connect(&key_ring, &address, lane)).await??;
-        let mut call_id = GO_AWAY_CALL_ID;
+        let (mut call_id, mut partial_replies) =
+            (ACCEPTS_FRAGMENTS_FLAG, PartialReplies::default());
         let outgoing = futures::stream::poll_fn(|context| calls.poll_recv(context)).filter_map(
             |(message, reply)| {
                 call_id += 1;
@@ -189,10 +259,12 @@ async fn run_link(
             },
         );
         let outgoing = outgoing.chain(futures::stream::pending());
-        let exchange = exchange_frames(stream, outgoing, |call_id, reply| {
+        let exchange = exchange_frames(stream, outgoing, |call_id, frame| {
             if call_id == GO_AWAY_CALL_ID {
                 draining.cancel();
-            } else if let Some(sender) = pending.lock().remove(&call_id) {
+            } else if let Some(reply) = partial_replies.add_frame(call_id, frame)
+                && let Some(sender) = pending.lock().remove(&call_id)
+            {
                 _ = sender.send(Ok(reply));
             }
         });
@@ -304,7 +376,7 @@ impl TcpTransport {
         // With any other key the handshake fails, which tells the client to try its next one.
         let key = keys.iter().find(|key| key.id == key_id).unwrap_or(&keys[0]);
         let stream = timeout(CONNECT_TIMEOUT, key.acceptor.accept(stream)).await??;
-        let (reply_sender, mut replies) = mpsc::unbounded_channel();
+        let (reply_sender, replies) = mpsc::unbounded_channel();
         // Dropping a call ends its lease, so the requests of a killed server commit nothing more.
         let closed = CancellationToken::new();
         let _close_guard = closed.clone().drop_guard();
@@ -314,7 +386,7 @@ impl TcpTransport {
                 _ = reply_sender.send((call_id, node.handle_message(message).await))
             }));
         };
-        let outgoing = futures::stream::poll_fn(|context| replies.poll_recv(context));
+        let outgoing = interleave_replies(replies);
         let drain = async {
             key.retired.cancelled().await;
             _ = reply_sender.send((GO_AWAY_CALL_ID, Bytes::new()));
@@ -456,6 +528,57 @@ mod tests {
         let result = timeout(Duration::from_secs(30), stream.read_u8()).await;
         let error = result.expect("the connection stays open").unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+    }
+
+    /// Sends replies of `sizes`, each once the earlier ones have filled the connection's buffer.
+    /// Returns their indexes in order of arrival, and the frame count.
+    async fn transfer_replies(sizes: &[usize], flag: u64) -> (Vec<usize>, usize) {
+        let create_reply = |size| Bytes::from_iter((0..size).map(|_| fastrand::u8(..)));
+        let expected: Vec<_> = sizes.iter().copied().map(create_reply).collect();
+        let (server, client) = tokio::io::duplex(1024);
+        let (sender, replies) = mpsc::unbounded_channel();
+        let mut send = Box::pin(exchange_frames(
+            server,
+            interleave_replies(replies),
+            |_, _| {},
+        ));
+        for (call_id, reply) in (flag..).zip(&expected) {
+            sender.send((call_id, reply.clone())).unwrap();
+            assert!(futures::poll!(&mut send).is_pending());
+        }
+        drop(sender);
+        let (mut indexes, mut frame_count) = (Vec::new(), 0);
+        let mut partial_replies = PartialReplies::default();
+        let receive = exchange_frames(client, futures::stream::pending(), |call_id, frame| {
+            frame_count += 1;
+            if let Some(reply) = partial_replies.add_frame(call_id, frame) {
+                let index = (call_id - flag) as usize;
+                assert!(reply == expected[index]);
+                indexes.push(index);
+            }
+        });
+        tokio::try_join!(send, receive).unwrap();
+        (indexes, frame_count)
+    }
+
+    #[tokio::test]
+    async fn smaller_replies_overtake_a_large_one() {
+        let sizes = [10 * FRAGMENT_BYTES, FRAGMENT_BYTES + 1, 0, FRAGMENT_BYTES];
+        let (indexes, _) = transfer_replies(&sizes, ACCEPTS_FRAGMENTS_FLAG).await;
+        assert_eq!(indexes, [2, 3, 1, 0]);
+    }
+
+    #[tokio::test]
+    async fn small_replies_do_not_starve_a_large_one() {
+        let sizes = [3, 1, 1, 1].map(|count| count * FRAGMENT_BYTES);
+        let (indexes, _) = transfer_replies(&sizes, ACCEPTS_FRAGMENTS_FLAG).await;
+        assert_eq!(indexes, [1, 2, 0, 3]);
+    }
+
+    #[tokio::test]
+    async fn replies_to_an_earlier_release_are_whole() {
+        let result = transfer_replies(&[3 * FRAGMENT_BYTES, 1], 0).await;
+        assert_eq!(result, (vec![0, 1], 2));
     }
 
     #[tokio::test]
