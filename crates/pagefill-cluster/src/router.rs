@@ -40,6 +40,8 @@ const MAX_ROUTING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// How long a write that is known to be applied waits for the response to its abandoned attempt.
 const LATE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// While a fallback candidate has a request, its router pings a replicated group's owner this often.
+const OWNER_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PREFETCH_REQUEST_BYTES: usize = 256 << 10;
 
 /// A call's result, its peer and the time at which it was sent.
@@ -130,6 +132,19 @@ impl Node {
         }
     }
 
+    /// Returns `owner` once it answers a ping. It never returns for `None`.
+    async fn wait_for_owner_return(&self, owner: Option<&NodeIdentity>) -> NodeIdentity {
+        let Some(owner) = owner else {
+            return std::future::pending().await;
+        };
+        loop {
+            sleep(OWNER_RETRY_INTERVAL).await;
+            if self.peers.probe(owner, FAILURE_TIMEOUT).await.is_some() {
+                return owner.clone();
+            }
+        }
+    }
+
     /// `sql` is present if `request` makes `peer` run a client's SQL.
     async fn call_candidate(
         &self,
@@ -161,6 +176,18 @@ impl Node {
         let (mut latest, mut candidate_count) = (None::<NodeIdentity>, 0);
         // The first candidate, while its call is open.
         let mut first = None;
+        // Unlike the other candidates, it needs no store. So it is called again if it returns.
+        let replicated_owner = (route.and_then(|route| route.ownership.as_ref()))
+            .filter(|ownership| ownership.is_replicated)
+            .map(|ownership| &ownership.owner);
+        let mut unreached_owner = None;
+        let start_call = |peer: NodeIdentity| {
+            let (request, sent_at) = (request.clone(), Instant::now());
+            async move {
+                let result = self.call_candidate(&peer, request, sql).await;
+                (result, peer, sent_at)
+            }
+        };
         loop {
             if latest.is_none() {
                 latest = candidates.next();
@@ -171,6 +198,9 @@ impl Node {
                         if (FAILURE_TIMEOUT..Duration::MAX)
                             .contains(&self.peers.get_silence(&peer)) =>
                     {
+                        if replicated_owner == Some(&peer) {
+                            unreached_owner = replicated_owner;
+                        }
                         latest = None;
                         continue;
                     }
@@ -178,14 +208,7 @@ impl Node {
                         if candidate_count == 1 {
                             first = Some(peer.clone());
                         }
-                        let (request, sent_at) = (request.clone(), Instant::now());
-                        async move {
-                            (
-                                self.call_candidate(&peer, request, sql).await,
-                                peer,
-                                sent_at,
-                            )
-                        }
+                        start_call(peer)
                     }),
                     None if calls.is_empty() => return Ok(None),
                     None => {}
@@ -212,7 +235,15 @@ impl Node {
                 biased;
                 Some(finished) = calls.next() => Some(finished),
                 () = suspect_latest => None,
+                owner = self.wait_for_owner_return(unreached_owner) => {
+                    calls.push(start_call(owner.clone()));
+                    (first, unreached_owner) = (Some(owner), None);
+                    continue;
+                }
             };
+            if matches!(&finished, Some((Err(_), peer, _)) if replicated_owner == Some(peer)) {
+                unreached_owner = replicated_owner;
+            }
             first.take_if(|first| finished.as_ref().is_some_and(|(_, peer, _)| peer == first));
             match finished {
                 Some((Ok(Reply::Failed(error)), ..)) => {

@@ -18,8 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    ErrorKind, Node, RequestError, TenantState, TenantStatus,
-    admin::CONFIRMATION_TIMEOUT,
+    Node, RequestError, TenantState, TenantStatus,
     message::{Reply, Request, Route},
     wire::LEASE_VERSION,
 };

@@ -651,6 +651,30 @@ async fn expected_failure_of_bug_165_list_shows_a_tenant_opened_beyond_a_partiti
 }
 
 #[tokio::test(start_paused = true)]
+async fn requests_return_to_the_owner_after_connection_resets_in_a_store_outage() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    cluster.insert_rows(0, 1).await;
+    cluster.stop_store().await;
+    let addresses = || (cluster.processes.iter()).map(|process| process.address.clone());
+    let links =
+        addresses().flat_map(|source| addresses().map(move |target| [source.clone(), target]));
+    cluster.network.reset_links.send_replace(links.collect());
+    let end_resets = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.network.reset_links.send_replace(Default::default());
+    };
+    let requests = (0..4)
+        .flat_map(|index| [INSERT, "SELECT * FROM item"].map(|sql| cluster.execute(index, sql)));
+    let requests = timeout(
+        Duration::from_secs(4),
+        futures::future::try_join_all(requests),
+    );
+    let (results, ()) = tokio::join!(requests, end_resets);
+    results.expect("a request waits for the store").unwrap();
+    assert_eq!(cluster.count_rows(0).await.unwrap(), 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn last_of_three_servers_opens_the_tenant_while_it_waits_for_its_peers() {
     let mut waits = Vec::new();
     const READ_LATENCY: Duration = Duration::from_millis(60);
