@@ -40,6 +40,8 @@ const CHECK_COUNT: u32 = 3;
 const SAMPLED_PEER_COUNT: usize = 6;
 /// A peer's probe must be answered within `CHECK_INTERVAL`, and this server's not within this.
 const OWNER_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Bounds a peer's probe of a prefix's reads. Its caller may apply a shorter timeout.
+const MAX_PEER_READ_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The key shares the prefix of the seals and commits that a probe predicts. No object is created.
 fn format_probe_key(store: &Store, tenant: &TenantName) -> String {
@@ -109,7 +111,7 @@ impl Node {
     }
 
     pub(crate) async fn answer_prefix_read_probe(&self, tenant: &TenantName) -> Reply {
-        match probe_prefix_reads(&self.store, tenant, CHECK_INTERVAL).await {
+        match probe_prefix_reads(&self.store, tenant, MAX_PEER_READ_TIMEOUT).await {
             true => Reply::Done,
             false => Reply::Refused,
         }
@@ -130,14 +132,20 @@ impl Node {
                     _ = replica.retry_forever(probe).await;
                 };
                 let ask_peer = async {
+                    let mut read_timeout = CHECK_INTERVAL;
                     loop {
                         sleep(OWNER_PROBE_TIMEOUT).await;
                         // A failover from a server that can only read must not depend on the peers' read latency.
                         let needs_peer_reads = !has_read.load(Relaxed) && !node.is_cut_off();
-                        let successor = node.find_writable_successor(&replica, needs_peer_reads);
+                        let successor = node.find_writable_successor(
+                            &replica,
+                            needs_peer_reads.then_some(read_timeout),
+                        );
                         if successor.await.is_some() {
                             break;
                         }
+                        // Slow reads suffice for a takeover.
+                        read_timeout = (2 * read_timeout).min(MAX_PEER_READ_TIMEOUT);
                     }
                 };
                 // A standby's seal follows a read of the log's end, which shares this round trip.
@@ -172,10 +180,15 @@ impl Node {
     }
 
     /// Returns `true` for a peer of version 2, which lacks the probe. An earlier call must have negotiated the version.
-    async fn can_peer_read(&self, tenant: &TenantName, peer: &NodeIdentity) -> bool {
+    async fn can_peer_read(
+        &self,
+        tenant: &TenantName,
+        peer: &NodeIdentity,
+        read_timeout: Duration,
+    ) -> bool {
         let request = TenantRequest::ProbePrefixReads.address(tenant);
-        self.peers.get_version(peer) < LEASE_VERSION
-            || matches!(self.peers.call_live(peer, request).await, Ok(Reply::Done))
+        let call = timeout(read_timeout, self.peers.call_live(peer, request));
+        self.peers.get_version(peer) < LEASE_VERSION || matches!(call.await, Ok(Ok(Reply::Done)))
     }
 
     /// Reads a key under a random prefix, so that the failure of one prefix proves nothing.
@@ -320,16 +333,19 @@ impl Node {
         }
     }
 
-    /// Like `find_successor`, but the server has just written to the tenant's prefix, and read it if `needs_reads`.
+    /// Like `find_successor`, but the server has just written to the tenant's prefix, and read it within any `read_timeout`.
     async fn find_writable_successor(
         &self,
         replica: &Replica,
-        needs_reads: bool,
+        read_timeout: Option<Duration>,
     ) -> Option<NodeIdentity> {
         for peer in self.list_successor_candidates(replica) {
             if self.can_peer_accept_tenants(&peer).await
                 && self.can_peer_write(&replica.tenant, &peer).await
-                && (!needs_reads || self.can_peer_read(&replica.tenant, &peer).await)
+                && match read_timeout {
+                    Some(duration) => self.can_peer_read(&replica.tenant, &peer, duration).await,
+                    None => true,
+                }
             {
                 return Some(peer);
             }
@@ -344,14 +360,14 @@ impl Node {
         !probe_write(store, tenant, OWNER_PROBE_TIMEOUT).await
             || (replica.driver.get_seal_age().is_some()
                 && !probe_prefix_reads(store, tenant, OWNER_PROBE_TIMEOUT).await
-                && self.can_peer_read(tenant, successor).await)
+                && self.can_peer_read(tenant, successor, CHECK_INTERVAL).await)
     }
 
     /// Returns a successor from which the tenant's prefix keeps taking writes, if this server lacks access to it.
     async fn find_successor_with_prefix(&self, replica: &Replica) -> Option<NodeIdentity> {
         let (tenant, successor) = (
             &replica.tenant,
-            self.find_writable_successor(replica, false).await?,
+            self.find_writable_successor(replica, None).await?,
         );
         for check_index in 0..CHECK_COUNT {
             let next_check = Instant::now() + CHECK_INTERVAL / 2;

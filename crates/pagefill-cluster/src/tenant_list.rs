@@ -19,13 +19,17 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Node, RequestError, TenantState, TenantStatus,
-    message::{Reply, Request, Route},
+    admin::CONFIRMATION_TIMEOUT,
+    message::{Reply, Request, Route, TenantRequest},
     wire::LEASE_VERSION,
 };
 
 /// Shorter than the 3 s after which the status page reports an overdue answer.
-const LIST_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+const LIST_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Marks an owner's report as unconfirmed. A server of version 2 can decode no new state or field.
+const UNCONFIRMED_FILL_ERROR: &str = "the owner cannot confirm that it is still the owner";
+const ROUTE_REQUEST_CONCURRENCY: usize = 64;
 const RELAY_COUNT: usize = 3;
 /// An older route of a replicated group whose owner has stopped is read from the log again.
 const MAX_UNSEALED_ROUTE_AGE: Duration = Duration::from_secs(30);
@@ -55,7 +59,7 @@ impl OwnerReports {
     fn add_statuses(&mut self, member: &NodeIdentity, statuses: Vec<TenantStatus>) {
         self.reporting_members.insert(member.clone());
         for status in statuses {
-            if status.state == TenantState::Closed {
+            if status.fill_error.as_deref() == Some(UNCONFIRMED_FILL_ERROR) {
                 self.unconfirmed_owners.insert(status.name, member.clone());
             } else if (self.statuses.get(&status.name)).is_none_or(|old| old.epoch <= status.epoch)
             {
@@ -66,13 +70,16 @@ impl OwnerReports {
 }
 
 impl Node {
-    /// A tenant whose ownership is not confirmed has only its name, and the state `Closed`.
+    /// A tenant whose ownership is not confirmed has `UNCONFIRMED_FILL_ERROR`.
     pub(crate) async fn list_owned_tenants(&self) -> Vec<TenantStatus> {
         let owners = self.list_owners();
         let statuses = owners.iter().map(|(replica, owner)| async move {
-            match timeout(LIST_CONFIRMATION_TIMEOUT, owner.confirm_ownership(replica)).await {
+            match timeout(CONFIRMATION_TIMEOUT, owner.confirm_ownership(replica)).await {
                 Ok(Ok(())) => self.describe_tenant(replica, owner),
-                _ => TenantStatus::new_unopened(replica.tenant.clone()),
+                _ => TenantStatus {
+                    fill_error: Some(UNCONFIRMED_FILL_ERROR.to_owned()),
+                    ..self.describe_tenant(replica, owner)
+                },
             }
         });
         join_all(statuses).await
@@ -157,6 +164,37 @@ impl Node {
             .then_some((ownership.owner, ownership.is_replicated))
     }
 
+    /// Returns the owner of an unreported tenant whose cached route names a member that did report.
+    /// That member knows whether it has closed the tenant or passed it on.
+    async fn find_moving_owner(
+        &self,
+        tenant: &TenantName,
+        reports: &OwnerReports,
+    ) -> Option<NodeIdentity> {
+        let owner = self.get_route(tenant)?.ownership?.owner;
+        let owner = reports.reporting_members.get(&owner)?;
+        let request = TenantRequest::GetRoute.address(tenant);
+        match self.peers.call_live(owner, request).await {
+            Ok(Reply::Route(route)) => {
+                self.learn_route(tenant, route.clone());
+                Some(route.ownership?.owner)
+            }
+            Ok(_) => None,
+            Err(_) => Some(owner.clone()),
+        }
+    }
+
+    /// The members answer at different times, so neither end of a handover may report its tenant.
+    async fn add_moving_tenants(&self, tenants: Vec<TenantName>, reports: &mut OwnerReports) {
+        for tenants in tenants.chunks(ROUTE_REQUEST_CONCURRENCY) {
+            let find_owner = |tenant| self.find_moving_owner(tenant, reports);
+            let owners = join_all(tenants.iter().map(find_owner)).await;
+            for (tenant, owner) in tenants.iter().zip(owners) {
+                (reports.unconfirmed_owners).extend(owner.map(|owner| (tenant.clone(), owner)));
+            }
+        }
+    }
+
     /// A tenant may have been closed since its route was cached. On an error the route stays.
     async fn refresh_old_route(&self, tenant: &TenantName) {
         if (self.get_route_age(tenant)).is_none_or(|age| age >= MAX_UNSEALED_ROUTE_AGE)
@@ -172,9 +210,16 @@ impl Node {
     /// Lists every tenant. One that no server owns has only its name and state.
     /// An `Unconfirmed` one also has its last known owner.
     pub async fn list_tenants(self: &Arc<Self>) -> Result<Vec<TenantStatus>, RequestError> {
-        let deadline = Instant::now() + LIST_CONFIRMATION_TIMEOUT;
+        let deadline = Instant::now() + LIST_RETRY_TIMEOUT;
         let (tenants, mut reports) = tokio::try_join!(biased; list_existing_tenants(&self.store), self.collect_owner_reports())?;
         let (mut unconfirmed_tenants, unsealed_tenants) = loop {
+            let is_unreported = |name: &&TenantName| {
+                !reports.statuses.contains_key(*name)
+                    && !reports.unconfirmed_owners.contains_key(*name)
+            };
+            let unreported_tenants = tenants.iter().filter(is_unreported).cloned().collect();
+            self.add_moving_tenants(unreported_tenants, &mut reports)
+                .await;
             // An unsealed tenant's owner has stopped, and may have left commits that the bucket lacks.
             let (mut unconfirmed_tenants, mut unsealed_tenants) = (Vec::new(), Vec::new());
             let mut is_checking = false;
@@ -206,7 +251,7 @@ impl Node {
             .for_each_concurrent(LOG_READ_CONCURRENCY, |tenant| {
                 self.refresh_old_route(tenant)
             });
-        _ = timeout(LIST_CONFIRMATION_TIMEOUT, refreshes).await;
+        _ = timeout(LIST_RETRY_TIMEOUT, refreshes).await;
         for tenant in unsealed_tenants {
             if let Some((owner, true)) = self.find_silent_owner(tenant, &reports) {
                 unconfirmed_tenants.push((tenant, owner));

@@ -630,6 +630,48 @@ async fn list_shows_the_tenant_of_a_lost_replicated_group_as_unconfirmed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn owner_without_group_confirms_its_list_on_a_slow_store() {
+    let cluster = Cluster::start(1, Durability::Bucket).await;
+    cluster.set_store_delay(0, Duration::from_millis(2200));
+    let statuses = cluster.get_node(0).list_tenants().await.unwrap();
+    assert_eq!(statuses[0].state, TenantState::Complete);
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_follows_a_handover_between_the_replies_of_two_servers() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    (cluster.network.slow_ids.lock()).insert(cluster.processes[owner].address.clone());
+    let node = cluster.get_node(owner).clone();
+    tokio::spawn(async move {
+        sleep(Duration::from_millis(2)).await;
+        node.drain_node(&owner.to_string()).await
+    });
+    let statuses = cluster.get_node(witness).list_tenants().await.unwrap();
+    assert_eq!(statuses[0].owner, Some(standby.to_string()));
+    assert_ne!(statuses[0].state, TenantState::Unconfirmed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_without_gets_and_puts_passes_its_takeover_to_a_peer_with_slow_listings() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    for store in cluster.network.stores.lock().values() {
+        // With slow GETs on its peers, the standby does not count as cut off.
+        store.config_mut(|config| {
+            config.wait_list_per_call = Duration::from_millis(600);
+            config.wait_get_per_call = Duration::from_millis(600);
+        });
+    }
+    cluster.set_put_delay(standby, STALL_DURATION);
+    cluster.network.stores.lock()[&cluster.processes[standby].address]
+        .config_mut(|config| config.wait_get_per_call = STALL_DURATION);
+    cluster.kill_servers(&[owner]);
+    sleep(6 * SETTLING_TIME).await;
+    cluster.insert_rows(witness, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn list_waits_for_the_successor_of_a_dead_owner() {
     let cluster = Cluster::start(3, Durability::Replicated).await;
     let [owner, standby, witness] = cluster.get_group(0).await;
