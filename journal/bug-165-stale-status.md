@@ -16,6 +16,8 @@
 | The list showed the tenants of an unreachable owner, and those in a failover, as `closed` | It reads the members from the bucket, and asks a silent one through three others. If a cached route names a member that stays silent, it waits for a successor or for the probe of the bucket, and shows the tenant as `unconfirmed` if that member is running | `list_is_relayed_to_a_server_that_cannot_reach_the_owner`, `list_waits_for_the_successor_of_a_dead_owner`, `list_shows_a_tenant_as_unconfirmed_until_its_unreachable_owner_has_stopped` |
 | That fix at first failed the whole list for one such tenant, so the status page and `pagefill status` showed no tenant in an outage (`one_tenant_fails_list.py`) | The new state. The two tests that required the error now require that state, without a txid | The same |
 | The list showed the tenant of a lost `replicated` group as `closed`, although no request could open it | It is `unconfirmed` while the route names a stopped owner of a replicated group. A route older than 30 s is read from the log again | `list_shows_the_tenant_of_a_lost_replicated_group_as_unconfirmed` |
+| A model-run check of these fixes found that on a store with 2.2 s of latency no owner confirmed its list, and a server of `2c31e40` then showed `closed` (`slow_store_fails_list.py`) | An owner has 5 s, as for a status. It marks an unconfirmed entry in `fill_error`, which that release displays | `owner_without_group_confirms_its_list_on_a_slow_store` |
+| The same check saw `closed` in 3% of the lists around a drain, as neither end of a handover had reported the tenant (`list_shows_moving_tenant_closed.py`) | The list asks the last known owner for the route, and repeats its round if that names an owner | `list_follows_a_handover_between_the_replies_of_two_servers` |
 
 `replaced_owner_does_not_report_its_old_status` used to accept the wrong `closed`, as it compared only the epoch and txid. It now requires the error, and makes that comparison after the partition. `loss_is_accepted_only_for_the_epoch_of_the_command` now reads its epoch as the command does; its assertions are unchanged.
 
@@ -35,7 +37,7 @@ An owner that no server reaches, and that misses the 4 s probe of the bucket, co
 - If the log names a dead owner that is still registered, and no successor appears, `closed` takes 4 s and a PUT, a GET and a DELETE. With an unregistered owner it takes one listing. If that PUT is denied, the status is `UNAVAILABLE`.
 - A status opens a `replicated` tenant whose owner has stopped, and a `bucket` one with a request for a sweep or a staged restore. If a live member cannot take over, it fails after 20 to 30 s.
 - A list takes one more listing, and a confirmation for each open tenant, which is that of a read. It waits 2 s for a failover, and once for 4 s after the loss of an owner that nobody succeeds.
-- While a running owner is unreachable, each list takes 2 s, and 4 s once in 10 s. It spends up to 2 s more on the logs of lost groups, eight at a time.
+- While a running owner is unreachable, each list takes 2 s, and 5 s once in 10 s. While an owner has no proof, each takes 5 s. It spends up to 2 s more on the logs of lost groups, eight at a time.
 - The CLI of `2c31e40` cannot parse a list while that has an `unconfirmed` tenant. It accepts only three states, and each would be false.
 
 The fixture of `tests/detection.rs` asked for the status at the instant of its faults. It now asks 1 s earlier, and the faults still begin at 15 s. That instant matters: the witness answers in 48 ms if the pings of each whole second meet the fault, and in 79 ms at the other phases that I tried.

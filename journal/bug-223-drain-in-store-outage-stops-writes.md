@@ -57,3 +57,15 @@
 - **Fix:** `wait_until_writable` always waits for a GET too. Commits go to the bucket meanwhile.
 - **Test:** `dead_peer_is_not_replaced_until_the_store_answers_gets`.
 - **Cost:** one GET beside each such test write.
+
+## Slow listings prevented a failover from a server without its prefix
+
+- **Found by:** a model-run check of the fixes above, of which it was a regression.
+- **Case:** `tests/cases/groups/prefix_fault_needs_peer_reads.py`.
+- **Symptom:** no write in 70 s, after a member's death, with 600 ms listings and another member without the tenant's prefix.
+- **Cause:** that member passed the tenant only to a peer that could read the prefix within 500 ms.
+- **Fix:** that timeout doubles with each round, up to 8 s.
+- **Test:** `standby_without_gets_and_puts_passes_its_takeover_to_a_peer_with_slow_listings`.
+- **Result:** the first write came after 15 s. With `--owner` it came after 12 to 13 s in three runs and 42 to 43 s in two,
+  against 11 to 19 s before the regression. I have not found the cause of the slow runs. By reading, each slow listing makes
+  a peer refuse test writes for 2 s, and `pass_on` needs three in a row.

@@ -9,3 +9,5 @@ A model-run check of suspicions that earlier checks had left. Unless a case is n
 | A stale status | Real: [bug 165](bug-165-stale-status.md) |
 | A successor commits a dead owner's unannounced entry after a peer's read | Real, and fixed with bug 33: `standby_does_not_show_a_write_absent_that_only_its_owners_log_holds` |
 | A peer's read misses a partitioned owner's deletion or restore | Real: [bug 162](bug-162-abandoned-deletion.md) |
+| Large responses block other tenants' commits on a peer connection | Real, on a rate-limited link between processes: [bug 257](bug-257-large-responses-block-peer-connection.md) |
+| Connection resets in a store outage fail a `replicated` tenant's requests | Real, between processes: [bug 258](bug-258-peer-resets-in-store-outage.md) |

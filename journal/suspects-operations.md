@@ -50,7 +50,6 @@ By reading, none loses data or gives a wrong answer.
 
 | Suspicion | What is known |
 |---|---|
-| Large responses delay other tenants' commits | True by reading: `exchange_frames` writes whole frames in order, and all requests between two servers share the data lane |
 | A 307 on PUT fails | True, with a proxy that redirects every request: `serve` and `import` exit at once with `PutObject: HTTP 307`. Left as it is, since the error is clear and `--store-endpoint` can name the target |
 | A restore in place fails with "object does not exist" during rapid compactions | Seen once, and not in 54 restores to the latest txid under six writers. By reading, it retries once if a compaction releases its layers, and then returns `UNAVAILABLE` without an effect |
 | A tenant's writes do not maintain the page checksums of SQLite's checksum VFS | True in a run: that VFS fails to read the restored file until `PRAGMA checksum_verification = OFF; VACUUM`, after which it has every row |
