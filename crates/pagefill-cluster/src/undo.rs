@@ -20,6 +20,9 @@ use crate::{
     takeover::TakeoverCause,
 };
 
+/// Each manifest that a compaction publishes can release the layers that an attempt has planned.
+const MAX_RESTORE_RETRY_COUNT: usize = 7;
+
 /// The result of a restore in place. Restoring `previous_txid` undoes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restoration {
@@ -79,7 +82,7 @@ impl Owner {
         if !matches!(shipping, Ok(Ok(()))) {
             return Ok(None);
         }
-        let mut is_manifest_current = false;
+        let mut previous_messages = Vec::new();
         loop {
             let error = match PreparedRestore::new(&replica.log, epoch, target).await {
                 Ok(restore) => {
@@ -96,9 +99,15 @@ impl Owner {
                 }
                 Err(error) => error,
             };
-            if !error.is_object_missing() || std::mem::replace(&mut is_manifest_current, true) {
+            // The refreshed manifest names no released object, so one that is missing twice is lost.
+            let message = error.to_string();
+            if !error.is_object_missing()
+                || previous_messages.contains(&message)
+                || previous_messages.len() == MAX_RESTORE_RETRY_COUNT
+            {
                 return Err(error.into());
             }
+            previous_messages.push(message);
             replica.log.refresh_manifest(Priority::Commit).await?;
         }
     }
