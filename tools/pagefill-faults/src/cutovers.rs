@@ -130,8 +130,9 @@ impl Source {
 
     async fn check_tenant(&self, location: &StoreLocation) -> Result<()> {
         let restored_path = self.path.with_extension("restored");
+        let absence_message = format!("tenant {} does not exist", self.tenant);
         let has_tenant = match location.restore_tenant(&self.tenant, &restored_path).await {
-            Err(error) if format!("{error:#}").contains("does not exist") => false,
+            Err(error) if format!("{error:#}").contains(&absence_message) => false,
             result => result.map(|_| true)?,
         };
         ensure!(
