@@ -20,8 +20,8 @@ refused request to another server had none.
 
 After the handovers the server stays a member, and its listener stays open until it knows of no transaction over HTTP, for
 0.5 to 5 s. The response that ends a transaction is held until the closure, if all of its requests came to this server. The
-client's next `BEGIN` is then refused before it takes a lock. Held responses are released once, after 2.5 s, if a
-transaction is idle, as it may be waiting for one.
+client's next `BEGIN` is then refused before it takes a lock. No response is held while a
+transaction has been idle for 2 to 5 s, as it may be waiting for one.
 
 | Case | Before | After |
 |---|---|---|
@@ -32,6 +32,21 @@ transaction is idle, as it may be waiting for one.
 
 **Cost:** a shutdown takes 0.5 to 5 s longer, and a `COMMIT` through that server can be answered that much later. The
 server cannot see that a transaction has ended on another one, so behind a load balancer 5 s is usual.
+
+## Two regressions of that fix
+
+A model-run check of the fix found both. Their cases are in `tests/cases/history`.
+
+**Reset connections** (`restart_resets_new_connections.py`). Keep-alive ends before the listener closes, so each request
+opened a connection, and the closure reset those in the backlog. nginx returned 502 for 2 and 5 requests in two runs of 15
+restarts. The listener now drops new SYNs with a socket filter, waits 10 ms, and accepts its backlog before it closes. One
+run then had no error in 188,925 requests. Test: `shutdown_serves_a_connection_in_the_accept_backlog`. Cost: a connection
+that begins in those 10 ms is refused at its retransmission, about 1 s later.
+
+**An expired outer transaction** (`held_commit_expires_outer_transaction.py`). Held responses were released only once, so a
+client's second inner `COMMIT` was held until its outer transaction expired. They are now released whenever a transaction is
+idle. Test: `enclosing_transaction_survives_several_inner_commits`. Cost: meanwhile other clients can begin transactions,
+which the closure can interrupt.
 
 ## Not fixed
 

@@ -5,7 +5,6 @@
 //! response that ends a transaction is held until the closure, so that its client begins no other.
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +20,7 @@ use crate::listener::SHUTDOWN_DELAY;
 /// Bounds the drain. A transaction that is idle for this long has expired or uses another server.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A transaction that is idle for this long may be waiting for a held response.
-const IDLE_THRESHOLD: Duration = Duration::from_secs(1);
+const IDLE_THRESHOLD: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 struct Transaction {
@@ -82,19 +81,17 @@ impl HttpDrain {
     /// Starts the drain, and returns once no transaction is open, or after `TRANSACTION_TIMEOUT`.
     pub async fn wait_for_transactions(&self) {
         self.started.cancel();
-        let mut wait = pin!(async {
+        let started_at = Instant::now();
+        let wait = async {
             // Until idle connections have closed, a transaction can begin without the listener.
-            sleep(2 * SHUTDOWN_DELAY).await;
-            while self.has_transaction() {
+            while started_at.elapsed() < 2 * SHUTDOWN_DELAY || self.has_transaction() {
+                if self.transactions.lock().values().any(Transaction::is_idle) {
+                    self.release.notify_waiters();
+                }
                 sleep(POLL_INTERVAL).await;
             }
-        });
-        if timeout(TRANSACTION_TIMEOUT / 2, &mut wait).await.is_err() {
-            if self.transactions.lock().values().any(Transaction::is_idle) {
-                self.release.notify_waiters();
-            }
-            _ = timeout(TRANSACTION_TIMEOUT / 2, wait).await;
-        }
+        };
+        _ = timeout(TRANSACTION_TIMEOUT, wait).await;
     }
 
     fn has_transaction(&self) -> bool {

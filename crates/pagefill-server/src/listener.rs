@@ -1,5 +1,6 @@
 //! The client listener: TCP, optional TLS, and HTTP/1.1 with upgrades.
 
+use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::pin::pin;
@@ -14,6 +15,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use pagefill_cluster::bind_listener;
+use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -35,6 +37,15 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 /// How long an idle connection stays open after shutdown begins. A request that is already on its
 /// way then gets a response with `Connection: close` instead of a reset.
 pub(crate) const SHUTDOWN_DELAY: Duration = Duration::from_millis(250);
+/// How long a closing listener waits for the TCP handshakes that have begun.
+const TCP_HANDSHAKE_DELAY: Duration = Duration::from_millis(10);
+/// A classic BPF program, whose input starts at the TCP header.
+const DROP_SYN_FILTER: [SockFilter; 4] = [
+    SockFilter::new(0x30, 0, 0, 13),       // ldb [13], the flags
+    SockFilter::new(0x45, 0, 1, 0x02),     // jset SYN
+    SockFilter::new(0x06, 0, 0, 0),        // ret: drop
+    SockFilter::new(0x06, 0, 0, u32::MAX), // ret: keep
+];
 
 pub struct Listener {
     socket: TcpListener,
@@ -90,7 +101,15 @@ impl Listener {
 
     /// Serves `router` until `state.shutdown` is cancelled and all of `state.tasks` have finished.
     pub async fn serve(self, router: Router, state: AppState) {
-        // Connections are accepted before shutdown is checked: closing the socket resets its backlog.
+        let spawn_connection = |stream| {
+            let (tls, shutdown) = (self.tls.clone(), state.http_drain.started.clone());
+            let connection = serve_connection(stream, tls, router.clone(), shutdown);
+            state.tasks.spawn(async {
+                if let Err(error) = connection.await {
+                    tracing::debug!(error = format!("{error:#}"), "client connection failed");
+                }
+            });
+        };
         loop {
             let accepted = tokio::select! {
                 biased;
@@ -98,18 +117,7 @@ impl Listener {
                 () = state.shutdown.cancelled() => break,
             };
             match accepted {
-                Ok((stream, _)) => {
-                    let (tls, shutdown) = (self.tls.clone(), state.http_drain.started.clone());
-                    let connection = serve_connection(stream, tls, router.clone(), shutdown);
-                    state.tasks.spawn(async {
-                        if let Err(error) = connection.await {
-                            tracing::debug!(
-                                error = format!("{error:#}"),
-                                "client connection failed"
-                            );
-                        }
-                    });
-                }
+                Ok((stream, _)) => spawn_connection(stream),
                 Err(_) if state.shutdown.is_cancelled() => break,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client connection");
@@ -117,10 +125,35 @@ impl Listener {
                 }
             }
         }
-        drop(self);
+        if let Err(error) = close_listener(self.socket, spawn_connection).await {
+            tracing::warn!(%error, "cannot accept the last client connections");
+        }
         state.http_drain.listener_closed.cancel();
         state.tasks.close();
         state.tasks.wait().await;
+    }
+}
+
+/// Passes the backlog of `socket` to `spawn_connection`, since closing it would reset those connections.
+/// New SYNs are dropped meanwhile, so that the backlog stays empty. Their retransmissions are refused.
+async fn close_listener(
+    socket: TcpListener,
+    spawn_connection: impl Fn(TcpStream),
+) -> io::Result<()> {
+    let socket = socket.into_std()?;
+    match SockRef::from(&socket).attach_filter(&DROP_SYN_FILTER) {
+        Ok(()) => sleep(TCP_HANDSHAKE_DELAY).await,
+        Err(error) => tracing::debug!(%error, "cannot filter new client connections"),
+    }
+    loop {
+        match socket.accept() {
+            Ok((stream, _)) => {
+                stream.set_nonblocking(true)?;
+                spawn_connection(TcpStream::from_std(stream)?);
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
+            Err(error) => return Err(error),
+        }
     }
 }
 

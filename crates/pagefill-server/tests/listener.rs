@@ -98,3 +98,17 @@ async fn preflight_allows_the_authorization_header() {
         "authorization"
     );
 }
+
+#[tokio::test]
+async fn shutdown_serves_a_connection_in_the_accept_backlog() {
+    use std::io::{Read, Write};
+    let (url, state, server) = start_server(Router::new().route("/ping", get(async || "pong")));
+    // Nothing yields before the cancellation, so the runtime has not seen the connection by then.
+    let mut stream = std::net::TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    (stream.write_all(b"GET /ping HTTP/1.1\r\nHost: localhost\r\n\r\n")).unwrap();
+    state.shutdown.cancel();
+    server.await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.ends_with("pong"), "{response}");
+}

@@ -100,3 +100,22 @@ async fn endless_transaction_does_not_prevent_a_shutdown() {
     let ((), status) = tokio::join!(insert_rows, router.terminate());
     assert!(status.unwrap().success());
 }
+
+#[tokio::test]
+async fn enclosing_transaction_survives_several_inner_commits() {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(2, &[]).await;
+    let (_, router) = create_tenant(&cluster).await;
+    let client = HranaClient::new(&router.url(), TIMEOUT);
+    let [mut outer, mut inner] = ["acme"; 2].map(|tenant| client.open_stream(tenant));
+    outer.execute("BEGIN IMMEDIATE").await.unwrap();
+    let commit_all = async {
+        sleep(Duration::from_millis(800)).await;
+        for sql in ["BEGIN", "COMMIT"].repeat(3) {
+            inner.execute(sql).await.unwrap();
+        }
+        outer.execute("COMMIT").await.unwrap();
+    };
+    let ((), status) = tokio::join!(commit_all, router.terminate());
+    assert!(status.unwrap().success());
+}
