@@ -7,3 +7,12 @@
 - **Fix:** a truncated page that no other attempt has reached restarts the timeout and postpones the next hedge.
 - **Test:** `mock::empty_truncated_pages_extend_the_timeout_of_a_listing`.
 - **Cost:** such a call holds its permit for longer. Only its first 1,000 pages count, so that an endless listing fails.
+
+## An error on a late page
+
+- **Found by:** a model-run check of this fix.
+- **Case:** `tests/cases/specs/listing_retry_times_out.py`.
+- **Cause:** the retry starts at the first page, and timed out before it reached a new one.
+- **Fix:** after each of a call's first three failures, its pages count from the first again.
+- **Test:** `mock::repeated_pages_after_an_error_extend_the_timeout_of_a_listing`.
+- **Cost:** a listing that always fails on a late page runs up to three more times.

@@ -371,6 +371,12 @@ impl Request {
                     }
                     self.record_failure(&failure, &permit);
                     failure_count += 1;
+                    // The retry of a listing starts at its first page.
+                    if failure_count <= MAXIMUM_SLOW_FAILURE_COUNT
+                        && let Some((page_count, _)) = &mut *self.longest_listing.lock()
+                    {
+                        *page_count = 0;
+                    }
                     last_cause = Some(failure.to_string());
                     if attempts.is_empty() {
                         next_attempt_at = now + backoff.mul_f64(0.5 + fastrand::f64());

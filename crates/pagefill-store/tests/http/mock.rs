@@ -170,3 +170,32 @@ async fn empty_truncated_pages_extend_the_timeout_of_a_listing() {
     assert_eq!(entries.unwrap()[0].key, "a/1");
     assert_eq!(directories.unwrap(), ["b"]);
 }
+
+#[tokio::test]
+async fn repeated_pages_after_an_error_extend_the_timeout_of_a_listing() {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    const EMPTY_PAGE_COUNT: u32 = 55;
+    static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+    let router = Router::new().fallback(async |uri: axum::http::Uri| {
+        let mut parameters = uri.query().unwrap_or_default().split('&');
+        let token = parameters.find_map(|parameter| parameter.strip_prefix("continuation-token="));
+        if HAS_FAILED.load(Relaxed) {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+        let elements = match token.map_or(0, |token| token.parse().unwrap()) {
+            EMPTY_PAGE_COUNT if HAS_FAILED.swap(true, Relaxed) => String::new(),
+            EMPTY_PAGE_COUNT => return Err(axum::http::StatusCode::SERVICE_UNAVAILABLE),
+            index => format!(
+                "<IsTruncated>true</IsTruncated><NextContinuationToken>{}</NextContinuationToken>",
+                index + 1
+            ),
+        };
+        Ok(format!("<ListBucketResult>{elements}</ListBucketResult>"))
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let options = StoreOptions::for_stand_in("s3://bucket", &endpoint);
+    let store = Store::connect(&options, Tuning::default()).unwrap();
+    assert_eq!(store.list("a", Priority::Commit).await.unwrap(), []);
+}
