@@ -415,6 +415,11 @@ impl Node {
         if outcome.stream.is_some() || !is_durable {
             return Ok(Some(Reply::NeedsOwner));
         }
+        let cost = pagefill_format::ExecutionCost {
+            read_row_count: outcome.cost.read_row_count,
+            ..Default::default()
+        };
+        self.meter.record_cost(&replica.tenant, cost);
         log_slow_request(
             replica,
             "follower",

@@ -274,7 +274,7 @@ impl Owner {
 impl Node {
     /// Runs `job` once, and meters it.
     pub(crate) async fn run_job(&self, job: Job) -> Result<Outcome, RequestError> {
-        let replica = job.replica.clone();
+        let (replica, is_owner) = (job.replica.clone(), job.owner.is_some());
         // The holder of the write lock takes no permit, as the holders of permits may be waiting for it.
         let needs_permits = !job.holds_write_lock();
         let may_block = !job.may_abort && replica.volume.count_missing_pages() > 0;
@@ -294,7 +294,12 @@ impl Node {
                 run_blocking(move || (job.run(&mut None), permits).0).await?
             }
         };
-        self.meter.record_cost(&replica.tenant, outcome.cost);
+        let mut cost = outcome.cost;
+        // An aborted run is repeated. A follower's may be too, so its rows count with its response.
+        if outcome.is_aborted || !is_owner {
+            cost.read_row_count = 0;
+        }
+        self.meter.record_cost(&replica.tenant, cost);
         Ok(outcome)
     }
 }

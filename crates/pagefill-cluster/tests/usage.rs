@@ -108,3 +108,36 @@ async fn cursor_or_dump_of_several_chunks_counts_as_one_request_with_its_rows() 
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn rows_count_once_if_the_tenant_has_no_owner() {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 1).await;
+    let store =
+        pagefill_store::Store::from_object_store(network.bucket.clone(), Default::default());
+    let path = directory.path().join("source.db");
+    let sql = "CREATE TABLE item AS SELECT zeroblob(900000) FROM (VALUES (1), (2), (3))";
+    (rusqlite::Connection::open(&path)
+        .unwrap()
+        .execute_batch(sql))
+    .unwrap();
+    for name in ["query", "dump"] {
+        let tenant = name.parse().unwrap();
+        (pagefill_storage::import_database(&store, &tenant, &path, &|_, _| {}).await).unwrap();
+        if name == "query" {
+            (execute_sql(&nodes[0], &tenant, "SELECT 1 FROM item").await).unwrap();
+        } else {
+            let (baton, requests) = (None, vec![StreamRequest::SpoolDump]);
+            let request = PipelineRequest { baton, requests };
+            (nodes[0].execute(&tenant, request, Access::ReadOnly).await).unwrap();
+        }
+        let query = UsageQuery {
+            tenant: Some(tenant),
+            range_ms: 0..u64::MAX,
+            order: UsageOrder::Cpu,
+            limit: 1,
+        };
+        let report = nodes[0].query_usage(query).await.unwrap();
+        assert_eq!(report.tenants[0].read_row_count, 3, "{name}");
+    }
+}
