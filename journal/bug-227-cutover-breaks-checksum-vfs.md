@@ -40,3 +40,13 @@
 - **Fix:** `count_wal_frames`, which every reader of the WAL calls, retries until the busy timeout.
 - **Test:** `live_database::tests::frame_count_waits_for_a_writer_that_is_updating_the_wal_index`.
 - **Cost:** 1 ms for each retry.
+
+## A file that already had 8 zeroed reserved bytes
+
+- **Found by:** a model-run check of this fix.
+- **Symptom:** the same, with the real extension, after a `VACUUM` had enabled checksums and the application had closed
+  without a checkpoint.
+- **Cause:** the VFS computes checksums at the checkpoint, so neither copy of page 1 had one.
+- **Fix:** that VFS can verify such a file only while the WAL has every page, so the check refuses that state.
+- **Test:** `migration::cutover_refuses_a_zeroed_page_trailer_while_the_wal_has_every_page`.
+- **Cost:** a database that reserves 8 bytes for another purpose is refused from a `VACUUM` until its WAL restarts.

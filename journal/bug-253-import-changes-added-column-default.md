@@ -1,10 +1,18 @@
-# Bug 253: an import changes the default of an added column (open)
+# Bug 253: an import changes the default of an added column
 
 - **Found by:** a model-run check of migration.
-- **Case:** `tests/cases/migrate/import_changes_added_column_default.py`, an expected failure.
+- **Case:** `tests/cases/migrate/import_changes_added_column_default.py`.
 - **Symptom:** rows that precede `ADD COLUMN fee VARCHAR(20) DEFAULT 0.00` read `'0.00'` in SQLite 3.40.1, and `'0.0'` in
   the tenant. An index of the column misses those rows, and deleting one fails with `SQLITE_CORRUPT`.
 - **Cause:** such rows do not store the column. SQLite 3.40.1 keeps the literal's text, and the servers' converts it to a
   number first. The import compares only computed indexes with their tables.
-- **Considered:** `REINDEX` repairs the index, but not the values. A refusal by the schema alone would also refuse tables
-  whose rows all store the column. An exact refusal needs each record's column count. None has been tried.
+- **Fix:** the import evaluates each default both ways. If the values differ and a row does not store the column, it
+  refuses, and advises `UPDATE t SET c = c` in the source. It finds such rows by reading the B-tree as an imposter table
+  with a random default. A cutover repeats the check behind its fence.
+- **Rejected:** storing the earlier value in the tenant, since the file does not say which version the application uses.
+- **Tests:** `import::added_column_is_refused_only_if_versions_read_its_default_differently` and
+  `migration::each_import_method_refuses_rows_that_precede_a_version_dependent_default`. Of 155 files of SQLite 3.40.1
+  (5 types, 31 defaults), each accepted one read the same in its tenant.
+- **Cost:** such a file is refused even if its application has the servers' version. That includes `TEXT DEFAULT FALSE`, and
+  `DEFAULT 1.0` without a type. A table with such a default is scanned, also while a cutover has stopped writes.
+- **Limit:** a `CAST` of a quoted literal is not compared.

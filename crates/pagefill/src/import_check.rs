@@ -9,6 +9,9 @@ use pagefill_hrana::{Access, Limits, Session, register_math_functions};
 use rusqlite::{Connection, Params, types::ValueRef};
 use serde_json::{Value, json};
 
+use crate::import_defaults::check_column_defaults;
+use crate::import_full_text::{StaleRows, find_stale_rows};
+
 const DATABASE_HEADER_BYTES: usize = 100;
 const INTERIOR_INDEX_PAGE_TYPE: u8 = 2;
 const LEAF_INDEX_PAGE_TYPE: u8 = 10;
@@ -25,7 +28,7 @@ const MISSING_EXTENSION_MESSAGES: [&str; 6] = [
 ];
 
 /// A table-valued function of a missing module is reported as a table.
-const MISSING_TABLE_PREFIX: &str = "no such table: main.";
+pub const MISSING_TABLE_PREFIX: &str = "no such table: main.";
 /// The beginnings of the findings of `PRAGMA quick_check` that are violated constraints.
 const CONSTRAINT_FINDINGS: [&str; 4] = [
     "NULL value in ",
@@ -322,8 +325,11 @@ pub fn find_max_payload_size(page_number: PageNumber, page: &[u8]) -> u64 {
     cell_pointers.map(read_payload_size).max().unwrap_or(0)
 }
 
-pub fn check_database(connection: &Connection, max_value_size: ByteSize) -> Result<()> {
+/// Returns the rows that the tenant's copy must index again.
+pub fn check_database(connection: &Connection, max_value_size: ByteSize) -> Result<Vec<StaleRows>> {
     check_schema(connection)?;
     check_pages(connection)?;
-    check_row_sizes(connection, max_value_size)
+    check_row_sizes(connection, max_value_size)?;
+    check_column_defaults(connection)?;
+    find_stale_rows(connection)
 }

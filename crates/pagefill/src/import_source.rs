@@ -29,6 +29,7 @@ use rusqlite::backup::{Backup, StepResult};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use crate::import_check::check_database;
+use crate::import_full_text::reindex_stale_rows;
 use crate::litestream::{WAL_WRITE_VERSION, WRITE_VERSION_OFFSET, fence::is_fenced};
 
 pub const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -99,12 +100,29 @@ impl StableImage {
     }
 
     /// Fails if the image is corrupt, needs an extension, or has a row above `max_value_size`.
+    /// An image with stale full-text terms is replaced by a copy with current ones.
     pub fn check(&mut self, max_value_size: ByteSize) -> Result<()> {
-        match self {
+        let stale_rows = match self {
             Self::Original { connection, .. } => check_database(connection, max_value_size),
             Self::Copy(copy) => {
                 copy.use_connection(|connection| check_database(&connection, max_value_size))
             }
+        }?;
+        if stale_rows.is_empty() {
+            return Ok(());
+        }
+        let reindex = |connection: Connection| {
+            reindex_stale_rows(&connection, stale_rows)?;
+            anyhow::Ok(connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+        };
+        match self {
+            Self::Original { connection, .. } => {
+                let mut copy = copy_snapshot(connection)?;
+                copy.use_connection(reindex)?;
+                *self = Self::Copy(copy);
+                Ok(())
+            }
+            Self::Copy(copy) => copy.use_connection(reindex),
         }
     }
 

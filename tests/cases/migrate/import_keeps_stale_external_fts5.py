@@ -1,9 +1,9 @@
-"""`import` accepts, without a warning, an external-content FTS5 index that the servers tokenize differently.
+"""`import` accepts an external-content FTS5 index that the servers tokenize differently.
 
 Trigger: SQLite 3.40.1 has indexed text that contains NUL with the trigram tokenizer, or, with `--real`, a REAL of
 17 digits with the default tokenizer. There is no fault.
 
-Expected: the import refuses or warns, or the tenant answers as the source does. `--control` uses plain values.
+Expected: the tenant answers as the source does. `--control` uses plain values.
 """
 
 import sqlite3
@@ -37,9 +37,7 @@ def run_import_case(cluster: Cluster, is_control: bool) -> str:
     source = open_database(path)
     source.executescript(SCHEMA.format(tokenizer=tokenizer))
     source.execute("INSERT INTO notes VALUES (1, ?)", (value,))
-    result = cluster.run_cli("import", "acme", path, *cluster.store_flags, check=is_control)
-    if result.returncode != 0 or result.stderr:
-        return f"the import exited with {result.returncode}: {result.stderr}"
+    cluster.run_cli("import", "acme", path, *cluster.store_flags)
     differences = []
     for sql in (
         "INSERT INTO search (search, rank) VALUES ('integrity-check', 1)",
@@ -50,9 +48,7 @@ def run_import_case(cluster: Cluster, is_control: bool) -> str:
         if actual != expected:
             differences.append(f"`{sql}`: expected {expected}, actual {actual}")
     if differences:
-        raise BugFound(
-            f"the import of a file of SQLite {sqlite3.sqlite_version} gave no warning; " + "; ".join(differences)
-        )
+        raise BugFound(f"the import of a file of SQLite {sqlite3.sqlite_version} succeeded; " + "; ".join(differences))
     return "the tenant answers as its source does"
 
 

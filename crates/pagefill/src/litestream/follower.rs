@@ -23,6 +23,8 @@ use super::replica::{FileDeleted, FileEntry, Replica};
 use super::source_clock::estimate_source_time;
 use crate::import_activation::Activator;
 use crate::import_check::{check_pages, check_row_sizes, check_schema};
+use crate::import_defaults::check_column_defaults;
+use crate::import_full_text::{find_stale_rows, reindex_stale_rows};
 
 const DOWNLOAD_CONCURRENCY: usize = 8;
 /// Other polls list only the new files of level 0.
@@ -279,6 +281,9 @@ impl Follower {
                          commits, and `pagefill import TENANT FILE --cutover` needs no replica",
                     )?;
                     check_row_sizes(connection, max_value_size)?;
+                    check_column_defaults(connection)?;
+                    // A refusal should precede the fence. The activation finds the rows again.
+                    find_stale_rows(connection)?;
                 }
                 let Some(Marker {
                     timestamp_ms,
@@ -421,7 +426,11 @@ impl Follower {
                 !mirror.query_database(is_fenced)?,
                 "the replica ends in the middle of a cutover; run `pagefill cutover` again"
             );
-            Ok(())
+            let stale_rows = mirror.query_database(find_stale_rows)?;
+            if stale_rows.is_empty() {
+                return Ok(());
+            }
+            mirror.change_database(|connection| reindex_stale_rows(connection, stale_rows))
         };
         self.use_mirror(prepare).await?;
         let mirror = self.mirror.lock().await;

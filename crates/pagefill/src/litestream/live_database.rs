@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use pagefill_format::{PageNumber, PageSize};
+use roaring::RoaringBitmap;
 use rusqlite::{Connection, OpenFlags, config::DbConfig, ffi};
 
 use super::checksums::PageSink;
@@ -23,6 +24,8 @@ const WAL_FRAME_HEADER_BYTES: usize = 24;
 const RESERVED_BYTE_COUNT_OFFSET: usize = 20;
 /// SQLite's checksum VFS is active for a database with exactly this many reserved bytes in each page.
 const PAGE_CHECKSUM_BYTES: u8 = 8;
+/// SQLite never writes the page at this offset.
+const LOCK_BYTE_OFFSET: u32 = 1 << 30;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(1);
 
@@ -91,11 +94,29 @@ fn read_first_wal_page(path: &Path, page_size: u32) -> Result<Option<Vec<u8>>> {
         }
         anyhow::Ok(None)
     };
-    read_page().or_else(|error| match error.downcast_ref().map(io::Error::kind) {
-        // The WAL is empty, or a checkpoint has truncated it.
-        Some(io::ErrorKind::UnexpectedEof) => Ok(None),
+    read_page().or_else(ignore_truncated_wal)
+}
+
+/// Returns the default value if the WAL is empty, or a checkpoint has truncated it.
+fn ignore_truncated_wal<T: Default>(error: anyhow::Error) -> Result<T> {
+    match error.downcast_ref().map(io::Error::kind) {
+        Some(io::ErrorKind::UnexpectedEof) => Ok(T::default()),
         _ => Err(error),
-    })
+    }
+}
+
+/// Returns whether the WAL has every page of the database, as after a `VACUUM`.
+fn has_all_pages_in_wal(path: &Path, connection: &Connection, page_size: u32) -> Result<bool> {
+    let page_count = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
+    let (wal, _, frame_count) = open_wal(&fs::canonicalize(path)?)?;
+    let frame_bytes = WAL_FRAME_HEADER_BYTES as u64 + u64::from(page_size);
+    let mut page_numbers = RoaringBitmap::from([LOCK_BYTE_OFFSET / page_size + 1]);
+    for index in 0..u64::from(frame_count) {
+        let (offset, mut page_number) = (WAL_HEADER_BYTES as u64 + index * frame_bytes, [0; 4]);
+        wal.get_ref().read_exact_at(&mut page_number, offset)?;
+        page_numbers.insert(PageNumber::from_be_bytes(page_number));
+    }
+    Ok(page_numbers.contains_range(1..=page_count))
 }
 
 /// Fails if the checksum VFS has written the database, and so would reject the pages of a fence.
@@ -115,7 +136,10 @@ pub fn check_no_page_checksums(path: &Path, connection: &Connection) -> Result<(
     let has_checksums = has_checksum(&file_page)
         || wal_page.is_some_and(|page| {
             has_checksum(&page) || (has_trailer(&page) && !has_trailer(&file_page))
-        });
+        })
+        // The VFS accepts a file with zeroed trailers only while it reads no page from it.
+        || (has_trailer(&file_page)
+            && has_all_pages_in_wal(path, connection, page_size).or_else(ignore_truncated_wal)?);
     // A checkpoint without that VFS would write pages with invalid checksums.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, has_checksums)?;
     ensure!(

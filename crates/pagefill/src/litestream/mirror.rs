@@ -21,7 +21,11 @@ use super::ltx::{Decoder, Header};
 use super::replica::FileEntry;
 use super::write_version::{WAL_WRITE_VERSION, WRITE_VERSION_OFFSET};
 use crate::import_check::{check_row_sizes, check_schema, find_max_payload_size};
+use crate::import_defaults::check_column_defaults;
+use crate::import_full_text::{find_stale_rows, reindex_stale_rows};
 use crate::import_reindex::rebuild_stale_indexes;
+
+const UNDO_ADVICE: &str = "the source refuses writes until `pagefill cutover --undo` succeeds";
 
 pub struct Mirror {
     file: Arc<VerifiedFile>,
@@ -149,19 +153,33 @@ impl Mirror {
     pub fn remove_fence(&mut self, max_value_size: ByteSize) -> Result<()> {
         (self.file).write_all_at(&[WAL_WRITE_VERSION], WRITE_VERSION_OFFSET as u64)?;
         self.changed_pages.insert(1);
-        let mut database = TemporaryDatabase::new(self.file.clone())?;
-        let page_count = database.use_connection(|connection| {
-            connection.execute_batch("BEGIN")?;
-            fence::drop_fence_objects(&connection)?;
-            check_schema(&connection)?;
+        let may_have_oversized_row = self.max_unchecked_row_bytes > max_value_size.as_u64();
+        self.change_database(|connection| {
+            fence::drop_fence_objects(connection)?;
+            check_schema(connection)?;
             // The check reads every page while writes are stopped, so it runs only if it can fail.
-            if self.max_unchecked_row_bytes > max_value_size.as_u64() {
-                check_row_sizes(&connection, max_value_size).context(
+            if may_have_oversized_row {
+                check_row_sizes(connection, max_value_size).context(
                     "the source refuses writes until `pagefill import TENANT FILE --cutover` \
                      or `pagefill cutover --undo` succeeds",
                 )?;
             }
-            rebuild_stale_indexes(&connection)?;
+            check_column_defaults(connection).context(UNDO_ADVICE)?;
+            rebuild_stale_indexes(connection)?;
+            let stale_rows = find_stale_rows(connection).context(UNDO_ADVICE)?;
+            reindex_stale_rows(connection, stale_rows)
+        })
+    }
+
+    /// Runs `operation` in a transaction on the mirror. No page can be applied afterwards.
+    pub fn change_database(
+        &mut self,
+        operation: impl FnOnce(&Connection) -> Result<()>,
+    ) -> Result<()> {
+        let mut database = TemporaryDatabase::new(self.file.clone())?;
+        let page_count = database.use_connection(|connection| {
+            connection.execute_batch("BEGIN")?;
+            operation(&connection)?;
             connection.execute_batch("COMMIT; PRAGMA wal_checkpoint(TRUNCATE)")?;
             anyhow::Ok(connection.query_row("PRAGMA page_count", [], |row| row.get(0))?)
         })?;

@@ -421,3 +421,68 @@ async fn schema_that_needs_an_extension_is_refused_with_its_name() {
         expect_success(import()).await;
     }
 }
+
+#[tokio::test]
+async fn added_column_is_refused_only_if_versions_read_its_default_differently() {
+    let fixture = Fixture::new().await;
+    let tables = [
+        "(a, b)",
+        "(a INTEGER PRIMARY KEY, computed AS (a + 1), b)",
+        "(a, computed AS (a + 1), b, PRIMARY KEY (b DESC)) WITHOUT ROWID",
+    ];
+    let columns = [
+        ("TEXT DEFAULT 0.00", true),
+        ("TEXT DEFAULT (-1e3)", true),
+        ("TEXT DEFAULT FALSE", true),
+        ("INTEGER DEFAULT 0x100000000", true),
+        ("DEFAULT 1.0", true),
+        ("TEXT DEFAULT 0", false),
+        ("TEXT DEFAULT -1.5", false),
+        ("TEXT DEFAULT '0.00'", false),
+        ("REAL DEFAULT 0.0", false),
+        ("DECIMAL(10, 2) DEFAULT 0.00", false),
+        ("BOOLEAN DEFAULT FALSE", false),
+    ];
+    for (index, (column, is_refused)) in columns.into_iter().enumerate() {
+        let name = format!("tenant-{index}");
+        let source = Connection::open(fixture.get_path(&name)).unwrap();
+        let sql = format!(
+            "CREATE TABLE t {}; INSERT INTO t VALUES (2, 2);
+             ALTER TABLE t ADD COLUMN c {column}; INSERT INTO t (a, b) VALUES (1, 3)",
+            tables[index % tables.len()]
+        );
+        source.execute_batch(&sql).unwrap();
+        let build_import = || fixture.build_store_command("import", &[&name, &name]);
+        if is_refused {
+            let remedy = r#"UPDATE "t" SET "c" = "c""#;
+            expect_failure(build_import(), remedy).await;
+            (source.execute_batch(&format!("{remedy}; ALTER TABLE t ADD COLUMN d"))).unwrap();
+        }
+        expect_success(build_import()).await;
+    }
+}
+
+#[tokio::test]
+async fn external_index_is_unchanged_without_earlier_terms_and_refused_with_unknown_ones() {
+    let fixture = Fixture::new().await;
+    let path = fixture.get_path("source.db");
+    let source = Connection::open(&path).unwrap();
+    let sql = "CREATE TABLE notes (body, price); INSERT INTO notes VALUES ('new', 0.1 + 0.2);
+        CREATE VIRTUAL TABLE exact USING fts5 (body, price, content=notes);
+        INSERT INTO exact (exact) VALUES ('rebuild');
+        CREATE VIRTUAL TABLE partial USING fts5 (body, price, content=notes);
+        INSERT INTO partial (rowid, body) VALUES (1, 'new');
+        CREATE VIRTUAL TABLE orphaned USING fts5 (body, content=absent);
+        CREATE VIRTUAL TABLE outdated USING fts5 (body, price, content=notes)";
+    source.execute_batch(sql).unwrap();
+    let restored_path = fixture.round_trip("intact", "source.db").await;
+    assert!(fs::read(restored_path).unwrap() == fs::read(&path).unwrap());
+
+    let sql = "INSERT INTO outdated (rowid, body, price) VALUES (1, 'old', '0.3')";
+    source.execute_batch(sql).unwrap();
+    let build_import = || fixture.build_store_command("import", &["acme", "source.db"]);
+    let remedy = r#"INSERT INTO "outdated" ("outdated") VALUES ('delete-all')"#;
+    expect_failure(build_import(), remedy).await;
+    source.execute_batch(remedy).unwrap();
+    expect_success(build_import()).await;
+}

@@ -1431,3 +1431,122 @@ async fn follower_fails_if_a_timestamp_of_the_clock_estimate_is_corrupt() {
     assert!(output.contains("checksum mismatch"), "{output}");
     assert!(!follower.wait_for_exit().await);
 }
+
+const IMPORT_METHODS: [&[&str]; 4] = [
+    &["file", "source.db"],
+    &["copied", "source.db", "--copy"],
+    &["replicated", "replica"],
+    &DIRECT_IMPORT,
+];
+
+/// Imports `schema` as the tenant `acme` with a cutover, and commits `late_change` after the import's check.
+async fn import_with_late_change(
+    fixture: &Fixture,
+    is_direct: bool,
+    schema: &str,
+    late_change: &str,
+) -> FollowProcess {
+    let mut writer = ReplicaWriter::new(fixture, "source.db", "replica");
+    writer.commit(schema);
+    if is_direct {
+        let source = Connection::open(fixture.get_path("source.db")).unwrap();
+        // The import waits for this lock after its check and its checkpoint.
+        source.execute_batch("BEGIN IMMEDIATE").unwrap();
+        let import = FollowProcess::spawn(fixture, &DIRECT_IMPORT);
+        wait_for_checkpoint(fixture).await;
+        (source.execute_batch(&format!("{late_change}; COMMIT"))).unwrap();
+        return import;
+    }
+    let (follower, _) = FollowProcess::start(fixture).await;
+    writer.commit(late_change);
+    run_cutover(fixture, "source.db", &mut writer).await;
+    follower
+}
+
+#[tokio::test]
+async fn each_import_method_refuses_rows_that_precede_a_version_dependent_default() {
+    let add_column = "ALTER TABLE items ADD COLUMN fee VARCHAR(20) DEFAULT 0.00";
+    let remedy = r#"UPDATE "items" SET "fee" = "fee""#;
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    writer.commit(add_column);
+    for arguments in IMPORT_METHODS {
+        expect_failure(fixture.build_store_command("import", arguments), remedy).await;
+    }
+    writer.commit(remedy);
+    for arguments in IMPORT_METHODS {
+        expect_success(fixture.build_store_command("import", arguments)).await;
+    }
+    for is_direct in [false, true] {
+        let fixture = Fixture::new().await;
+        let mut import = import_with_late_change(&fixture, is_direct, INCREMENT, add_column).await;
+        import.wait_for_output(remedy).await;
+        assert!(!import.wait_for_exit().await);
+    }
+}
+
+#[tokio::test]
+async fn each_import_method_replaces_earlier_terms_in_a_partial_external_index() {
+    let schema = "CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT, price REAL);
+        CREATE VIEW labels AS SELECT id, 'EUR ' || price AS label FROM notes;
+        CREATE VIRTUAL TABLE bodies USING fts5 (body, price UNINDEXED, content=notes, tokenize=trigram);
+        CREATE VIRTUAL TABLE prices USING fts5 (price, content=notes, detail=none, columnsize=0);
+        CREATE VIRTUAL TABLE computed USING fts5 (label, content=labels, content_rowid=id)";
+    // The indexes get the terms of SQLite 3.40.1, and omit row 3.
+    let rows = "INSERT INTO notes VALUES (1, 'hello a' || char(0) || 'bcd', 0.1 + 0.2),
+            (2, 'a' || char(0) || 'bcd', 0.3), (3, 'a' || char(0) || 'bcd', 0.1 + 0.2),
+            (4, '', 123456789012345.5), (5, '', 123456789012345.5);
+        INSERT INTO bodies (rowid, body) VALUES (1, 'hello a'), (2, 'a');
+        INSERT INTO prices (rowid, price) VALUES (1, '0.3'), (2, '0.3'),
+            (4, '123456789012345.0'), (5, '123456789012346.0');
+        INSERT INTO computed (rowid, label) VALUES (1, 'EUR 0.3'), (2, 'EUR 0.3')";
+    let check_tenant = async |fixture: &Fixture, tenant: &str| {
+        let path = restore_tenant(fixture, tenant).await;
+        assert_eq!(summarize_items(&path), (300, 0, 0));
+        let connection = Connection::open(path).unwrap();
+        for (query, expected_rowids) in [
+            ("bodies('bcd')", "1,2"),
+            ("bodies('hello')", "1"),
+            ("prices('3')", "2"),
+            ("prices('30000000000000004')", "1"),
+            ("prices('5')", "4,5"),
+            ("computed('3')", "2"),
+            ("computed('eur')", "1,2"),
+        ] {
+            let sql = format!("SELECT group_concat(rowid) FROM {query}");
+            let rowids: Option<String> = connection.query_row(&sql, [], |row| row.get(0)).unwrap();
+            assert_eq!(
+                rowids.as_deref(),
+                Some(expected_rowids),
+                "{tenant}: {query}"
+            );
+        }
+    };
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    writer.commit(&format!("{schema}; {rows}"));
+    for arguments in IMPORT_METHODS {
+        expect_success(fixture.build_store_command("import", arguments)).await;
+        check_tenant(&fixture, arguments[0]).await;
+    }
+    for is_direct in [false, true] {
+        let fixture = Fixture::new().await;
+        let import = import_with_late_change(&fixture, is_direct, schema, rows).await;
+        assert!(import.wait_for_exit().await);
+        check_tenant(&fixture, "acme").await;
+    }
+}
+
+#[tokio::test]
+async fn cutover_refuses_a_zeroed_page_trailer_while_the_wal_has_every_page() {
+    let fixture = Fixture::new().await;
+    create_source_with_page_trailer(&fixture, [0; 8]);
+    let source = Connection::open(fixture.get_path("source.db")).unwrap();
+    source.execute_batch("VACUUM").unwrap();
+    let build_import = || fixture.build_store_command("import", &DIRECT_IMPORT);
+    expect_failure(build_import(), "checksum VFS").await;
+    let cutover = fixture.build_store_command("cutover", &["source.db"]);
+    expect_failure(cutover, "checksum VFS").await;
+    (source.execute_batch("PRAGMA wal_checkpoint(TRUNCATE); PRAGMA user_version = 1")).unwrap();
+    expect_success(build_import()).await;
+}

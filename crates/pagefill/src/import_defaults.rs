@@ -1,0 +1,190 @@
+//! Refuses rows whose value depends on the version of SQLite that reads them.
+//!
+//! A row that precedes `ADD COLUMN` does not store the column, so each read evaluates its default.
+//! Earlier versions apply the column's affinity to the text of a numeric literal, and not to its value.
+
+use anyhow::{Result, ensure};
+use rusqlite::{Connection, ffi, types::Value};
+
+use crate::import_check::quote_identifier;
+
+/// `field_index` is the column's position in a record. `index_xinfo` describes a `WITHOUT ROWID` table.
+const DEFAULTS_QUERY: &str = "SELECT tables.name AS table_name, tables.rootpage, columns.name,
+        iif(list.strict AND columns.type = 'ANY', '', columns.type) AS type, columns.dflt_value, list.wr,
+        iif(list.wr, (SELECT min(seqno) FROM pragma_index_xinfo(tables.name) WHERE cid = columns.cid),
+            (SELECT count(*) FROM pragma_table_xinfo(tables.name) WHERE cid < columns.cid AND hidden != 2)
+        ) AS field_index
+    FROM pragma_table_list AS list CROSS JOIN sqlite_schema AS tables ON tables.name = list.name
+        CROSS JOIN pragma_table_xinfo(tables.name) AS columns
+    WHERE list.schema = 'main' AND tables.type = 'table' AND tables.rootpage > 0
+        AND columns.dflt_value NOT NULL";
+
+/// Returns a type name with the affinity of `declared_type`.
+fn get_affinity(declared_type: &str) -> &'static str {
+    let name = declared_type.to_ascii_uppercase();
+    let contains_any = |parts: &[&str]| parts.iter().any(|part| name.contains(part));
+    if name.contains("INT") {
+        "INTEGER"
+    } else if contains_any(&["CHAR", "CLOB", "TEXT"]) {
+        "TEXT"
+    } else if name.is_empty() || name.contains("BLOB") {
+        "BLOB"
+    } else if contains_any(&["REAL", "FLOA", "DOUB"]) {
+        "REAL"
+    } else {
+        "NUMERIC"
+    }
+}
+
+pub fn has_text_affinity(declared_type: &str) -> bool {
+    get_affinity(declared_type) == "TEXT"
+}
+
+/// Returns a column definition for which this version reads what SQLite 3.40.1 reads for `default`.
+/// Returns `None` if its literal is one that both treat alike.
+fn build_legacy_definition(affinity: &str, default: &str) -> Option<String> {
+    if default.contains(['\'', '"', '`', '[']) {
+        return None;
+    }
+    let is_word_character = |character: char| character.is_alphanumeric() || character == '_';
+    let mut words = default.split(|character| !is_word_character(character));
+    let first_word = words.find(|word| !word.is_empty())?.to_ascii_uppercase();
+    if ["TRUE", "FALSE"].contains(&first_word.as_str()) {
+        return (affinity == "TEXT").then(|| format!("DEFAULT ({default})"));
+    }
+    let start = default.find(|character: char| character.is_ascii_digit() || character == '.')?;
+    let (prefix, rest) = default.split_at(start);
+    let end = rest.find(|character| !is_word_character(character) && !".+-".contains(character));
+    let (literal, suffix) = rest.split_at(end.unwrap_or(rest.len()));
+    let (digits, radix) = match literal.split_once(['x', 'X']) {
+        Some((_, digits)) => (digits, 16),
+        None => (literal, 10),
+    };
+    // The parser converts a 32-bit integer itself. Earlier versions reject digit separators.
+    if prefix.ends_with(is_word_character)
+        || i32::from_str_radix(digits, radix).is_ok()
+        || literal.contains('_')
+    {
+        return None;
+    }
+    let (prefix, sign) = match prefix.rsplit_once('-') {
+        Some((before, after)) if after.replace('(', "").trim().is_empty() => {
+            (format!("{before}{after}"), "-")
+        }
+        _ => (prefix.to_owned(), ""),
+    };
+    // Earlier versions convert the text of a negative zero to the integer 0.
+    let is_zero = affinity != "TEXT" && literal.parse() == Ok(0.0);
+    let sign = if is_zero { "" } else { sign };
+    let affinity = match affinity {
+        "BLOB" if first_word != "CAST" => "NUMERIC",
+        _ => affinity,
+    };
+    Some(format!(
+        "{affinity} DEFAULT ({prefix}'{sign}{literal}'{suffix}\n)"
+    ))
+}
+
+/// Returns whether versions of SQLite read different values for a row that does not store the column.
+fn is_version_dependent(declared_type: &str, default: &str) -> Result<bool> {
+    let affinity = get_affinity(declared_type);
+    let Some(legacy_definition) = build_legacy_definition(affinity, default) else {
+        return Ok(false);
+    };
+    let connection = Connection::open_in_memory()?;
+    connection.execute_batch("CREATE TABLE sample AS SELECT 1")?;
+    let sql = format!(
+        "ALTER TABLE sample ADD COLUMN actual {affinity} DEFAULT ({default}\n);
+         ALTER TABLE sample ADD COLUMN legacy {legacy_definition}"
+    );
+    // No row can precede a column whose default is not a constant.
+    if connection.execute_batch(&sql).is_err() {
+        return Ok(false);
+    }
+    let (actual, legacy): (Value, Value) =
+        connection.query_row("SELECT actual, legacy FROM sample", [], |row| {
+            row.try_into()
+        })?;
+    Ok(actual != legacy)
+}
+
+/// While `is_enabled`, `CREATE TABLE` only adds to this connection's schema a table for the B-tree at
+/// `root_page`. Otherwise a nonzero `root_page` removes such tables.
+fn set_imposter_mode(connection: &Connection, is_enabled: bool, root_page: u32) {
+    // SAFETY: only this thread uses the connection, and none of its statements is running. The variadic
+    // arguments are those of this operation: a connection, a schema name and two `int`s.
+    unsafe {
+        ffi::sqlite3_test_control(
+            ffi::SQLITE_TESTCTRL_IMPOSTER,
+            connection.handle(),
+            c"main".as_ptr(),
+            i32::from(is_enabled),
+            root_page.cast_signed(),
+        );
+    }
+}
+
+struct StoredColumn {
+    table_name: String,
+    name: String,
+    default: String,
+    root_page: u32,
+    is_without_rowid: bool,
+    field_index: u32,
+}
+
+/// Returns whether a record ends before `column`. SQL shows that only through another default, so this
+/// reads the B-tree as an imposter table, which changes nothing in the file.
+fn has_short_record(connection: &Connection, column: &StoredColumn) -> Result<bool> {
+    let sentinel = format!("x'{:032x}'", fastrand::u128(..));
+    let fields = String::from_iter((0..column.field_index).map(|index| format!("field{index}, ")));
+    let ending = match column.is_without_rowid {
+        true => ", PRIMARY KEY (field0)) WITHOUT ROWID",
+        false => ")",
+    };
+    let sql = format!("CREATE TABLE _pagefill_imposter ({fields}value DEFAULT {sentinel}{ending}");
+    // The schema cannot be loaded in imposter mode.
+    connection
+        .prepare("SELECT 1 FROM sqlite_schema")?
+        .exists([])?;
+    set_imposter_mode(connection, true, column.root_page);
+    let result = connection.execute_batch(&sql);
+    set_imposter_mode(connection, false, 0);
+    let sql = format!("SELECT 1 FROM _pagefill_imposter WHERE value = {sentinel}");
+    let result = result.and_then(|()| connection.prepare(&sql)?.exists([]));
+    set_imposter_mode(connection, false, column.root_page);
+    Ok(result?)
+}
+
+/// Fails if a row does not store a column whose default depends on the version of SQLite. Only the
+/// tables with such a default are read.
+pub fn check_column_defaults(connection: &Connection) -> Result<()> {
+    let mut statement = connection.prepare(DEFAULTS_QUERY)?;
+    let (mut rows, mut columns) = (statement.query([])?, Vec::new());
+    while let Some(row) = rows.next()? {
+        let get_text =
+            |name| anyhow::Ok(String::from_utf8_lossy(row.get_ref(name)?.as_bytes()?).into_owned());
+        let (default, field_index) = (get_text("dflt_value")?, row.get("field_index")?);
+        if field_index > 0 && is_version_dependent(&get_text("type")?, &default)? {
+            columns.push(StoredColumn {
+                table_name: get_text("table_name")?,
+                name: get_text("name")?,
+                default,
+                root_page: row.get("rootpage")?,
+                is_without_rowid: row.get("wr")?,
+                field_index,
+            });
+        }
+    }
+    for column in columns {
+        let [table, name] = [&column.table_name, &column.name].map(|name| quote_identifier(name));
+        ensure!(
+            !has_short_record(connection, &column)?,
+            "rows of {table} precede its column {name}, and versions of SQLite read `DEFAULT {}` \
+             differently for them; store the values with `UPDATE {table} SET {name} = {name}` in the \
+             application's SQLite, which also fires the table's UPDATE triggers",
+            column.default
+        );
+    }
+    Ok(())
+}
