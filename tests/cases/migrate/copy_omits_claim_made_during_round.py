@@ -43,8 +43,10 @@ def run_recovery_case(cluster: Cluster, is_control: bool) -> str:
         copier.wait(60)
     cluster.set_store_faults()
     assert (copier.wait(60) == 0) == is_control, read_log(cluster, "copier")
-    if not is_control and not is_copied("acme"):
-        return "the copy has neither the tenant nor its claim"
+    verification = cluster.run_cli("verify", *RECOVERY_FLAGS, "acme", check=False)
+    if verification.returncode != 0:
+        assert not is_control and "does not exist" in verification.stderr, verification.stderr
+        cluster.run_cli("copy", *cluster.store_flags, "--to", "s3://recovery")
 
     server.stop_process()
     cluster.store_flags = RECOVERY_FLAGS
