@@ -46,6 +46,23 @@ member had been revoked. By reading, a vote that takes over 25 ms passes the rea
 the store. With eight runs on two cores and the read repeated, 1 of 40 runs failed, in which a live owner was deposed;
 with the longer timeout, 0 of 56. The other tests passed 15 runs on eight cores.
 
+### Second reading
+
+A model that had not written them read `edbe1f8`, `31313c5`, `3df2103` and `c27c844`. Only the second replaces checks.
+
+| Change | Finding | Action |
+|---|---|---|
+| A write behind a stalled commit | On real processes it no longer has to succeed once. Virtual time requires that, with a sole and with a deposed owner | None |
+| A lost reply | Stricter: the first attempt must keep the response, the transaction and the epoch. Virtual time has the default timeout | None |
+| A commit without the bucket | It must succeed at the first attempt, but now goes to the owner. `loss_of_all_three_disks_is_reported_until_an_operator_accepts_it` still sends one through any server | None |
+| A hot read | Weaker on real processes, where any revocation excuses it. That is not always met: 12 s of requests after a kill or a freeze of the owner stored none. Virtual time is stricter than the old test | None |
+| The check of cutovers | It took any "does not exist" for an absent tenant, so also a lost layer of one whose import was killed | The message must name the tenant |
+| The new kind of request, and the checksum's tests | They only add checks. A seed now sends other requests | None |
+
+13 black-box tests, which include each changed one, passed all of 26 runs against `52ba01a`, at load averages of 70 to 250,
+and `short_faults.rs` all of 60. By reading, a member that stalls for about 2 s can still fail the lost reply and the commit
+without the bucket, since its replacement changes the epoch.
+
 ## New requests and faults
 
 The fault harness also sends savepoints, `INSERT OR ROLLBACK`, a second `COMMIT` after a failed one and

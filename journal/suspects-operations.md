@@ -12,6 +12,10 @@ A model-run check of suspicions that earlier checks had left. "By reading" means
 | A 0.1.0 server restarts during a new server's probe | Another path to bug 77. The new server now lists the records again after each probe: `membership::server_of_version_1_is_refused_if_it_restarts_during_the_probe` |
 | `serve` blames a concurrent write on a store that needs `If-Match` without quotes | Bug 171 |
 | The demo's NEW OWNER column is mostly blank | Bug 172 |
+| A row above `--max-value-size` is written between an import's check and its cutover | Bug 229 |
+| A copy orders a cutover's claim and its tenant's manifest wrongly | Bug 231: a tenant is copied only after its claim. By reading, a claim without its tenant is safe, but `cutover --undo` against the recovered cluster may need `--force` |
+| Delete markers time listings out | Bug 252 |
+| A restore in place fails with "object does not exist" during rapid compactions | Bug 256 |
 
 ## Settled by earlier fixes
 
@@ -42,17 +46,13 @@ SIGTERM to the owner of a tenant under writes, among four servers of `b7658d8`, 
 | The store stays down, and a server outside the group stops instead | 10 to 15 s |
 | The store stays down or stalled | 36 s once, and three times the 60 s of `--shutdown-timeout`, with status 1 |
 
-So shutdowns of 30 s or more took a store outage. The timeouts of up to four rounds of handovers, of the record's deletion and of the usage upload add up. That is left as it is: an earlier exit would stop a `replicated` tenant that still works, and lose the handover if the store returns.
+So shutdowns of 30 s or more took a store outage. The timeouts of up to four rounds of handovers, of the record's deletion and of the usage upload add up. That is within the documented `--shutdown-timeout`, and docs/cli.md describes it. An earlier exit would stop a `replicated` tenant that still works, and lose the handover if the store returns.
 
-## Not settled
+## Reproduced and open
 
-By reading, none loses data or gives a wrong answer.
+The README's known issues list both. Neither loses data or gives a wrong answer.
 
-| Suspicion | What is known |
+| Suspicion | Result |
 |---|---|
-| A 307 on PUT fails | True, with a proxy that redirects every request: `serve` and `import` exit at once with `PutObject: HTTP 307`. Left as it is, since the error is clear and `--store-endpoint` can name the target |
-| A restore in place fails with "object does not exist" during rapid compactions | Seen once, and not in 54 restores to the latest txid under six writers. By reading, it retries once if a compaction releases its layers, and then returns `UNAVAILABLE` without an effect |
+| A 307 on PUT fails | [Bug 259](bug-259-redirected-put-is-refused.md) |
 | A tenant's writes do not maintain the page checksums of SQLite's checksum VFS | True in a run: that VFS fails to read the restored file until `PRAGMA checksum_verification = OFF; VACUUM`, after which it has every row |
-| A row above `--max-value-size` is written between an import's check and its cutover | True in a run; the open remainder of bug 229 |
-| A copy has the claim of a cutover, but not yet its tenant's manifest | By reading, that takes an import that starts during the last round. `cutover --undo` against the recovered cluster may then need `--force` |
-| Delete markers time listings out | Bug 252. docs/bucket.md gives a lifecycle rule for versioned buckets |
