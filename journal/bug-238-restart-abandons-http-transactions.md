@@ -1,6 +1,7 @@
 # Bug 238: a graceful restart abandoned transactions over HTTP, which kept the write lock
 
-- **Status:** fixed for clients that stay on one server and whose transactions end within 5 s. Open otherwise.
+- **Status:** fixed for clients that stay on one server and whose transactions end within 5 s, if there is a moment
+  at which none is open. Open otherwise.
 - **Found by:** a model-run check of histories.
 - **Case:** `tests/cases/history/restart_abandons_http_transactions.py` (also `--owner`); with `--slow` it still fails.
 - **Symptom:** during a restart under load, writes through other servers waited 8 s and failed with `OVERLOADED`.
@@ -19,8 +20,8 @@ refused request to another server had none.
 ## Fix
 
 After the handovers the server stays a member, and its listener stays open until it knows of no transaction over HTTP, for
-0.5 to 5 s. The response that ends a transaction is held until the closure, if all of its requests came to this server. The
-client's next `BEGIN` is then refused before it takes a lock. No response is held while a
+0.5 to 5 s. The response that ends a transaction is held until the closure, if all of its requests came to this server and
+no other was open. The client's next `BEGIN` is then refused before it takes a lock. No response is held while a
 transaction has been idle for 2 to 5 s, as it may be waiting for one.
 
 | Case | Before | After |
@@ -48,8 +49,24 @@ client's second inner `COMMIT` was held until its outer transaction expired. The
 idle. Test: `enclosing_transaction_survives_several_inner_commits`. Cost: meanwhile other clients can begin transactions,
 which the closure can interrupt.
 
+## Two more regressions
+
+A second model-run check of restarts found both. Their cases pass on `ea600ed`, and failed after the changes above.
+
+**A closed connection** (`restart_closes_accepted_connection.py`). One that was accepted during the drain was closed 250 ms
+later, although the listener stayed open. Those 250 ms now count from the listener's closure. Test:
+`connection_accepted_during_the_drain_stays_open_for_its_request`.
+
+**A slower outer transaction** (`held_commit_expires_outer_transaction.py --slow`). A hold of 2 s and a client's pause of 3.2 s
+exceeded the idle timeout. A shorter hold would only narrow that, so no response is held if another transaction was open when
+its request arrived. The release after 2 s remains for one that begins later. Test:
+`inner_commit_does_not_consume_the_idle_timeout_of_an_enclosing_transaction`. Cost: the first item below.
+
 ## Not fixed
 
+- By reading: if transactions through the server always overlap, as those of many busy tenants can, nothing is held, and
+  those that are open after 5 s are abandoned as before the fix.
+- By reading: a held response still delays a transaction that its client has open on another server or on a WebSocket.
 - Transactions that are open or queued after those 5 s are abandoned as before (`--slow`), unless their clients continue on
   another server.
 - The history check's client sends each request to a random server, also a stopped one, and never repeats it. No running

@@ -2,7 +2,7 @@
 //!
 //! A client whose connection is refused cannot end its transaction, which then holds the tenant's
 //! write lock until it expires. So the listener stays open while this server knows of one. The
-//! response that ends a transaction is held until the closure, so that its client begins no other.
+//! response that ends the only one is held until the closure, so that its client begins no other.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -55,6 +55,9 @@ pub(crate) struct TrackedRequest<'a> {
     drain: &'a HttpDrain,
     /// The request's baton, if that has a transaction.
     baton: Option<String>,
+    /// Whether it arrived during the drain, while no other transaction was open. Another one might
+    /// have the same client, and expire while the response is held.
+    may_hold_response: bool,
     reference: Option<Arc<()>>,
 }
 
@@ -71,8 +74,12 @@ impl HttpDrain {
 
     pub fn track_request(&self, baton: Option<&str>, closes_stream: bool) -> TrackedRequest<'_> {
         let baton = baton.filter(|baton| may_have_transaction(baton));
+        let may_hold_response = self.started.is_cancelled()
+            && (self.transactions.lock().iter())
+                .all(|(key, transaction)| baton == Some(key) || !transaction.is_recent());
         TrackedRequest {
             drain: self,
+            may_hold_response,
             baton: baton.map(str::to_owned),
             reference: (baton.is_some() || !closes_stream).then(|| self.requests.clone()),
         }
@@ -134,7 +141,7 @@ impl TrackedRequest<'_> {
         }
         drop(self.reference);
         // A client that has used another server can end its next transaction there.
-        if has_affinity == Some(true) && drain.started.is_cancelled() {
+        if has_affinity == Some(true) && self.may_hold_response {
             let release = drain.release.notified();
             drain.listener_closed.run_until_cancelled(release).await;
         }

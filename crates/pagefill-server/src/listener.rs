@@ -102,7 +102,12 @@ impl Listener {
     /// Serves `router` until `state.shutdown` is cancelled and all of `state.tasks` have finished.
     pub async fn serve(self, router: Router, state: AppState) {
         let spawn_connection = |stream| {
-            let (tls, shutdown) = (self.tls.clone(), state.http_drain.started.clone());
+            // A connection that is accepted during the drain may be idle until the listener closes.
+            let shutdown = match state.http_drain.started.is_cancelled() {
+                true => &state.shutdown,
+                false => &state.http_drain.started,
+            };
+            let (tls, shutdown) = (self.tls.clone(), shutdown.clone());
             let connection = serve_connection(stream, tls, router.clone(), shutdown);
             state.tasks.spawn(async {
                 if let Err(error) = connection.await {

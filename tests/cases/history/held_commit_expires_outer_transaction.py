@@ -3,8 +3,10 @@
 A client keeps a transaction of `app` open while it commits four transactions of `audit`, about 1 s in total.
 It sends a request to another server if its connection is refused, as docs/operations.md advises.
 The router, which owns neither tenant, gets SIGTERM. `--control` omits the signal.
+With `--slow` the client pauses for 3.2 s before that outer COMMIT, which stays below the idle timeout of 5 s.
 """
 
+import sys
 import time
 
 from harness import BugFound, RequestError, run_case
@@ -49,6 +51,8 @@ def run_scenario(cluster, is_control):
             execute_sql(inner, "INSERT INTO t VALUES (1)")
             time.sleep(0.1)
             execute_sql(inner, "COMMIT")
+        if index == 2 and "--slow" in sys.argv:
+            time.sleep(3.2)
         execute_sql(outer, "COMMIT")
         durations.append(round(time.monotonic() - started_at, 1))
     return f"transactions took {durations} s; slow requests: {slow_requests}"

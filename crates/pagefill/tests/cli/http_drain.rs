@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use pagefill_testkit::{Cluster, HranaClient, HranaError, HranaStream, Server, Value};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::fixture::{Fixture, TIMEOUT};
@@ -82,6 +84,47 @@ async fn held_response_is_released_for_an_enclosing_transaction() {
         outer.execute("COMMIT").await.unwrap();
     };
     let ((), status) = tokio::join!(commit_both, router.terminate());
+    assert!(status.unwrap().success());
+}
+
+#[tokio::test]
+async fn inner_commit_does_not_consume_the_idle_timeout_of_an_enclosing_transaction() {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(2, &[]).await;
+    let (_, router) = create_tenant(&cluster).await;
+    let client = HranaClient::new(&router.url(), TIMEOUT);
+    let [mut outer, mut inner] = ["acme"; 2].map(|tenant| client.open_stream(tenant));
+    inner.execute("BEGIN").await.unwrap();
+    let commit_both = async {
+        sleep(Duration::from_millis(500)).await;
+        outer.execute("BEGIN IMMEDIATE").await.unwrap();
+        inner.execute("COMMIT").await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        outer.execute("COMMIT").await.unwrap();
+    };
+    let ((), status) = tokio::join!(commit_both, router.terminate());
+    assert!(status.unwrap().success());
+}
+
+#[tokio::test]
+async fn connection_accepted_during_the_drain_stays_open_for_its_request() {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(2, &[]).await;
+    let (_, router) = create_tenant(&cluster).await;
+    let mut stream = HranaClient::new(&router.url(), TIMEOUT).open_stream("acme");
+    stream.execute("BEGIN").await.unwrap();
+    let send_late_request = async {
+        sleep(Duration::from_secs(1)).await;
+        let mut socket = (TcpStream::connect(router.address.to_string()).await).unwrap();
+        sleep(Duration::from_millis(600)).await;
+        let request = b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        socket.write_all(request).await.unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 503"), "{response:?}");
+        stream.execute("COMMIT").await.unwrap();
+    };
+    let ((), status) = tokio::join!(send_late_request, router.terminate());
     assert!(status.unwrap().success());
 }
 
