@@ -19,3 +19,7 @@
   that transaction takes at most 0.6 s on a busy machine. A permit taken after the lock could deadlock, since the holders
   of permits wait for that lock. The test is `local_transaction_runs_while_writers_wait_for_the_lock_behind_misses`.
   The cost is up to 8 more blocked threads for a tenant, and 48 for a server.
+- **Stored SQL:** `846fcf3` took every stateful request of a stream with stored SQL for a writer, so 12 waiting writers
+  delayed a read transaction of `@libsql/client` by 8 to 10 s. A model-run check of that commit found it
+  (`tests/cases/pages/stored_sql_read_uses_writer_reserve.py`). The reserve is now selected by the resolved statements,
+  and the same test has stored reads and writes. The cost is one more scan of the SQL, only when no cold thread is free.

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use pagefill_sqlite::Workload;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::{ErrorKind, Node, RequestError, replica::Replica};
+use crate::{ErrorKind, Node, RequestError, replica::Replica, workload::has_write_statement};
 
 const BYTES_PER_PERMIT: usize = 256 << 10;
 
@@ -131,7 +131,8 @@ impl Node {
             if replica.database.predicts_miss(workload).await {
                 std::future::pending::<()>().await;
             }
-            let permits = match may_write {
+            // `may_write` is also true for a read on a stream that has stored SQL.
+            let permits = match may_write && has_write_statement(workload).await {
                 true => self.acquire_permits(replica, |limits| &limits.writer_reserve_threads),
                 false => self.acquire_permits(replica, |limits| &limits.reserve_threads),
             };

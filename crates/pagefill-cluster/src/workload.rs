@@ -91,6 +91,15 @@ pub(crate) async fn may_read_after_commit(workload: &Arc<Workload>) -> bool {
     run_parser(sql_bytes, predict).await
 }
 
+/// Unlike `Workload::intent`, this resolves the SQL that earlier requests of the stream have stored.
+pub(crate) async fn has_write_statement(workload: &Arc<Workload>) -> bool {
+    let sql_bytes = workload.stored_sql.count_sql_bytes(&workload.requests);
+    let workload = workload.clone();
+    let classify =
+        move || pagefill_hrana::has_write_statement(&workload.requests, &workload.stored_sql);
+    run_parser(sql_bytes, classify).await
+}
+
 #[cfg(test)]
 mod tests {
     use pagefill_hrana::SqlSource;

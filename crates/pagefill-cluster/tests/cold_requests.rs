@@ -122,10 +122,25 @@ async fn cold_write_leaves_an_owner_that_has_lost_the_store() {
 
 /// Runs `statements` on one stream, each in a request of its own.
 async fn execute_on_stream(node: &Node, tenant: &TenantName, statements: &[&str]) {
+    let requests = (statements.iter()).map(|sql| json!({"type": "execute", "stmt": {"sql": sql}}));
+    send_on_stream(node, tenant, requests.collect()).await
+}
+
+/// Like `execute_on_stream`, but stores each statement in an earlier request.
+async fn execute_stored_sql(node: &Node, tenant: &TenantName, statements: &[&str]) {
+    let requests = statements.iter().enumerate().flat_map(|(sql_id, sql)| {
+        [
+            json!({"type": "store_sql", "sql_id": sql_id, "sql": sql}),
+            json!({"type": "execute", "stmt": {"sql_id": sql_id}}),
+        ]
+    });
+    send_on_stream(node, tenant, requests.collect()).await
+}
+
+async fn send_on_stream(node: &Node, tenant: &TenantName, requests: Vec<Value>) {
     let mut baton = Value::Null;
-    for sql in statements {
-        let request =
-            json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+    for request in requests {
+        let request = json!({"baton": baton, "requests": [request]});
         let request = serde_json::from_value(request).unwrap();
         let body = node.execute(tenant, request, Access::ReadWrite).await;
         let mut response: Value = serde_json::from_slice(&body.unwrap()).unwrap();
@@ -182,9 +197,16 @@ async fn local_transaction_runs_while_writers_wait_for_the_lock_behind_misses() 
         spawn_transaction("BEGIN", HOT_WRITE.into());
         spawn_transaction("BEGIN IMMEDIATE", HOT_WRITE.into());
     }
+    for _ in 0..20 {
+        let (node, tenant) = (nodes[0].clone(), tenant.clone());
+        streams.spawn(async move {
+            execute_stored_sql(&node, &tenant, &["BEGIN", HOT_WRITE, "ROLLBACK"]).await
+        });
+    }
     for _ in 0..5 {
         tokio::time::sleep(Duration::from_millis(100)).await;
         execute_on_stream(&nodes[0], &tenant, &["BEGIN", HOT_READ, "COMMIT"]).await;
+        execute_stored_sql(&nodes[0], &tenant, &["BEGIN", HOT_READ, "COMMIT"]).await;
     }
     assert!(streams.try_join_next().is_none());
     set_read_latency(&network, Duration::ZERO);

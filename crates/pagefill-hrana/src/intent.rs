@@ -74,6 +74,17 @@ impl PipelineRequest {
     }
 }
 
+/// Returns whether a statement of `requests` writes or takes the write lock, on a stream that has `stored_sql`.
+pub fn has_write_statement(requests: &[StreamRequest], stored_sql: &StoredSql) -> bool {
+    let mut has_write = false;
+    stored_sql.visit_statements(requests, |sql, _| {
+        has_write = has_write
+            || (split_statements(sql).map(classify_statement))
+                .any(|kind| kind.is_write() || kind == StatementKind::BeginWrite);
+    });
+    has_write
+}
+
 /// Returns whether `requests`, on a new stream, may read a page after they have committed a write.
 pub fn may_read_after_commit(requests: &[StreamRequest]) -> bool {
     let (mut is_in_transaction, mut has_written, mut has_later_read) = (false, false, false);

@@ -49,7 +49,7 @@ pub use client_patterns::{
 pub use counters::Counters;
 pub use error::{CommitState, Error, FileFailure, LostResult, OverdueCause};
 pub use expected_transaction::{Boundary, ExpectedTransaction};
-pub use intent::{Intent, classify_requests, may_read_after_commit};
+pub use intent::{Intent, classify_requests, has_write_statement, may_read_after_commit};
 pub use limits::Limits;
 pub use math::register_math_functions;
 pub use pagefill_scratch::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
