@@ -5,8 +5,8 @@
   `tests/cases/stress/statement_timeout_does_not_stop_function_call.py`, whose calls now end before the timeout;
   `tests/cases/sql/stuck_function_keeps_write_lock_after_commit.py` and
   `tests/cases/sql/slow_function_reaches_statement_timeout.py`, which reach it.
-  `tests/cases/sql/stuck_function_delays_other_requests.py` has a call that is not stopped; with `--answer` it is still open,
-  and with `--answer --json` it is fixed.
+  `tests/cases/sql/stuck_function_delays_other_requests.py` has a call that is not stopped; with `--answer` or `--answer --json`
+  it is an expected failure, as is `tests/cases/sql/json_path_escapes_outlast_timeout.py`.
 - **Symptom:** `instr` on two large values kept the write lock for hours.
 - **Cause:** SQLite calls back only in loops of its virtual machine, never inside a function, a long
   expression or most of a compilation.
@@ -22,12 +22,15 @@
   to a check every 0.5 s, and fails at its end. If its request has committed, those changes are submitted then, with a
   receipt that has no response, and its later writes are refused. Before, they waited for the call, and so did
   every write and every read of them.
-- **JSON paths:** `json_extract` and `json_remove` took over 25 s with 999 paths into 4 million elements. These and the
-  other ten functions with a list of paths now refuse a call of over 32 paths if paths times argument bytes exceed 2^30.
-  The check is inserted into SQLite's built-in definitions, so results and flags are SQLite's own. A call at the limit
-  (67 paths, 8 million elements) is still not interrupted, and took 12 s in the dev profile on a busy machine.
+- **JSON paths (open):** `json_extract` and `json_remove` took over 25 s with 999 paths into 4 million elements.
+- **Tried and failed:** `1c0ea84` refused a call of over 32 paths if paths times argument bytes exceeded 2^30, by a check
+  inserted into SQLite's built-in definitions. A call at that limit still took 12 s in the dev profile. A model-run check
+  of the fix then showed that one path is not linear in the document. A quoted label with n JSON5 line continuations,
+  in an object of n keys, took 0.24, 0.75 and 2.6 s for n = 10,000, 20,000 and 40,000, and over 30 s for 200,000.
+  `->>` and `json_type`, which had no check, are as slow. The limit was removed: it bounded nothing, its `unsafe` code
+  depended on SQLite's build flags, and it could refuse calls and rows that `2c31e40` accepts.
   Lowering `SQLITE_LIMIT_FUNCTION_ARG` was rejected: it applies to every function, and to the parsing of stored schemas.
-- **Open:** FTS3's and FTS4's `snippet` and `matchinfo` still use a core, and answer late. With a timeout of 1 s on a
+- **Full text (open):** FTS3's and FTS4's `snippet` and `matchinfo` still use a core, and answer late. With a timeout of 1 s on a
   busy machine, they took 20 s and over 25 s (200 phrases, 500,000 matches). `offsets` and `bm25` ended within 3 s, as
   they allocate. The loops of the first two call nothing that can be replaced. A limit on phrases does not bound them: on
   2 million matches, `matchinfo` took 31 s with 64 phrases, and 12 s with one phrase and 1,000 format characters.
@@ -37,6 +40,5 @@
   `limits::stuck_function_delays_neither_the_commits_of_its_request_nor_other_writes`, and
   `statement_that_resists_its_timeout_loses_the_write_lock_and_its_transaction` in pagefill-sqlite's
   `dependency`.
-- **Cost:** each upgrade of SQLite needs a comparison of six structures. A JSON call above the limit fails even if it would be quick.
-  A retry of a request that
+- **Cost:** each upgrade of SQLite needs a comparison of four structures. A retry of a request that
   lost the lock after a commit gets `OUTCOME_UNKNOWN`. `json_patch` copies its arguments. A read that the allocator stops rolls back its transaction.

@@ -18,7 +18,7 @@ use crate::columns::decode_text;
 use crate::foreign_keys::TableWrites;
 use crate::pacing::Pacer;
 use crate::pragma::{PragmaKind, classify_pragma, reads_allocation};
-use crate::string_functions::{limit_json_paths, register_string_functions};
+use crate::string_functions::register_string_functions;
 
 /// Virtual machine instructions between two checks for a timeout or a stop request.
 const PROGRESS_INTERVAL: i32 = 250;
@@ -83,7 +83,6 @@ impl Sandbox {
         connection: &mut Connection,
         limits: &Limits,
     ) -> rusqlite::Result<Arc<Mutex<Self>>> {
-        limit_json_paths()?;
         let to_limit = |size: bytesize::ByteSize| i32::try_from(size.as_u64()).unwrap_or(i32::MAX);
         connection.set_limit(
             Limit::SQLITE_LIMIT_SQL_LENGTH,

@@ -5,7 +5,6 @@
 
 mod full_text;
 mod json_patch;
-mod json_paths;
 mod pattern;
 
 use std::collections::HashSet;
@@ -18,7 +17,6 @@ use parking_lot::Mutex;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ffi};
 
-pub(crate) use self::json_paths::limit_json_paths;
 use self::pattern::Syntax;
 use crate::sandbox::Sandbox;
 use crate::statement::Executor;

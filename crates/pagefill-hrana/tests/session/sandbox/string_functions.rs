@@ -413,37 +413,3 @@ fn case_sensitive_like_applies_after_a_write_to_an_rtree() {
     run_script(&mut session, "ROLLBACK");
     assert_eq!(query_text(&mut session, "SELECT count(*) FROM boxes"), "0");
 }
-
-#[test]
-fn json_call_is_refused_if_its_paths_times_its_bytes_exceed_the_limit() {
-    let database = Database::new();
-    let mut session = database.open_session();
-    let functions = [
-        ("extract", ", '$[1]'", "400"),
-        ("remove", ", '$[1]'", "1"),
-        ("insert", ", '$[#]', 1", "402"),
-        ("array_insert", ", '$[2]', 1", "402"),
-        ("replace", ", '$[1]', 1", "2"),
-        ("set", ", '$[2]', 1", "3"),
-    ];
-    for format in ["json", "jsonb"] {
-        for (name, arguments, expected_length) in functions {
-            let create_query = |byte_count: usize| {
-                let document = format!("{format}_array(printf('%.*c', {byte_count}, 'a'), 0)");
-                let arguments = arguments.repeat(400);
-                format!("SELECT json_array_length({format}_{name}({document}{arguments}))")
-            };
-            let length = query_text(&mut session, &create_query(2_600_000));
-            assert_eq!(length, expected_length, "{format}_{name}");
-            let error = run_sql(&mut session, &create_query(2_700_000)).unwrap_err();
-            assert_eq!(error.code, "SQLITE_ERROR");
-            assert!(error.message.contains("400 paths"), "{error:?}");
-        }
-    }
-    // Later paths search the values that earlier ones have inserted.
-    let value = "json_array(printf('%.*c', 2700000, 'a'))";
-    let arguments = ", '$[0][1]', 1".repeat(400);
-    let sql = format!("SELECT length(json_set('[]', '$[0]', {value}{arguments}))");
-    let error = run_sql(&mut session, &sql).unwrap_err();
-    assert!(error.message.contains("401 paths"), "{error:?}");
-}
