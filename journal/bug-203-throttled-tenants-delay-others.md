@@ -40,6 +40,9 @@
   `throttled_or_stalled_uploads_do_not_delay_another_tenants_upload` failed without the fix.
   `prefetches_behind_a_shared_queue_stay_near_the_window` bounds its cost.
 - **Cost:** up to 128 MiB more in flight in each lane, and one more round trip for a scan beside blocked ones.
-- **What remains,** by reading: background work can still wait for other tenants' timeouts. Throttled tenants can hold both
+- **Open:** background work can still wait for other tenants' timeouts. Throttled tenants can hold both
   of a server's permits for large compactions, and their fill and compaction reads count against its background window.
   An upload of 16 MiB counts as stalled only after 11 to 21 s. No fix was tried for these.
+  `expected_failure_of_bug_203_fill_read_times_out_behind_throttled_tenants` shows the wait for the window: behind 48
+  reads of four throttled tenants, with no other traffic, a fill read fails after 30 s. The rest is
+  known only by reading. That window bounds the latency of misses, so a bypass of it needs a rack-loss measurement.

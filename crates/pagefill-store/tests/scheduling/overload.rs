@@ -297,3 +297,23 @@ async fn prefetches_behind_a_shared_queue_stay_near_the_window() {
     let sent_bytes = network.lock().sent_bytes;
     assert!(sent_bytes < 55 * READ_BYTES, "{sent_bytes} bytes");
 }
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_203_fill_read_times_out_behind_throttled_tenants() {
+    let store = create_server_with_prefix_faults();
+    store.get_range("a/a", 0..READ_BYTES, Fill).await.unwrap();
+    let mut tasks = JoinSet::new();
+    for index in 0..48 {
+        let (store, key) = (store.clone(), format!("throttled/{}", index % 4));
+        tasks.spawn(async move { store.get_range(&key, 0..4 * READ_BYTES, Fill).await });
+    }
+    sleep(Duration::from_secs(1)).await;
+    let result = store.get_range("a/a", 0..READ_BYTES, Fill).await.map(drop);
+    let error = result.expect_err("bug 203 has changed; make this test require success within 1 s");
+    assert!(
+        matches!(&error, pagefill_store::StoreError::Unavailable { elapsed, .. } if elapsed.as_secs() == 30),
+        "{error}"
+    );
+    tasks.shutdown().await;
+    store.get_range("a/a", 0..READ_BYTES, Fill).await.unwrap();
+}

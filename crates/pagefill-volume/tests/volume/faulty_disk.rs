@@ -71,7 +71,15 @@ fn wait_for_path(path: &Path, stall: DiskFault) -> Option<DiskFault> {
 
 fn find_fault(descriptor: c_int) -> Option<DiskFault> {
     let path = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?;
-    wait_for_path(&path, DiskFault::Stall)
+    // Concurrent tests share `TMPDIR`, so a thread whose name is a path has that path's faults in unlinked files.
+    let (thread, is_unlinked) = (
+        std::thread::current(),
+        path.to_string_lossy().ends_with(" (deleted)"),
+    );
+    let thread_path = thread
+        .name()
+        .filter(|name| is_unlinked && name.starts_with('/'));
+    wait_for_path(thread_path.map_or(&path, Path::new), DiskFault::Stall)
 }
 
 fn report_error(error_number: c_int) -> c_int {

@@ -403,6 +403,36 @@ async fn readers_outlast_commits_that_replace_missing_pages() {
 
 #[tokio::test(start_paused = true)]
 async fn reader_expires_if_a_replaced_page_cannot_be_fetched() {
+    for seed in list_seeds(3) {
+        eprintln!("PAGEFILL_TEST_SEED={seed}");
+        fastrand::seed(seed);
+        let (mut owner, objects) = create_throttled_owner().await;
+        let server = Server::start_with_limits(&owner, &limit_memory()).await;
+        let snapshot = server.volume.begin_snapshot();
+        for _ in 0..4 {
+            let write = (owner.get_pages()).generate_write(100, owner.get_pages().count_pages());
+            owner.commit(&write, 1).await;
+            server.log.catch_up(4, PRIORITY).await.unwrap();
+            objects.config_mut(|config| config.wait_get_per_call = DAY);
+            tokio::time::sleep(Duration::from_millis(3300)).await;
+            assert!(server.volume.get_change_bytes() <= MEMORY_BYTES / 2);
+            // The written pages need no fetch, although their old versions are still being read.
+            let (new_snapshot, mut page) = (server.volume.begin_snapshot(), vec![0; 512]);
+            for (page_number, expected) in &write.pages {
+                let version = new_snapshot.read_page(*page_number, &mut page).unwrap();
+                assert!(version.is_some() && page == *expected, "page {page_number}");
+            }
+            objects.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
+        }
+        let result = server.read_page(&snapshot, 1).await;
+        assert!(matches!(result, Err(VolumeError::SnapshotExpired)));
+        server.check_reads(&owner).await;
+    }
+}
+
+/// The store answers every request within its timeout, so the reader should stay valid.
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_88_reader_expires_if_a_fetch_takes_4_seconds() {
     let (mut owner, objects) = create_throttled_owner().await;
     let server = Server::start_with_limits(&owner, &limit_memory()).await;
     let snapshot = server.volume.begin_snapshot();
@@ -410,13 +440,83 @@ async fn reader_expires_if_a_replaced_page_cannot_be_fetched() {
         commit_pages(&mut owner, 100).await;
     }
     server.log.catch_up(4, PRIORITY).await.unwrap();
-    objects.config_mut(|config| config.wait_get_per_call = DAY);
-    tokio::time::sleep(Duration::from_millis(3300)).await;
-    assert!(server.volume.get_change_bytes() <= MEMORY_BYTES / 2);
-    objects.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
+    objects.config_mut(|config| config.wait_get_per_call = Duration::from_secs(4));
+    tokio::time::sleep(Duration::from_secs(30)).await;
     let result = server.read_page(&snapshot, 1).await;
-    assert!(matches!(result, Err(VolumeError::SnapshotExpired)));
-    // A new read would join the stalled ones until they time out.
-    tokio::time::sleep(Duration::from_secs(120)).await;
+    let error = result.expect_err("bug 88 is fixed; make this test require success");
+    assert!(matches!(error, VolumeError::SnapshotExpired), "{error}");
+    objects.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
     server.check_reads(&owner).await;
+}
+
+/// Also requires that the copy delays neither the tenant's new reads nor another volume's checkpoint.
+#[test]
+fn expected_failure_of_bug_88_reader_expires_if_copying_truncated_pages_takes_6_seconds() {
+    let thread_path = "/truncation-copy";
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().thread_name(thread_path).build();
+    runtime
+        .unwrap()
+        .block_on(check_slow_truncation_copy(thread_path.as_ref()));
+}
+
+async fn check_slow_truncation_copy(thread_path: &std::path::Path) {
+    let (mut owner, mut other_owner) = (create_owner(5000).await, create_owner(100).await);
+    let limits = limit_memory();
+    let server = Server::start_with_limits(&owner, &limits).await;
+    let other_server = Server::start_with_limits(&other_owner, &limits).await;
+    server.check_filled_file(&owner).await;
+    other_server.check_filled_file(&other_owner).await;
+    let snapshot = server.volume.begin_snapshot();
+    // The first commit only truncates. The second exceeds half of the page memory.
+    for page_count in [20, 320] {
+        let write = owner.get_pages().generate_write(0, page_count);
+        server.submit(&write);
+        owner.commit(&write, 1).await;
+    }
+    let fault = inject_fault(thread_path, DiskFault::Stall);
+    server.log.catch_up(4, PRIORITY).await.unwrap();
+    let check_other_requests = async {
+        fault.wait_for_stalled_call().await;
+        let new_snapshot = server.volume.begin_snapshot();
+        server.read_page(&new_snapshot, 320).await.unwrap();
+        commit_pages(&mut other_owner, 3).await;
+        other_server.log.catch_up(4, PRIORITY).await.unwrap();
+        assert!(!other_server.volume.is_over_memory_budget());
+        while other_server.volume.get_change_bytes() > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(30), check_other_requests).await;
+    result.expect("the copy has not begun, or another request waits for it");
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!(server.volume.get_change_bytes() > MEMORY_BYTES / 2);
+    drop(fault);
+    while server.volume.get_change_bytes() > MEMORY_BYTES / 2 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let result = server.read_page(&snapshot, 1).await;
+    let error = result.expect_err("bug 88 is fixed; make this test require success");
+    assert!(matches!(error, VolumeError::SnapshotExpired), "{error}");
+    assert_eq!(server.volume.get_status().disk_error, None);
+    server.check_reads(&owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_255_idle_volume_keeps_the_error_of_a_page_write() {
+    let owner = create_owner(5000).await;
+    let server = Server::start_with_limits(&owner, &Arc::default()).await;
+    server.volume.maintain_working_set().await.unwrap();
+    server.volume.checkpoint_and_sync().await.unwrap();
+    let fault = inject_fault(&server.directory, DiskFault::Write(libc::ENOSPC));
+    assert!(server.volume.fill().await.is_err());
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    drop(fault);
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    server.volume.checkpoint_and_sync().await.unwrap();
+    let error = server.volume.get_status().disk_error;
+    let error = error.expect("bug 255 is fixed; make this test require no error");
+    assert!(error.contains("No space left on device"), "{error}");
+    server.check_filled_file(&owner).await;
+    assert_eq!(server.volume.get_status().disk_error, None);
 }
