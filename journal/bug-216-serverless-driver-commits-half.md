@@ -40,7 +40,7 @@ An expired baton names no stream and has the autocommit flag, so the next statem
 
 Behind nginx, the server that forwarded a `COMMIT` was killed. The driver dropped its baton after the 502, and `transaction()` threw the "no transaction is active" of its `ROLLBACK` in place of the 502, although the transaction had committed (`serverless_rollback_hides_lost_commit_response.py`).
 
-A `sequence` of one `ROLLBACK` with `get_autocommit` and no baton now succeeds. It makes no backend call, whose error would hide the first in the same way. A statement that has autocommitted since the network error has given the driver a baton, so the `ROLLBACK` after it still fails.
+A `sequence` of one `ROLLBACK` with `get_autocommit` and no baton now fails with `OUTCOME_UNKNOWN`, unless the token is refused or the tenant is missing. Any other error would hide the outcome in the same way. In `b79561e` it succeeded, which confirmed a rollback even after a `COMMIT`, or an autocommitted statement, whose response was lost.
 
-- **Test:** `serverless_rollback_succeeds_only_directly_after_a_dropped_baton`.
-- **Cost:** `exec("ROLLBACK")` as a connection's first request succeeds, where SQLite fails. It checks the token's signature, but neither revocations nor that the tenant exists.
+- **Test:** `serverless_rollback_without_a_baton_reports_an_unknown_outcome`.
+- **Cost:** `exec("ROLLBACK")` as a connection's first request gets that code, where SQLite returns `SQLITE_ERROR`.

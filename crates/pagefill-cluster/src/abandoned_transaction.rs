@@ -2,10 +2,9 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use pagefill_format::{Epoch, RequestId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::streams::{Baton, may_have_transaction};
+use crate::streams::may_have_transaction;
 
 /// Ends in the digit for zero, as Base64 requires of unused trailing bits.
 const TAG_MARKER: &str = "-issuerA";
@@ -59,19 +58,12 @@ fn parse_tag(baton: &str) -> Option<(usize, BatonIssuer)> {
     Some((untagged_length, issuer))
 }
 
-/// If `baton` has a transaction, returns one that has no stream on the owner, and refuses writes
-/// until a ROLLBACK or a failed BEGIN.
-pub fn create_discarded_baton(baton: &str) -> Option<String> {
-    let discarded_baton = Baton {
-        stream: Some((Epoch::default(), RequestId::NIL)),
-        ..Baton::decode(baton).ok()?
-    };
-    may_have_transaction(baton).then(|| discarded_baton.encode(true))
-}
-
 #[cfg(test)]
 mod tests {
+    use pagefill_format::{Epoch, RequestId};
+
     use super::*;
+    use crate::streams::Baton;
 
     #[test]
     fn tagged_baton_decodes_and_only_a_restart_expires_it() {

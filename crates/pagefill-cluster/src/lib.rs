@@ -65,7 +65,7 @@ mod working_set;
 mod workload;
 mod write_admission;
 
-pub use abandoned_transaction::{BatonIssuer, create_discarded_baton};
+pub use abandoned_transaction::BatonIssuer;
 pub use error::{ErrorKind, RequestError};
 pub use failure_detector::Liveness;
 pub use grant::Grant;

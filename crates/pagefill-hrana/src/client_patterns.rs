@@ -281,16 +281,6 @@ pub fn answer_expired_stream(request: &PipelineRequest) -> Option<PipelineRespon
     })
 }
 
-/// Returns whether `requests` run only a BEGIN, and keep their stream open.
-pub fn is_lone_begin(requests: &[StreamRequest]) -> bool {
-    let [request, StreamRequest::GetAutocommit] = requests else {
-        return false;
-    };
-    let mut statements = list_statements(request);
-    (statements.next()).is_some_and(|sql| classify_statement(sql).is_begin())
-        && statements.next().is_none()
-}
-
 /// If `batch` is one transaction without conditions, makes each step depend on the one before it,
 /// so that it cannot commit without a statement that failed. Returns whether it was.
 pub fn make_transaction_atomic(batch: &mut Batch) -> bool {

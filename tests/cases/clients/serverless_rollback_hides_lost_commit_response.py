@@ -66,7 +66,8 @@ def check_outcome(cluster: Cluster, is_control: bool) -> str:
     store.send_signal(signal.SIGCONT)
     error = client.result()
     [(row_count,)] = cluster.execute_sql("acme", "SELECT count(*) FROM payment", token=token)
-    if "status: 502" not in (error or "") and row_count != int(error is None):
+    is_unknown = any(text in (error or "") for text in ("status: 502", "OUTCOME_UNKNOWN"))
+    if not is_unknown and row_count != int(error is None):
         raise BugFound(f"expected {int(error is None)} rows with {error=}, got {row_count}")
     return f"{row_count=} {error=}"
 

@@ -6,11 +6,14 @@ ROLLBACK get "Connection refused". The owner keeps the transaction for 5 s, and 
 `--node` uses Node.js's `transaction()`. A later INSERT outside any block succeeds and is lost, and the retries fail
 while they keep the abandoned transaction and its write lock alive.
 `--network` resets the client's connections instead, while its server keeps running.
+`--upgrade` starts with PAGEFILL_PREVIOUS_BINARY, whose batons have no tag. `--wait` keeps the server stopped for 6 s.
 """
 
+import os
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from clients_common import build_node_command, build_python_command, create_tenant, run_client
@@ -64,6 +67,8 @@ for (let attempt = 0; attempt < 10; attempt++) {
     break;
   } catch (error) {
     errors.push(error.message);
+    // `transaction()` sends no ROLLBACK after a failed BEGIN, and only that ends an expired transaction.
+    if (error.message.includes("STREAM_EXPIRED")) database.exec("ROLLBACK");
     if (attempt === 0) {
       waitForStep("start");
       try {
@@ -82,7 +87,11 @@ console.log(JSON.stringify(errors));
 def check_transfer(cluster: Cluster, is_control: bool) -> str:
     cluster.enable_authentication()
     cluster.start_store()
-    servers = cluster.start_servers(4)
+    if "--upgrade" in sys.argv:
+        binary = os.environ["PAGEFILL_PREVIOUS_BINARY"]
+        servers = [cluster.start_server(f"s{index}", binary=binary) for index in range(1, 5)]
+    else:
+        servers = cluster.start_servers(4)
     token = create_tenant(cluster, "acme")
     statements = ["CREATE TABLE account (id, balance)", "INSERT INTO account VALUES (0, 100), (1, 100)"]
     cluster.execute_sql("acme", *statements, "CREATE TABLE event (body)", token=token)
@@ -110,6 +119,7 @@ def check_transfer(cluster: Cluster, is_control: bool) -> str:
     if "--network" in sys.argv:
         cluster.heal_links()
     else:
+        time.sleep(6 if "--wait" in sys.argv else 0)
         cluster.start_server(router.node_id)
     start_path.unlink()
     write_error = None

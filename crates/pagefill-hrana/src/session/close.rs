@@ -21,8 +21,7 @@ fn create_error(message: &str) -> Error {
 fn report_discarded_transaction() -> Error {
     Error::new(
         "TRANSACTION_ABORTED",
-        "the transaction was rolled back, because its stream expired, or \
-         because the client closes its stream after a SAVEPOINT \
+        "the transaction was rolled back, because the client closes its stream after a SAVEPOINT \
          outside BEGIN; execute ROLLBACK before the next write",
     )
 }

@@ -7,15 +7,13 @@ use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use pagefill_cluster::{
-    BatonIssuer, Grant, create_discarded_baton, create_expired_baton, has_autocommit_flag,
-};
+use pagefill_cluster::{BatonIssuer, Grant, create_expired_baton, has_autocommit_flag};
 use pagefill_format::TenantName;
 use pagefill_hrana::{
     Batch, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse,
     ServerlessRequestKind, StreamRequest, StreamResponse, StreamResult, answer_expired_stream,
     answer_rollback, classify_serverless_cursor, classify_serverless_pipeline,
-    find_discarded_state, has_comma_limit, is_lone_begin, restrict_lone_setting,
+    find_discarded_state, has_comma_limit, restrict_lone_setting,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -98,7 +96,8 @@ async fn check_baton_issuer(
         tenant: tenant.clone(),
         baton: baton.clone(),
     };
-    stream.close(grant).await;
+    // `STREAM_EXPIRED` states that no transaction is open, which requires a successful close.
+    stream.execute(vec![StreamRequest::Close], grant).await?;
     Err(ApiError::from(RequestError {
         kind: ErrorKind::StreamExpired,
         message: "the stream has expired, because this server restarted during its transaction; \
@@ -175,6 +174,24 @@ fn answer_serverless_rollback(
     })
 }
 
+/// Answers that driver's ROLLBACK without a baton, which it drops after a network error. It throws
+/// only the ROLLBACK's error, so that must state that earlier requests may have committed.
+fn report_missing_transaction() -> PipelineResponse {
+    let error = Error::new(
+        "OUTCOME_UNKNOWN",
+        "cannot rollback - no transaction is active on this new stream; if the client has lost \
+         a stream, that transaction or its later statements may have committed",
+    );
+    let response = StreamResponse::GetAutocommit {
+        is_autocommit: true,
+    };
+    PipelineResponse {
+        baton: None,
+        base_url: None,
+        results: vec![Err(error).into(), StreamResult::Ok { response }],
+    }
+}
+
 pub(super) async fn serve_pipeline(
     State(state): State<AppState>,
     headers: HeaderMap,
@@ -199,12 +216,14 @@ pub(super) async fn serve_pipeline(
             "the libsql package swaps the operands of `LIMIT offset, count`; write `LIMIT count OFFSET offset`",
         ));
     }
-    // The serverless driver drops its baton after a network error, and then rolls back. An error
-    // of that ROLLBACK would replace the first, which is the only sign that a COMMIT may have run.
-    if body.baton.is_none()
-        && let Some(answer) = answer_serverless_rollback(&body, None)
-    {
-        return Ok((JSON_HEADERS, encode_response(&answer)));
+    if body.baton.is_none() && answer_serverless_rollback(&body, None).is_some() {
+        let result = state.backend.execute(&tenant, body, grant).await;
+        return match result {
+            Err(error) if matches!(error.code, "AUTH_JWT_INVALID" | "TENANT_NOT_FOUND") => {
+                Err(error)
+            }
+            _ => Ok((JSON_HEADERS, encode_response(&report_missing_transaction()))),
+        };
     }
     let serverless_kind = classify_serverless_pipeline(&body.requests).filter(|_| !is_libsql);
     let serverless_request = body.baton.clone().zip(serverless_kind);
@@ -217,10 +236,6 @@ pub(super) async fn serve_pipeline(
     let rollback_answer = answer_rollback_after_unknown_outcome(&body);
     body.baton = body.baton.as_deref().map(strip_baton_suffix);
     let issuer_check = check_baton_issuer(&state, &tenant, &mut body.baton, grant).await;
-    // Node.js's `transaction()` sends no ROLLBACK after a failed BEGIN, and would keep an expired baton.
-    let discarded_baton = (body.baton.as_deref())
-        .filter(|_| is_libsql && is_lone_begin(&body.requests))
-        .and_then(create_discarded_baton);
     let closes_stream = matches!(body.requests.last(), Some(StreamRequest::Close));
     let tracked_request = (state.http_drain).track_request(body.baton.as_deref(), closes_stream);
     let result = match issuer_check {
@@ -244,8 +259,7 @@ pub(super) async fn serve_pipeline(
             attach_reservation(encode_response(&response), reservation)
         }
         (Err(error), _) => {
-            let kept_baton = select_kept_baton(serverless_request, &error)
-                .or(discarded_baton.filter(|_| error.code == "STREAM_EXPIRED"));
+            let kept_baton = select_kept_baton(serverless_request, &error);
             encode_response(&match (rollback_answer, kept_baton) {
                 (Some(answer), _) => answer,
                 (None, baton @ Some(_)) => PipelineResponse {

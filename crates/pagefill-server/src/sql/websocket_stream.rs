@@ -558,7 +558,9 @@ impl StreamTask {
     fn record_failure(&mut self, error: Error) {
         self.transaction = None;
         let recovery = match self.may_be_in_transaction {
-            true => Recovery::RollbackUntilCommit,
+            // After any other error, a BEGIN may be a nested one that continues the transaction.
+            true if error.code == "STREAM_EXPIRED" => Recovery::RollbackUntilCommit,
+            true => Recovery::Rollback,
             false => Recovery::BeginOrRollback,
         };
         self.failure.get_or_insert(Failure { error, recovery });

@@ -9,7 +9,11 @@ use crate::http_drain::{INSERT, create_tenant};
 /// Sends `sql` as the packages do, updates `baton`, and returns the error code or `ok`.
 async fn execute_sql(server: &Server, endpoint: &str, baton: &mut Value, sql: &str) -> String {
     let batch = json!({"steps": [{"stmt": {"sql": sql}}]});
-    let requests = json!([{"type": "batch", "batch": batch}, {"type": "get_autocommit"}]);
+    let mut requests = vec![
+        json!({"type": "batch", "batch": batch}),
+        json!({"type": "get_autocommit"}),
+    ];
+    requests.extend((sql == "ROLLBACK").then(|| json!({"type": "close"})));
     let body = match endpoint {
         "cursor" => json!({"baton": baton, "batch": batch}),
         _ => json!({"baton": baton, "requests": requests}),
@@ -46,9 +50,11 @@ async fn transaction_expires_when_its_latest_server_has_restarted() {
             (&*router, endpoint, INSERT, "STREAM_EXPIRED"),
             (&*owner, endpoint, INSERT, "STREAM_EXPIRED"),
             (&*router, "pipeline", "BEGIN", "STREAM_EXPIRED"),
-            (&*router, endpoint, INSERT, "TRANSACTION_ABORTED"),
-            (&*router, "pipeline", "COMMIT", "TRANSACTION_ABORTED"),
-            (&*router, "pipeline", "BEGIN", "TRANSACTION_ABORTED"),
+            (&*router, "pipeline", "BEGIN", "STREAM_EXPIRED"),
+            (&*router, endpoint, "SELECT 1", "STREAM_EXPIRED"),
+            (&*router, endpoint, INSERT, "STREAM_EXPIRED"),
+            (&*router, "pipeline", "COMMIT", "STREAM_EXPIRED"),
+            (&*router, "pipeline", "ROLLBACK", "ok"),
             (&*router, "pipeline", "BEGIN", "ok"),
             (&*router, endpoint, INSERT, "ok"),
             (&*router, "pipeline", "COMMIT", "ok"),

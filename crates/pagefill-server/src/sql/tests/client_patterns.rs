@@ -184,21 +184,53 @@ async fn serverless_statement_reports_the_lost_stream_after_a_failed_rollback() 
 }
 
 #[tokio::test]
-async fn serverless_rollback_succeeds_only_directly_after_a_dropped_baton() {
+async fn serverless_rollback_without_a_baton_reports_an_unknown_outcome() {
+    use ErrorKind::{TenantNotFound, TokenRejected, Unavailable};
     let server = Server::start(Authenticator::disabled());
     let write = create_script_request(&Value::Null, "CREATE TABLE t (a)");
     let autocommit_baton = server.post(PIPELINE, &[], write).await.1[0]["baton"].take();
-    for (baton, sql, backend_error, expected_type) in [
-        (Value::Null, "ROLLBACK", None, "ok"),
-        (Value::Null, "ROLLBACK", Some(ErrorKind::Unavailable), "ok"),
-        (Value::Null, "COMMIT", None, "error"),
-        (Value::Null, "ROLLBACK TO a", None, "error"),
-        (Value::Null, "DELETE FROM t; ROLLBACK", None, "error"),
-        (autocommit_baton, "ROLLBACK", None, "error"),
+    for (baton, sql, backend_error, expected_code) in [
+        (Value::Null, "ROLLBACK", None, "OUTCOME_UNKNOWN"),
+        (
+            Value::Null,
+            "ROLLBACK",
+            Some(Unavailable),
+            "OUTCOME_UNKNOWN",
+        ),
+        (Value::Null, "COMMIT", None, "SQLITE_ERROR"),
+        (Value::Null, "ROLLBACK TO a", None, "SQLITE_ERROR"),
+        (Value::Null, "DELETE FROM t; ROLLBACK", None, "SQLITE_ERROR"),
+        (autocommit_baton, "ROLLBACK", None, "SQLITE_ERROR"),
     ] {
         *server.backend.next_error.lock() = backend_error;
         let request = create_script_request(&baton, sql);
         let (_, lines) = server.post(PIPELINE, &[], request).await;
-        assert_eq!(lines[0]["results"][0]["type"], expected_type, "{sql}");
+        let error = &lines[0]["results"][0]["error"];
+        assert_eq!(error["code"], expected_code, "{sql}");
     }
+    for (backend_error, expected_status) in [(TokenRejected, 401), (TenantNotFound, 404)] {
+        *server.backend.next_error.lock() = Some(backend_error);
+        let request = create_script_request(&Value::Null, "ROLLBACK");
+        assert_eq!(server.post(PIPELINE, &[], request).await.0, expected_status);
+    }
+}
+
+#[tokio::test]
+async fn restarted_server_reports_a_rollback_only_after_closing_the_stream() {
+    // The hash of the empty node id, and that of another process.
+    const TAG: &str = "2d06800538d394c20000000000000000-issuerA";
+    let server = Server::start(Authenticator::disabled());
+    let baton = begin_transaction(&server).await;
+    let baton = json!(format!("{}{TAG}", baton.as_str().unwrap()));
+    for (sql, backend_error, expected_code) in [
+        ("SELECT 1", Some(ErrorKind::Unavailable), "UNAVAILABLE"),
+        ("ROLLBACK", Some(ErrorKind::Unavailable), "UNAVAILABLE"),
+        ("SELECT 1", None, "STREAM_EXPIRED"),
+    ] {
+        *server.backend.next_error.lock() = backend_error;
+        let request = create_script_request(&baton, sql);
+        let (_, lines) = server.post(PIPELINE, LIBSQL_HEADERS, request).await;
+        assert_eq!(lines[0]["code"], expected_code, "{sql}");
+    }
+    assert!(server.backend.sessions.lock().is_empty());
 }

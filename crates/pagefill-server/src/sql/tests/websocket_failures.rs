@@ -113,29 +113,35 @@ async fn transaction_does_not_begin_without_the_pragma_that_was_sent_before_it()
 
 #[tokio::test]
 async fn begin_after_a_failed_commit_starts_a_new_transaction() {
-    let (insert, expired, overloaded) =
-        ("INSERT INTO t VALUES (1)", "STREAM_EXPIRED", "OVERLOADED");
-    for (code, failed_statements) in [
-        (expired, &["COMMIT;", insert][..]),
-        (overloaded, &["COMMIT"]),
-        (
-            overloaded,
-            &[insert, "BEGIN", "RELEASE a", "BEGIN", "COMMIT"],
-        ),
+    let insert = "INSERT INTO t VALUES (1)";
+    for failed_statements in [
+        &["COMMIT;", insert][..],
+        &[insert, "BEGIN", "RELEASE a", "BEGIN", "COMMIT"],
     ] {
         let server = Server::start(Authenticator::disabled());
         let mut client = open_client(&server, None).await;
         (client.assert_outcomes(&[("BEGIN", "ok"), (insert, "ok")])).await;
-        match code == expired {
-            true => server.backend.sessions.lock().clear(),
-            false => *server.backend.next_error.lock() = Some(ErrorKind::Overloaded),
-        }
+        server.backend.sessions.lock().clear();
         for sql in failed_statements {
-            client.assert_outcomes(&[(sql, code)]).await;
+            client.assert_outcomes(&[(sql, "STREAM_EXPIRED")]).await;
         }
         (client.assert_outcomes(&[("BEGIN;", "ok"), (insert, "ok"), ("COMMIT", "ok")])).await;
         assert_eq!(client.query_integer("SELECT count(*) FROM t").await, "1");
     }
+}
+
+#[tokio::test]
+async fn nested_begin_after_a_refused_commit_does_not_replace_the_transaction() {
+    let insert = "INSERT INTO t VALUES (1)";
+    let server = Server::start(Authenticator::disabled());
+    let mut client = open_client(&server, None).await;
+    (client.assert_outcomes(&[("BEGIN", "ok"), (insert, "ok")])).await;
+    *server.backend.next_error.lock() = Some(ErrorKind::Overloaded);
+    for sql in ["COMMIT", "BEGIN", insert, "COMMIT"] {
+        client.assert_outcomes(&[(sql, "OVERLOADED")]).await;
+    }
+    client.assert_outcomes(&[("ROLLBACK", "ok")]).await;
+    assert_eq!(client.query_integer("SELECT count(*) FROM t").await, "0");
 }
 
 #[tokio::test]
