@@ -18,6 +18,7 @@
 | The list showed the tenant of a lost `replicated` group as `closed`, although no request could open it | It is `unconfirmed` while the route names a stopped owner of a replicated group. A route older than 30 s is read from the log again | `list_shows_the_tenant_of_a_lost_replicated_group_as_unconfirmed` |
 | A model-run check of these fixes found that on a store with 2.2 s of latency no owner confirmed its list, and a server of `2c31e40` then showed `closed` (`slow_store_fails_list.py`) | An owner has 5 s, as for a status. It marks an unconfirmed entry in `fill_error`, which that release displays | `owner_without_group_confirms_its_list_on_a_slow_store` |
 | The same check saw `closed` in 3% of the lists around a drain, as neither end of a handover had reported the tenant (`list_shows_moving_tenant_closed.py`) | The list asks the last known owner for the route, and repeats its round if that names an owner | `list_follows_a_handover_between_the_replies_of_two_servers` |
+| A model-run check of that fix, which caused it, saw a deleted tenant as `unconfirmed` after its creation, undeletion or import, without any fault (`recreated_tenant_is_unconfirmed.py`). The former owner's route table still named that server | A closing replica leaves its log's route in the table. A server of `2c31e40` does not, so if one names itself and has not reported the tenant, the list reads the log, for up to 2 s | `list_shows_a_recreated_tenant_as_closed`, and the case with `--mixed` |
 
 `replaced_owner_does_not_report_its_old_status` used to accept the wrong `closed`, as it compared only the epoch and txid. It now requires the error, and makes that comparison after the partition. `loss_is_accepted_only_for_the_epoch_of_the_command` now reads its epoch as the command does; its assertions are unchanged.
 

@@ -10,3 +10,19 @@
   lookups are repeated that way. The case's slowest request took 1.5 s.
 - **Test:** `requests_return_to_the_owner_after_connection_resets_in_a_store_outage`.
 - **Cost:** those pings, during a fallback of over 500 ms.
+
+## An owner that refused was not called again (fixed)
+
+- **Found by:** a model-run check of the fix above.
+- **Case:** `tests/cases/groups/refusing_owner_is_not_retried.py`.
+- **Symptom:** after a peer partition of 6 s in a store outage, 4 to 10 waiting reads failed up to 10.5 s after its end.
+- **Cause:** the owner counted as cut off and refused them, and the router repeated only a call that had failed.
+- **Fix:** a refusal counts too. The wait for a fallback's silence continues across these calls, so that an owner that
+  keeps refusing cannot prolong it.
+- **Test:** `read_returns_to_an_owner_that_refused_it_in_a_store_outage`.
+- **Cost:** a refusing owner receives each waiting request again every 500 ms.
+
+## What remains
+
+- If the store answers with 403, the fallback fails at once. That check saw 7 or 8 requests fail during 1 s of resets.
+- As a symmetric partition ends in a store outage, a server can wrongly log that others reach the store.

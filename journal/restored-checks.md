@@ -97,6 +97,8 @@ A model that had not written these changes compared each with its earlier versio
 | `limits.rs` (`c7299e9`) | It checks the second rollback's result, and no longer the first's | None |
 | `replaced_owner_does_not_report_its_old_status` (`ba67008`) | As strict about an old status, and stricter in that a wrong `closed` now fails. It no longer requires an answer from the isolated server, which [bug 165](bug-165-stale-status.md) records | None |
 | `isolated_server_accepts_loss_of_live_group.py` (`ba67008`) | As strict: every server must still have all 20 rows. The command now ends at its status request. In one run the added call reached the server's own refusal, with 6 commits not yet in the bucket. On `2c31e40` that call alone lost rows in both of two runs | None |
+| `list_shows_a_tenant_as_unconfirmed_until_its_unreachable_owner_has_stopped` (`f23f20e`) | As strict: `closed` and any confirmed state still fail. In place of the error it requires `unconfirmed`, the last owner and no txid, and also another tenant's status. Its checks after the crash and their timeouts are unchanged | None |
+| `replaced_owner_does_not_list_its_old_status` (`f23f20e`) | The same faults, and the old state or txid still fails. The error had also excluded an old epoch and group, which were no longer checked | Both tests now require an empty epoch, standby, witness and page count |
 
 Of 300 seeds each, `store-cutoff` 41 and `server-loss` 173 and 260 failed with and without those changes; see bugs 197 and 143.
 

@@ -333,6 +333,11 @@ impl Node {
             replica.closing.cancel();
             replica.driver.detach_replica(replica);
             self.replicas.lock().remove(&replica.tenant);
+            // The route table may lack the log's last seal, and still name this server as the owner.
+            let route = Route::from(&replica.log.lock_head().state);
+            if route.supersedes(self.get_route(&replica.tenant).as_ref()) {
+                self.learn_route(&replica.tenant, route);
+            }
             replica.volume.close(keeps_files).await;
         }
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{
     FutureExt, Stream, StreamExt,
     channel::oneshot,
-    future::{BoxFuture, maybe_done},
+    future::{BoxFuture, Fuse, FusedFuture, maybe_done},
     stream::FuturesUnordered,
 };
 use pagefill_format::{Epoch, NodeIdentity, Ownership, TenantName};
@@ -176,7 +176,7 @@ impl Node {
         let (mut latest, mut candidate_count) = (None::<NodeIdentity>, 0);
         // The first candidate, while its call is open.
         let mut first = None;
-        // Unlike the other candidates, it needs no store. So it is called again if it returns.
+        // Unlike the other candidates, it needs no store. So it is called again after a failure or refusal.
         let replicated_owner = (route.and_then(|route| route.ownership.as_ref()))
             .filter(|ownership| ownership.is_replicated)
             .map(|ownership| &ownership.owner);
@@ -188,8 +188,28 @@ impl Node {
                 (result, peer, sent_at)
             }
         };
+        let suspect_latest = |latest: Option<NodeIdentity>, candidate_count: usize| async move {
+            match &latest {
+                Some(peer)
+                    if candidate_count > 1
+                        || route.is_some_and(|route| route.get_standby() == Some(peer)) =>
+                {
+                    let threshold = FALLBACK_SUSPICION_TIMEOUT + self.peers.get_jitter_margin();
+                    // The witness may open the tenant now. Its takeover does wait for that control.
+                    let owner = route
+                        .filter(|route| route.get_standby() == Some(peer))
+                        .and_then(Route::get_owner);
+                    self.wait_for_outage(peer, threshold, owner).await
+                }
+                Some(peer) => self.peers.wait_for_suspicion(peer).await,
+                None => sleep(FAILURE_TIMEOUT).await,
+            }
+        };
+        // Outlives an iteration, so that the owner's repeated refusals do not restart it.
+        let mut suspicion = pin!(Fuse::terminated());
         loop {
             if latest.is_none() {
+                suspicion.set(Fuse::terminated());
                 latest = candidates.next();
                 candidate_count += 1;
                 match latest.clone() {
@@ -214,34 +234,22 @@ impl Node {
                     None => {}
                 }
             }
-            let suspect_latest = async {
-                match &latest {
-                    Some(peer)
-                        if candidate_count > 1
-                            || route.is_some_and(|route| route.get_standby() == Some(peer)) =>
-                    {
-                        let threshold = FALLBACK_SUSPICION_TIMEOUT + self.peers.get_jitter_margin();
-                        // The witness may open the tenant now. Its takeover does wait for that control.
-                        let owner = route
-                            .filter(|route| route.get_standby() == Some(peer))
-                            .and_then(Route::get_owner);
-                        self.wait_for_outage(peer, threshold, owner).await
-                    }
-                    Some(peer) => self.peers.wait_for_suspicion(peer).await,
-                    None => sleep(FAILURE_TIMEOUT).await,
-                }
-            };
+            if suspicion.is_terminated() {
+                suspicion.set(suspect_latest(latest.clone(), candidate_count).fuse());
+            }
             let finished = tokio::select! {
                 biased;
                 Some(finished) = calls.next() => Some(finished),
-                () = suspect_latest => None,
+                () = &mut suspicion => None,
                 owner = self.wait_for_owner_return(unreached_owner) => {
                     calls.push(start_call(owner.clone()));
                     (first, unreached_owner) = (Some(owner), None);
                     continue;
                 }
             };
-            if matches!(&finished, Some((Err(_), peer, _)) if replicated_owner == Some(peer)) {
+            if let Some((Ok(Reply::Refused) | Err(_), peer, _)) = &finished
+                && replicated_owner == Some(peer)
+            {
                 unreached_owner = replicated_owner;
             }
             first.take_if(|first| finished.as_ref().is_some_and(|(_, peer, _)| peer == first));

@@ -175,6 +175,14 @@ impl Node {
         let owner = reports.reporting_members.get(&owner)?;
         let request = TenantRequest::GetRoute.address(tenant);
         match self.peers.call_live(owner, request).await {
+            // A server of version 2 names itself also after it has deleted the tenant.
+            Ok(Reply::Route(route))
+                if route.get_owner() == Some(owner)
+                    && self.peers.get_version(owner) < LEASE_VERSION =>
+            {
+                _ = timeout(LIST_RETRY_TIMEOUT, self.refresh_route(tenant)).await;
+                Some(self.get_route(tenant)?.ownership?.owner)
+            }
             Ok(Reply::Route(route)) => {
                 self.learn_route(tenant, route.clone());
                 Some(route.ownership?.owner)
@@ -197,9 +205,14 @@ impl Node {
 
     /// A tenant may have been closed since its route was cached. On an error the route stays.
     async fn refresh_old_route(&self, tenant: &TenantName) {
-        if (self.get_route_age(tenant)).is_none_or(|age| age >= MAX_UNSEALED_ROUTE_AGE)
-            && let bucket = TenantBucket::new(&self.store, tenant)
-            && let Ok(log) = Log::open_settled(bucket, Priority::Commit).await
+        if (self.get_route_age(tenant)).is_none_or(|age| age >= MAX_UNSEALED_ROUTE_AGE) {
+            self.refresh_route(tenant).await;
+        }
+    }
+
+    async fn refresh_route(&self, tenant: &TenantName) {
+        let bucket = TenantBucket::new(&self.store, tenant);
+        if let Ok(log) = Log::open_settled(bucket, Priority::Commit).await
             && log.read_to_end(Priority::Commit).await.is_ok()
         {
             let route = Route::from(&log.lock_head().state);

@@ -610,6 +610,9 @@ fn assert_unconfirmed(status: &TenantStatus, last_owner: usize) {
     assert_eq!(status.state, TenantState::Unconfirmed);
     assert_eq!(status.owner, Some(last_owner.to_string()));
     assert_eq!(status.txid, pagefill_format::Txid::ZERO);
+    assert_eq!(status.epoch, pagefill_format::Epoch::ZERO);
+    assert_eq!((&status.standby, &status.witness), (&None, &None));
+    assert_eq!(status.page_count, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -714,6 +717,48 @@ async fn requests_return_to_the_owner_after_connection_resets_in_a_store_outage(
     let (results, ()) = tokio::join!(requests, end_resets);
     results.expect("a request waits for the store").unwrap();
     assert_eq!(cluster.count_rows(0).await.unwrap(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_returns_to_an_owner_that_refused_it_in_a_store_outage() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let group = cluster.get_group(0).await;
+    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+    cluster.insert_rows(outsider, 1).await;
+    cluster.stop_store().await;
+    let links = (group.into_iter())
+        .flat_map(|source| (0..4).map(move |target| [source, target]))
+        .filter(|[source, target]| source != target)
+        .map(|link| link.map(|index| cluster.processes[index].address.clone()));
+    cluster.network.reset_links.send_replace(links.collect());
+    let end_partition = async {
+        sleep(Duration::from_secs(6)).await;
+        cluster.network.reset_links.send_replace(Default::default());
+    };
+    let cluster = &cluster;
+    let reads = (0..12).map(|index| async move {
+        sleep(index * Duration::from_millis(500)).await;
+        assert_eq!(cluster.count_rows(outsider).await.unwrap(), 1);
+    });
+    let reads = timeout(Duration::from_secs(10), join_all(reads));
+    let (result, ()) = tokio::join!(reads, end_partition);
+    result.expect("a read waits for the store");
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_shows_a_recreated_tenant_as_closed() {
+    for (server_count, durability) in [(1, Durability::Bucket), (4, Durability::Replicated)] {
+        let cluster = Cluster::start(server_count, durability).await;
+        let node = cluster.get_node(0);
+        node.delete_tenant(&cluster.tenant).await.unwrap();
+        node.create_tenant(&cluster.tenant).await.unwrap();
+        for process in &cluster.processes {
+            let started_at = Instant::now();
+            let statuses = process.node.list_tenants().await.unwrap();
+            assert_eq!(statuses[0].state, TenantState::Closed);
+            assert!(started_at.elapsed() < Duration::from_millis(500));
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

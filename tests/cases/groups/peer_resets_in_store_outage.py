@@ -2,6 +2,7 @@
 
 Expected (docs/guarantees.md): a `replicated` tenant's reads and writes go on, as all three servers are up.
 `--owner` resets only the owner's connections. `--control` omits the resets.
+With `--denied` the store answers with HTTP 403.
 """
 
 import subprocess
@@ -21,7 +22,7 @@ def run_scenario(cluster, is_control):
     cluster.execute_sql("app", "CREATE TABLE t (value)")
     time.sleep(3)
     owner = cluster.wait_for_group("app")[0]
-    cluster.set_store_faults({"kind": "internal_error"})
+    cluster.set_store_faults({"kind": "access_denied" if "--denied" in sys.argv else "internal_error"})
     owner_matches = [f"ip daddr {owner.host}", f"meta skgid {FIRST_GROUP_ID + owner.index}"]
     matches = owner_matches if "--owner" in sys.argv else [""]
     rules = "".join(f"{match} tcp dport 8081 reject with tcp reset; " for match in matches)
