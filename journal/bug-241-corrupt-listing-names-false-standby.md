@@ -13,4 +13,12 @@
   listing, as a malformed one already was. Comparing with the id in the key's prefix would not have covered the rack.
 - **Tests:** `membership::tests::key_with_a_flipped_bit_names_no_other_identity_for_its_process`.
 - **Cost:** up to six more characters in each key.
+- **Two gaps,** found by a model-run check of the fixes: a flipped length consumed the checksum, so the key passed as one of
+  `2c31e40` (`groups/length_flip_bypasses_checksum.py`), and `key reload` skipped a server whose record was left out
+  (`groups/key_reload_omits_corrupt_record.py`).
+- **Their fix:** a key counts only if it is the exact encoding of its record, was verified earlier, or a GET finds it. That
+  also tells a stray object from a corrupt key. After a corrupt key, known records that the listing lacks are read one by one.
+  If they do not account for it in four listings, whatever needs every member fails. Registration goes on without that record,
+  and so could miss a duplicate node id or a running server of 0.1.0. Tests: `registry::tests`. It costs one GET for each
+  new record of `2c31e40`, and one per listing for each stray key with a comma.
 - **Limit:** servers of `2c31e40` neither write nor verify the checksum, so the fix is whole only after an upgrade.

@@ -38,6 +38,7 @@ impl MemberRecord {
         format!("{prefix}{},2,{encoded}", self.identity.id)
     }
 
+    /// A corrupt key can look like one without a checksum, so `Registry` verifies those in the bucket.
     pub fn parse_key(key: &str) -> Option<Self> {
         let [_, format, encoded] = key.split(',').collect::<Vec<_>>()[..] else {
             return None;

@@ -102,7 +102,7 @@ impl Node {
         &self,
         servers: &[&'a NodeIdentity],
     ) -> Result<Vec<&'a NodeIdentity>, StoreError> {
-        let listing = self.peers.registry.read_records().await?;
+        let listing = self.peers.registry.read_intact_records().await?;
         let check_server = async |server: &&'a NodeIdentity| {
             let is_replaced = listing.iter().any(|(_, record)| {
                 record.versions != VersionRange::UNNEGOTIATED
@@ -176,11 +176,11 @@ impl Node {
         let key = self.format_record_key();
         (self.store.put(&key, Default::default(), Priority::Commit)).await?;
         // The record precedes these reads, so of two conflicting servers at least one sees the other.
-        let mut listing = self.peers.registry.read_records().await?;
+        let mut listing = self.peers.registry.read_intact_records().await?;
         while (listing.iter()).any(|(_, record)| record.versions == VersionRange::UNNEGOTIATED) {
             self.check_version_1_servers(&listing).await?;
             // One may have restarted during the probe, with another record and address.
-            listing = self.peers.registry.read_records().await?;
+            listing = self.peers.registry.read_intact_records().await?;
         }
         self.check_peer_keys(&listing).await?;
         tokio::try_join!(biased; self.join_write_version(), self.check_node_id(&listing))?;
@@ -250,7 +250,7 @@ impl Node {
     }
 
     async fn refresh_membership(self: &Arc<Self>) -> Result<(), StartError> {
-        let listing = self.peers.registry.read_records().await?;
+        let listing = self.peers.registry.read_intact_records().await?;
         if (listing.iter()).any(|(_, record)| record.identity == self.identity) {
             self.raise_write_version(&listing).await?;
             self.expire_records(listing).await?;

@@ -1,7 +1,12 @@
 //! Keeps a `Membership` current with the bucket.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
+use futures::{StreamExt, TryStreamExt, future, stream};
 use pagefill_format::NodeIdentity;
 use pagefill_storage::StorageError;
 use pagefill_store::{Priority, Store, StoreError};
@@ -20,13 +25,20 @@ use crate::{
 
 /// How long a request waits for the bucket to show whether its sender is a member.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// An incomplete listing is repeated, as the corruption may have happened in transit.
+const MAX_LISTING_COUNT: usize = 4;
+const KEY_READ_CONCURRENCY: usize = 64;
+
+/// An error if a corrupt key hides a record of a listing.
+type Completeness = Result<(), StoreError>;
+type ListingOutcome = Result<Completeness, StoreError>;
 
 pub(crate) struct Registry {
     pub store: Store,
     pub members: watch::Sender<Arc<[NodeIdentity]>>,
     membership: Mutex<Membership>,
     /// The last listing's result, and before when a call must have begun to share it. It is locked during a listing.
-    last_listing: tokio::sync::Mutex<Option<(Result<(), StoreError>, Instant)>>,
+    last_listing: tokio::sync::Mutex<Option<(ListingOutcome, Instant)>>,
     /// A lock for each sender that is being verified, so that its messages share one request.
     verifications: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -54,34 +66,105 @@ impl Registry {
         });
     }
 
-    async fn list_records(&self, prefix: &str) -> Result<Listing, StoreError> {
-        let entries = self.store.list(prefix, Priority::Commit).await?;
-        let listing = entries.into_iter().filter_map(|entry| {
-            MemberRecord::parse_key(&entry.key).map(|record| (entry.key, record))
-        });
-        Ok(listing.collect())
+    /// Returns those of `keys` that name an object.
+    async fn find_stored_keys(&self, keys: Vec<String>) -> Result<HashSet<String>, StoreError> {
+        let read_key = |key: String| async move {
+            match self.store.get(&key, Priority::Commit).await {
+                Ok(object) => Ok(object.map(|_| key)),
+                Err(error @ StoreError::Unavailable { .. }) => Err(error),
+                // A corrupt key may be invalid, or outside the permitted prefix.
+                Err(_) => Ok(None),
+            }
+        };
+        let reads = stream::iter(keys)
+            .map(read_key)
+            .buffered(KEY_READ_CONCURRENCY);
+        reads.try_filter_map(future::ok).try_collect().await
     }
 
-    /// Returns the records as of a listing that began after this call. Concurrent calls share one, or its failure.
-    pub async fn read_records(&self) -> Result<Listing, StoreError> {
+    /// A listed key counts if it is the exact encoding of its record with the checksum, was verified
+    /// earlier, or names an object. Any other is corrupt, and stands for a record that is missing.
+    async fn list_records_once(&self, prefix: &str) -> Result<(Listing, Completeness), StoreError> {
+        let mut known_records: BTreeMap<_, _> = (self.membership.lock().get_listing().iter())
+            .filter(|(key, _)| key.starts_with(prefix))
+            .cloned()
+            .collect();
+        let started_at = Instant::now();
+        let entries = self.store.list(prefix, Priority::Commit).await?;
+        // The key of a record has two commas. One without any is unrelated, such as a directory marker.
+        let keys = (entries.into_iter().map(|entry| entry.key)).filter(|key| key.contains(','));
+        let (mut keys, mut suspect_keys): (Vec<_>, Vec<_>) = keys.partition(|key| {
+            known_records.remove(key).is_some()
+                || MemberRecord::parse_key(key).is_some_and(|record| record.format_key() == *key)
+        });
+        let stored_keys = self.find_stored_keys(suspect_keys.clone()).await?;
+        suspect_keys.retain(|key| !stored_keys.contains(key));
+        keys.extend(stored_keys);
+        let mut completeness = Ok(());
+        if !suspect_keys.is_empty() {
+            tracing::warn!(keys = ?suspect_keys, "the listing of servers has keys that name no object");
+            let recovered_keys = self
+                .find_stored_keys(known_records.into_keys().collect())
+                .await?;
+            if recovered_keys.len() < suspect_keys.len() {
+                completeness = Err(StoreError::Unavailable {
+                    key: prefix.to_owned(),
+                    elapsed: started_at.elapsed(),
+                    cause: format!("the listing is corrupt: keys {suspect_keys:?} name no object"),
+                });
+            }
+            keys.extend(recovered_keys);
+        }
+        keys.sort();
+        let parse_entry = |key: String| MemberRecord::parse_key(&key).map(|record| (key, record));
+        Ok((
+            keys.into_iter().filter_map(parse_entry).collect(),
+            completeness,
+        ))
+    }
+
+    async fn list_records(&self, prefix: &str) -> Result<(Listing, Completeness), StoreError> {
+        for _ in 1..MAX_LISTING_COUNT {
+            if let complete @ (_, Ok(())) = self.list_records_once(prefix).await? {
+                return Ok(complete);
+            }
+        }
+        self.list_records_once(prefix).await
+    }
+
+    /// Applies a listing that began after this call. Concurrent calls share one, or its failure.
+    async fn refresh_records(&self) -> Result<(Listing, Completeness), StoreError> {
         let called_at = Instant::now();
         let mut last_listing = self.last_listing.lock().await;
-        if let Some((result, _)) = (last_listing.as_ref()).filter(|(_, time)| called_at < *time) {
-            result.clone()?;
+        let shared_listing = (last_listing.as_ref()).filter(|(_, time)| called_at < *time);
+        let completeness = if let Some((result, _)) = shared_listing {
+            result.clone()?
         } else {
             let started_at = Instant::now();
-            let listing = self
-                .list_records(RECORD_PREFIX)
-                .await
-                .inspect_err(|error| {
-                    *last_listing = Some((Err(error.clone()), Instant::now()));
-                })?;
+            let (listing, completeness) =
+                self.list_records(RECORD_PREFIX)
+                    .await
+                    .inspect_err(|error| {
+                        *last_listing = Some((Err(error.clone()), Instant::now()));
+                    })?;
             let mut membership = self.membership.lock();
             membership.apply_listing(listing, started_at, Instant::now());
             self.publish_members(&membership);
-            *last_listing = Some((Ok(()), started_at));
-        }
-        Ok(self.membership.lock().get_listing().clone())
+            *last_listing = Some((Ok(completeness.clone()), started_at));
+            completeness
+        };
+        Ok((self.membership.lock().get_listing().clone(), completeness))
+    }
+
+    /// Returns every record as of a listing that began after this call. Fails if a corrupt key hides one.
+    pub async fn read_records(&self) -> Result<Listing, StoreError> {
+        let (listing, completeness) = self.refresh_records().await?;
+        completeness.map(|()| listing)
+    }
+
+    /// Like `read_records`, but omits an unknown record whose key stays corrupt, so that servers still start and run.
+    pub async fn read_intact_records(&self) -> Result<Listing, StoreError> {
+        Ok(self.refresh_records().await?.0)
     }
 
     /// Returns the members, with every server that had registered before this call. `members` may
@@ -103,9 +186,11 @@ impl Registry {
         if standing != Standing::Unknown && !is_joining {
             return Ok(standing);
         }
-        let entry = (self.list_records(&format_record_prefix(sender)).await?).pop();
+        let (mut listing, completeness) = self.list_records(&format_record_prefix(sender)).await?;
+        let entry = listing.pop();
         let is_listed = entry.is_some();
         if !is_listed {
+            completeness?;
             tracing::warn!(
                 incarnation = sender,
                 "refusing a peer that has the cluster key but no record in this bucket; it serves another bucket, such as a copy"
@@ -146,3 +231,6 @@ impl Registry {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
