@@ -93,7 +93,8 @@ pub(super) async fn serve_stream(
         () = disconnect.cancelled() => {}
         () = task.serve_jobs(jobs) => {}
     }
-    task.stream.close(task.grant).await;
+    let grant = task.socket.latest_grant.lock().unwrap_or(task.grant);
+    task.stream.close(grant).await;
 }
 
 /// Once a request has been lost, every later one fails: otherwise the rest of a transaction could

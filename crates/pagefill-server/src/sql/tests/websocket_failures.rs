@@ -238,6 +238,19 @@ async fn keepalive_uses_the_token_of_the_latest_hello() {
 }
 
 #[tokio::test]
+async fn disconnect_closes_streams_with_the_token_of_the_latest_hello() {
+    let (server, token) = start_authenticated_server();
+    let mut client = open_client(&server, Some(&token)).await;
+    let previous_grant = server.backend.latest_grant.lock().unwrap();
+    assert!(!server.backend.sessions.lock().is_empty());
+    let hello = json!({"type": "hello", "jwt": rotate_key(&server)});
+    assert_eq!(get_outcome(&client.exchange_message(hello).await), "ok");
+    drop(client);
+    (server.wait_until(|backend| backend.sessions.lock().is_empty())).await;
+    assert_ne!(*server.backend.latest_grant.lock(), Some(previous_grant));
+}
+
+#[tokio::test]
 async fn invalid_token_can_close_but_cannot_fail_a_committed_cursor() {
     let (server, token) = start_authenticated_server();
     let mut client = open_client(&server, Some(&token)).await;
