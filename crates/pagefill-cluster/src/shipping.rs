@@ -174,7 +174,8 @@ impl Replica {
     /// there would discard every later record.
     async fn verify_log_end(self: &Arc<Self>) {
         if !self.log.has_found_end_within(MAX_LOG_END_AGE) {
-            self.retry_forever(|| self.probe_log()).await;
+            self.retry_forever(|| self.log.probe_until_end(|| self.probe_log()))
+                .await;
         }
     }
 

@@ -400,10 +400,15 @@ impl Log {
             if let Some(slot) = start.slot.get().checked_sub(MAX_WINDOW).map(Slot::new)
                 && (Position { slot, ..start }) >= initial_position
                 && listing.ends_before(Position { slot, ..start }).await?
-                && self.verify_retention(start).await?
-                && !initial_proofs.is_past(start, &self.lock_head().state)
             {
-                return Ok(());
+                // Either nothing from `start` on was collected, or this adopts a manifest that was
+                // requested after the listing ended, whose floor is past every record that it missed.
+                self.verify_retention(start).await?;
+                let mut head = self.lock_head();
+                if !initial_proofs.is_past(head.state.position, &head.state) {
+                    head.has_stopped_early = true;
+                    return Ok(());
+                }
             }
             let earlier_proofs = self.lock_head().proofs;
             window = window.clamp(1 + u64::from(is_exhaustive), MAX_WINDOW);
@@ -437,6 +442,7 @@ impl Log {
                     let mut head = self.lock_head();
                     if !is_listed && !head.proofs.is_past(position, &head.state) {
                         head.end_found_at = Some(LeaseStart::now());
+                        head.has_stopped_early = false;
                         return Ok(());
                     }
                     // Only evidence from before the request counts.

@@ -19,6 +19,8 @@ pub struct LogHead {
     pub(super) proofs: Proofs,
     /// When `Log::catch_up` last found the end of the log.
     pub(super) end_found_at: Option<LeaseStart>,
+    /// Whether the last `Log::catch_up` returned before it had found the end of the log.
+    pub(super) has_stopped_early: bool,
     pub(super) recent_receipts: RecentReceipts,
 }
 
@@ -40,6 +42,7 @@ impl LogHead {
             manifest_read_at,
             proofs: Proofs::default(),
             end_found_at: None,
+            has_stopped_early: false,
             recent_receipts: RecentReceipts::default(),
         }
     }

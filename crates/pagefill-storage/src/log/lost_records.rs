@@ -66,6 +66,21 @@ impl Log {
     pub fn has_found_end_within(&self, age: Duration) -> bool {
         (self.lock_head().end_found_at).is_some_and(|time| time.get_age() < age)
     }
+
+    /// Repeats `probe`, which runs `catch_up`, until that ends at a free slot. The slots after an
+    /// earlier exit are unread, and one may have lost its record.
+    pub async fn probe_until_end<F: Future<Output = Result<(), StorageError>>>(
+        &self,
+        probe: impl Fn() -> F,
+    ) -> Result<(), StorageError> {
+        loop {
+            probe().await?;
+            let head = self.lock_head();
+            if !head.has_stopped_early || head.state.is_deleted {
+                return Ok(());
+            }
+        }
+    }
 }
 
 type ListedPage = Result<Vec<(Position, u64)>, StorageError>;

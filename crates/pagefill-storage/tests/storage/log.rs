@@ -70,6 +70,64 @@ async fn slow_reader_catches_up_while_the_owner_keeps_committing() {
     }
 }
 
+/// Returns an owner, and a store whose reads of the same objects take `latency`.
+async fn create_owner_and_slow_store(latency: Duration) -> (Owner, Store) {
+    let objects = Arc::new(InMemory::new());
+    let store = Store::from_object_store(objects.clone(), Tuning::default());
+    let config = ThrottleConfig {
+        wait_get_per_call: latency,
+        wait_list_per_call: latency,
+        ..ThrottleConfig::default()
+    };
+    let slow_objects = Arc::new(ThrottledStore::new(objects, config));
+    let owner = Owner::import(&store, "app", Pages::generate(512, 3), DAY).await;
+    (
+        owner,
+        Store::from_object_store(slow_objects, Tuning::default()),
+    )
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_reader_catches_up_while_the_owner_keeps_compacting() {
+    let (mut owner, slow_store) = create_owner_and_slow_store(Duration::from_millis(5200)).await;
+    let reader = open_log(&slow_store, "app").await.unwrap();
+    owner.commit_small_writes(200).await;
+    let durable_txid = owner.get_txid();
+    let commit_writes = async {
+        loop {
+            owner.commit_small_writes(24).await;
+            owner.compact(CompactionGoal::Snapshot).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+    };
+    let result = tokio::select! {
+        result = timeout(Duration::from_secs(150), reader.catch_up(64, PRIORITY)) => result,
+        result = commit_writes => result,
+    };
+    result.expect("no result in 150 s").unwrap();
+    assert!(reader.lock_head().state.txid >= durable_txid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn probe_before_a_seal_detects_a_record_that_was_lost_after_the_listing() {
+    let (mut owner, slow_store) = create_owner_and_slow_store(Duration::from_millis(100)).await;
+    let reader = open_log(&slow_store, "app").await.unwrap();
+    owner.commit_small_writes(5).await;
+    let lose_record = async {
+        sleep(Duration::from_millis(150)).await;
+        owner.commit_small_writes(400).await;
+        let lost_position = owner.position;
+        owner.commit_small_writes(3).await;
+        owner.delete_record(lost_position).await;
+    };
+    let probe = reader.probe_until_end(|| reader.catch_up(1, PRIORITY));
+    let (result, ()) = tokio::join!(probe, lose_record);
+    assert!(
+        matches!(result, Err(StorageError::LogGap { .. })),
+        "{result:?}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn reader_of_a_long_tail_detects_a_lost_record() {
     for earlier_count in [127, 128, 191, 192, 320] {
