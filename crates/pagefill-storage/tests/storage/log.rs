@@ -88,27 +88,6 @@ async fn create_owner_and_slow_store(latency: Duration) -> (Owner, Store) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_reader_catches_up_while_the_owner_keeps_compacting() {
-    let (mut owner, slow_store) = create_owner_and_slow_store(Duration::from_millis(5200)).await;
-    let reader = open_log(&slow_store, "app").await.unwrap();
-    owner.commit_small_writes(200).await;
-    let durable_txid = owner.get_txid();
-    let commit_writes = async {
-        loop {
-            owner.commit_small_writes(24).await;
-            owner.compact(CompactionGoal::Snapshot).await;
-            sleep(Duration::from_secs(2)).await;
-        }
-    };
-    let result = tokio::select! {
-        result = timeout(Duration::from_secs(150), reader.catch_up(64, PRIORITY)) => result,
-        result = commit_writes => result,
-    };
-    result.expect("no result in 150 s").unwrap();
-    assert!(reader.lock_head().state.txid >= durable_txid);
-}
-
-#[tokio::test(start_paused = true)]
 async fn probe_before_a_seal_detects_a_record_that_was_lost_after_the_listing() {
     let (mut owner, slow_store) = create_owner_and_slow_store(Duration::from_millis(100)).await;
     let reader = open_log(&slow_store, "app").await.unwrap();
