@@ -16,3 +16,11 @@
 - **Fix:** after each of a call's first three failures, its pages count from the first again.
 - **Test:** `mock::repeated_pages_after_an_error_extend_the_timeout_of_a_listing`.
 - **Cost:** a listing that always fails on a late page runs up to three more times.
+
+## Still open: a stalled request for a late page
+
+- **Found by:** a model-run check of the second fix.
+- **Case:** `tests/cases/specs/stalled_page_times_listing_out.py`, an expected failure.
+- **Symptom:** one request for page 230 of 250 is never answered. `restore` fails after 23 s, 13 attempts and 1,437 pages.
+- **Cause, by reading:** only a failure resets the count of pages. Hedges start at the first page, and so make no counted progress.
+- **Not tried:** resuming from the last continuation token. It changes every listing's retries, and there was no time to test that.

@@ -15,4 +15,8 @@
   (5 types, 31 defaults), each accepted one read the same in its tenant.
 - **Cost:** such a file is refused even if its application has the servers' version. That includes `TEXT DEFAULT FALSE`, and
   `DEFAULT 1.0` without a type. A table with such a default is scanned, also while a cutover has stopped writes.
-- **Limit:** a `CAST` of a quoted literal is not compared.
+- **Further forms:** `CAST('1e3' AS INTEGER)` read 1000 in the source and 1 in the tenant. A model-run check of the fix also
+  found `TEXT DEFAULT (/* v2 */ 0.00)`, a `CAST` of 17 digits in a `TEXT` column, and `-x'3130'` in UTF-16. Leading comments
+  are now skipped. A cast or negation of a blob, or of a quoted number with an exponent or over 15 digits, counts as
+  version-dependent without an evaluation, as does a `CAST` of over 15 digits in a `TEXT` column. So some defaults that both
+  versions read alike are refused too. The first test above has these forms.

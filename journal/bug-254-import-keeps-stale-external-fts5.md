@@ -15,8 +15,37 @@
 - **Tests:** `migration::each_import_method_replaces_earlier_terms_in_a_partial_external_index` and
   `import::external_index_is_unchanged_without_earlier_terms_and_refused_with_unknown_ones`.
 - **Cost:** the content is scanned, also while a cutover has stopped writes, unless all indexed columns are stored `TEXT` and
-  the tokenizer is not `trigram`. If a row differs, the whole index is read too, and a repair needs a copy in `TMPDIR`.
+  the tokenizer is not `trigram`. A repair needs a copy in `TMPDIR`.
   Imports of 5,000 such rows took 0.8 to 1.8 s in a development build.
-- **Limit:** other differences in computed content, as of `round` in a view, are not found. Nor are those of a contentless index.
-  With `detail=none`, a row can have the same terms in both versions but another number of them. The index then had a
-  rebuild's entries, but a total that was 1 or 2 too low, which `integrity-check` with rank 1 reports.
+
+## Regressions and gaps of the first fix
+
+Model-run checks of the fix found these. The cases are in `tests/cases/migrate`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| One long decimal stopped a cutover's writes for 13.5 s at 130 MB (`cutover_reads_whole_fts5_index`) | The whole index was read for each rounding | Only the compared rows' terms are looked up: 0.9 s, or 1.2 s with stale rows |
+| An intact index was refused, also behind the fence (`import_refuses_valid_external_fts5`) | One rounding had to explain all columns of a row | Each column has its own choice of the current text and both roundings |
+| `MATCH` found a deleted row of a view that concatenates a REAL (`import_keeps_stale_fts5_of_view`) | The earlier text was not reconstructed, and unknown terms were accepted | A final period is parsed. Unknown terms of computed text with a long decimal are refused |
+| The same for `round(2.675, 2)`, which was 2.68 and is 2.67, and for `printf` and `quote` | Such rows were not compared | `EXPLAIN` finds the columns with these calls. Rows with a decimal are compared, and refused if they differ |
+| With `detail=none`, an `UPDATE` failed with `SQLITE_CORRUPT` | Equal terms, but another number of them | The `_docsize` records are compared too |
+
+- **Tests:** `import::each_column_of_a_content_view_is_compared_with_its_own_earlier_text`,
+  `import::external_index_is_refused_only_if_a_formatted_number_differs_from_its_terms` and
+  `import::external_index_without_offsets_gets_the_current_number_of_terms`. Only the case measures the pause.
+- **Cost:** such a computed column is also refused if the application itself indexed other text. Each compared row is indexed
+  three times, also during the pause. The whole index is still read, once, with `columnsize=0`, from 10,000 terms, or if a
+  row matches no single variant.
+
+## Still open
+
+The first three are expected failures of `import_keeps_stale_external_fts5.py`.
+
+- `--contentless`: the file does not say which values were indexed, so nothing can be compared. The only safe refusal would
+  be that of every contentless index.
+- `--no-sizes`: with `columnsize=0` and no offsets, nothing records a row's number of terms. The index's total stays too low,
+  and a change that would make it negative fails.
+- `--exponent`: beyond an exponent of about 30, SQLite 3.40.1 also misrounds values that are not near a tie. In a plain
+  table, such a term cannot be told from a number that the application formatted itself.
+- By reading, other version-dependent expressions of a view are not compared, such as `printf('%.0f')`, which prints no decimal.
+  And with `detail=none`, one rounding must still explain a whole row.

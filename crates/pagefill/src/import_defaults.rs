@@ -8,6 +8,9 @@ use rusqlite::{Connection, ffi, types::Value};
 
 use crate::import_check::quote_identifier;
 
+/// The precision with which earlier versions print a REAL.
+const LEGACY_DIGIT_COUNT: usize = 15;
+
 /// `field_index` is the column's position in a record. `index_xinfo` describes a `WITHOUT ROWID` table.
 const DEFAULTS_QUERY: &str = "SELECT tables.name AS table_name, tables.rootpage, columns.name,
         iif(list.strict AND columns.type = 'ANY', '', columns.type) AS type, columns.dflt_value, list.wr,
@@ -85,9 +88,43 @@ fn build_legacy_definition(affinity: &str, default: &str) -> Option<String> {
     ))
 }
 
+/// Returns whether `default` casts or negates a quoted number that versions can convert differently:
+/// a blob, or one with an exponent or over `LEGACY_DIGIT_COUNT` digits.
+fn converts_quoted_number(default: &str) -> bool {
+    let Some((prefix, text)) = default.split_once('\'') else {
+        return false;
+    };
+    let is_numeric = |byte: &u8| byte.is_ascii_digit() || *byte == b'.';
+    let text = text.trim_start().trim_start_matches(['+', '-']);
+    let length = text.bytes().take_while(is_numeric).count();
+    let digit_count = text[..length].bytes().filter(u8::is_ascii_digit).count();
+    let has_exponent = digit_count > 0 && text[length..].starts_with(['e', 'E']);
+    (prefix.contains('-') || prefix.to_ascii_uppercase().contains("CAST"))
+        && (prefix.ends_with(['x', 'X']) || has_exponent || digit_count > LEGACY_DIGIT_COUNT)
+}
+
+/// Returns `sql` from its first token.
+fn skip_comments(mut sql: &str) -> &str {
+    loop {
+        sql = sql.trim_start();
+        let skip_comment = |start, end| Some(sql.strip_prefix(start)?.split_once(end)?.1);
+        match skip_comment("/*", "*/").or_else(|| skip_comment("--", "\n")) {
+            Some(rest) => sql = rest,
+            None => return sql,
+        }
+    }
+}
+
 /// Returns whether versions of SQLite read different values for a row that does not store the column.
 fn is_version_dependent(declared_type: &str, default: &str) -> Result<bool> {
-    let affinity = get_affinity(declared_type);
+    let (affinity, default) = (get_affinity(declared_type), skip_comments(default));
+    let prints_long_number = affinity == "TEXT"
+        && !default.contains(['\'', '"'])
+        && default.to_ascii_uppercase().contains("CAST")
+        && default.bytes().filter(u8::is_ascii_digit).count() > LEGACY_DIGIT_COUNT;
+    if prints_long_number || converts_quoted_number(default) {
+        return Ok(true);
+    }
     let Some(legacy_definition) = build_legacy_definition(affinity, default) else {
         return Ok(false);
     };

@@ -16,6 +16,10 @@ use crate::import_defaults::has_text_affinity;
 
 /// The length of 16 digits and a decimal point.
 const MIN_LONG_REAL_LENGTH: usize = 17;
+/// From this number of terms, the whole index is read instead of each term.
+const TERM_LOOKUP_LIMIT: u16 = 10_000;
+/// The functions whose digits for a REAL depend on the version, as `EXPLAIN` prints them.
+const FORMATTING_FUNCTIONS: [&str; 4] = ["round(", "printf(", "format(", "quote("];
 
 /// The text of each indexed column, which need not be valid UTF-8.
 type RowTexts = Vec<Vec<u8>>;
@@ -31,22 +35,36 @@ enum Rounding {
 
 const ROUNDINGS: [Rounding; 2] = [Rounding::Nearest, Rounding::InvertedNearTie];
 
-/// For each row in which a column has earlier terms, the rounding with which all its columns have them.
-type RowRoundings = BTreeMap<i64, Option<Rounding>>;
+/// This version's texts of a row, and then the earlier versions' for each of `ROUNDINGS`.
+type RowVariants = [RowTexts; 3];
+const CURRENT_VARIANT: usize = 0;
+
+/// For each stale row, the variant whose terms each column has, or `None` if a column has unknown terms.
+type IndexedVariants = BTreeMap<i64, Option<Vec<usize>>>;
 
 struct ExternalIndex {
     name: String,
     definition: String,
     /// The quoted names of the indexed columns.
     columns: Vec<String>,
+    /// The same names as keys of `RowChecksums`.
+    column_names: Vec<Vec<u8>>,
     is_trigram: bool,
     /// Whether a read computes the content, whose text can then contain a printed REAL.
     is_computed: bool,
+    /// The indexed columns that call one of `FORMATTING_FUNCTIONS`. Their earlier text is unknown.
+    formatted_columns: BTreeSet<Vec<u8>>,
 }
 
 pub struct StaleRows {
     index: ExternalIndex,
-    rows: RowRoundings,
+    rows: IndexedVariants,
+}
+
+/// A temporary index of one variant of the rows that are compared.
+struct VariantIndex {
+    connection: Connection,
+    checksums: BTreeMap<i64, RowChecksums>,
 }
 
 /// Returns a temporary database with only the table of `definition`, in a transaction.
@@ -84,23 +102,33 @@ fn shorten_reals(
     text: &[u8],
     rounding: Rounding,
 ) -> rusqlite::Result<Vec<u8>> {
+    if !text.contains(&b'.') {
+        return Ok(text.to_vec());
+    }
     let is_numeric = |byte: &u8| byte.is_ascii_digit() || *byte == b'.';
     let mut result = Vec::with_capacity(text.len());
     for part in text.chunk_by(|left, right| is_numeric(left) == is_numeric(right)) {
+        let length = part
+            .iter()
+            .rposition(|byte| *byte != b'.')
+            .map_or(0, |index| index + 1);
+        let (part, periods) = part.split_at(length);
         let is_long = part.len() >= MIN_LONG_REAL_LENGTH && part.contains(&b'.');
         match is_long.then(|| String::from_utf8_lossy(part).parse()) {
             Some(Ok(value)) => result.extend(format_legacy_real(connection, value, rounding)?),
             _ => result.extend(part),
         }
+        result.extend(periods);
     }
     Ok(result)
 }
 
-/// Returns the checksums of those of `rowids` that have terms. This reads the whole index.
+/// Returns the checksums of those of `rowids` that have terms. Without `terms`, this reads the whole index.
 fn compute_checksums(
     connection: &Connection,
     table: &str,
     rowids: &BTreeSet<i64>,
+    terms: Option<&BTreeSet<String>>,
 ) -> rusqlite::Result<BTreeMap<i64, RowChecksums>> {
     connection.execute_batch(&format!(
         "CREATE VIRTUAL TABLE temp._pagefill_terms USING fts5vocab(main, {}, instance)",
@@ -108,8 +136,10 @@ fn compute_checksums(
     ))?;
     let mut checksums = BTreeMap::<i64, RowChecksums>::new();
     let sql = "SELECT doc, col, term, offset FROM temp._pagefill_terms";
-    let mut statement = connection.prepare(sql)?;
-    let mut rows = statement.query([])?;
+    let condition = terms.map_or("", |_| "WHERE term IN (SELECT value FROM json_each(?))");
+    let mut statement = connection.prepare(&format!("{sql} {condition}"))?;
+    let terms = terms.map(|terms| serde_json::json!(terms).to_string());
+    let mut rows = statement.query(params_from_iter(terms))?;
     while let Some(row) = rows.next()? {
         let rowid = row.get(0)?;
         if rowids.contains(&rowid) {
@@ -123,6 +153,44 @@ fn compute_checksums(
     }
     connection.execute_batch("DROP TABLE temp._pagefill_terms")?;
     Ok(checksums)
+}
+
+/// Returns whether a read of `column` in the table or view `content` calls one of `FORMATTING_FUNCTIONS`.
+fn calls_formatting_function(
+    connection: &Connection,
+    content: &str,
+    column: &str,
+) -> rusqlite::Result<bool> {
+    let [content, column] = [content, column].map(quote_identifier);
+    let mut statement = connection.prepare(&format!("EXPLAIN SELECT {column} FROM {content}"))?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let operand = row.get_ref("p4")?.as_bytes_or_null()?.unwrap_or_default();
+        if (FORMATTING_FUNCTIONS.iter()).any(|name| operand.starts_with(name.as_bytes())) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn contains_decimal_fraction(text: &[u8]) -> bool {
+    (text.windows(3)).any(|bytes| matches!(bytes, [b'0'..=b'9', b'.', b'0'..=b'9']))
+}
+
+/// Returns the record with the number of terms in each column of a row, or `None` if `table` has none.
+fn read_term_counts(
+    connection: &Connection,
+    table: &str,
+    rowid: i64,
+) -> rusqlite::Result<Option<Vec<u8>>> {
+    let sizes_table = format!("{table}_docsize");
+    if !connection.table_exists(Some("main"), sizes_table.as_str())? {
+        return Ok(None);
+    }
+    let sizes_table = quote_identifier(&sizes_table);
+    let sql = format!("SELECT sz FROM {sizes_table} WHERE id = ?");
+    let mut statement = connection.prepare_cached(&sql)?;
+    statement.query_row([rowid], |row| row.get(0)).optional()
 }
 
 impl ExternalIndex {
@@ -142,13 +210,14 @@ impl ExternalIndex {
         let sql = "SELECT 1 FROM sqlite_schema WHERE type = 'view' AND name = ? COLLATE NOCASE";
         let mut is_computed = connection.prepare(sql)?.exists([content])?;
         let (mut columns, mut is_all_text) = (Vec::new(), true);
+        let (mut column_names, mut formatted_columns) = (Vec::new(), BTreeSet::new());
         let all_columns = query_texts(&sample, "SELECT name FROM pragma_table_info(?)", [&name])?;
         for (rowid, column) in (1..).zip(all_columns) {
             let quoted_column = quote_identifier(&column);
             let sql = format!("INSERT INTO {table} (rowid, {quoted_column}) VALUES (?, 'abc 123')");
             sample.execute(&sql, [rowid])?;
             // An UNINDEXED column has no terms.
-            if compute_checksums(&sample, &name, &BTreeSet::from([rowid]))?.is_empty() {
+            if compute_checksums(&sample, &name, &BTreeSet::from([rowid]), None)?.is_empty() {
                 continue;
             }
             let sql = "SELECT type FROM pragma_table_xinfo(?) WHERE name = ? COLLATE NOCASE";
@@ -156,6 +225,10 @@ impl ExternalIndex {
             is_all_text &= has_text_affinity(&query_texts(connection, sql, parameters)?.concat());
             is_computed |=
                 (connection.prepare(&format!("{sql} AND hidden = 2"))?).exists(parameters)?;
+            if is_computed && calls_formatting_function(connection, content, &column)? {
+                formatted_columns.insert(column.clone().into_bytes());
+            }
+            column_names.push(column.into_bytes());
             columns.push(quoted_column);
         }
         let is_trigram = definition.to_ascii_lowercase().contains("trigram");
@@ -164,42 +237,49 @@ impl ExternalIndex {
             name,
             definition,
             columns,
+            column_names,
             is_trigram,
             is_computed,
+            formatted_columns,
         }))
     }
 
-    /// Calls `visit` with the rowid, the earlier versions' texts and this version's, for each row of the
-    /// content in which they differ. Returns the number of all rows.
+    /// Calls `visit` with the rowid and the variants of each row of the content in which they differ, or
+    /// which may have a formatted REAL. Returns the number of all rows.
     fn scan_content(
         &self,
         connection: &Connection,
-        rounding: Rounding,
-        mut visit: impl FnMut(i64, &RowTexts, &RowTexts) -> rusqlite::Result<()>,
+        mut visit: impl FnMut(i64, &RowVariants) -> rusqlite::Result<()>,
     ) -> rusqlite::Result<u64> {
         let columns = (self.columns.iter()).map(|name| format!(", {name}, CAST({name} AS TEXT)"));
         let (columns, table) = (String::from_iter(columns), quote_identifier(&self.name));
         let mut statement = connection.prepare(&format!("SELECT rowid{columns} FROM {table}"))?;
         let (mut rows, mut row_count) = (statement.query([])?, 0);
         while let Some(row) = rows.next()? {
-            let (mut legacy_texts, mut current_texts) = (Vec::new(), Vec::new());
+            let mut variants = RowVariants::default();
+            let [current_texts, legacy_variants @ ..] = &mut variants;
             for index in 0..self.columns.len() {
                 let text = (row.get_ref(2 * index + 2)?.as_bytes_or_null()?).unwrap_or_default();
-                let mut legacy_text = match row.get_ref(2 * index + 1)? {
-                    ValueRef::Real(value) => format_legacy_real(connection, value, rounding)?,
-                    _ if self.is_computed => shorten_reals(connection, text, rounding)?,
-                    _ => text.to_vec(),
-                };
-                if self.is_trigram
-                    && let Some(length) = legacy_text.iter().position(|byte| *byte == 0)
-                {
-                    legacy_text.truncate(length);
+                for (rounding, legacy_texts) in std::iter::zip(ROUNDINGS, &mut *legacy_variants) {
+                    let mut legacy_text = match row.get_ref(2 * index + 1)? {
+                        ValueRef::Real(value) => format_legacy_real(connection, value, rounding)?,
+                        _ if self.is_computed => shorten_reals(connection, text, rounding)?,
+                        _ => text.to_vec(),
+                    };
+                    if self.is_trigram
+                        && let Some(length) = legacy_text.iter().position(|byte| *byte == 0)
+                    {
+                        legacy_text.truncate(length);
+                    }
+                    legacy_texts.push(legacy_text);
                 }
-                legacy_texts.push(legacy_text);
                 current_texts.push(text.to_vec());
             }
-            if legacy_texts != current_texts {
-                visit(row.get(0)?, &legacy_texts, &current_texts)?;
+            let may_have_formatted_real = !self.formatted_columns.is_empty()
+                && (current_texts.iter()).any(|text| contains_decimal_fraction(text));
+            if legacy_variants.iter().any(|texts| texts != current_texts) || may_have_formatted_real
+            {
+                visit(row.get(0)?, &variants)?;
             }
             row_count += 1;
         }
@@ -258,60 +338,131 @@ impl ExternalIndex {
         Ok(row_count == content_row_count)
     }
 
-    fn compare_rows(&self, connection: &Connection) -> rusqlite::Result<RowRoundings> {
-        let mut stale_rows = RowRoundings::new();
-        for rounding in ROUNDINGS {
-            if !self.add_stale_rows(connection, rounding, &mut stale_rows)? {
-                break;
+    /// Returns the checksums of `rowids` in the source's index. It looks up only the terms of `variants`,
+    /// and reads the whole index unless they account for each row's number of terms.
+    fn compute_actual_checksums(
+        &self,
+        connection: &Connection,
+        rowids: &BTreeSet<i64>,
+        variants: &[VariantIndex],
+    ) -> rusqlite::Result<BTreeMap<i64, RowChecksums>> {
+        let table = quote_identifier(&self.name);
+        let mut terms = BTreeSet::new();
+        for variant in variants {
+            let sql = format!(
+                "CREATE VIRTUAL TABLE temp._pagefill_vocabulary USING fts5vocab(main, {table}, row)"
+            );
+            variant.connection.execute_batch(&sql)?;
+            let sql = "SELECT term FROM temp._pagefill_vocabulary LIMIT ?";
+            terms.extend(query_texts(&variant.connection, sql, [TERM_LOOKUP_LIMIT])?);
+        }
+        if terms.len() < usize::from(TERM_LOOKUP_LIMIT) {
+            let checksums = compute_checksums(connection, &self.name, rowids, Some(&terms))?;
+            let sizes_table = format!("{}_docsize", self.name);
+            let mut is_complete = connection.table_exists(Some("main"), sizes_table.as_str())?;
+            for &rowid in rowids {
+                is_complete = is_complete
+                    && (read_term_counts(connection, &self.name, rowid)?.is_none()
+                        || self
+                            .find_variant(connection, rowid, checksums.get(&rowid), variants)?
+                            .is_some());
+            }
+            if is_complete {
+                return Ok(checksums);
+            }
+        }
+        compute_checksums(connection, &self.name, rowids, None)
+    }
+
+    /// Returns the first variant in which the row has `checksums` and the source's number of terms.
+    fn find_variant(
+        &self,
+        connection: &Connection,
+        rowid: i64,
+        checksums: Option<&RowChecksums>,
+        variants: &[VariantIndex],
+    ) -> rusqlite::Result<Option<usize>> {
+        // Without offsets, a repeated term shows only in the number of terms.
+        let counts = read_term_counts(connection, &self.name, rowid)?;
+        for (index, variant) in variants.iter().enumerate() {
+            if variant.checksums.get(&rowid) == checksums
+                && read_term_counts(&variant.connection, &self.name, rowid)? == counts
+            {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
+    fn compare_rows(&self, connection: &Connection) -> rusqlite::Result<IndexedVariants> {
+        let create_index = || create_empty_index(&self.definition);
+        let indexes = [create_index()?, create_index()?, create_index()?];
+        let (mut rowids, mut stale_rows) = (BTreeSet::new(), IndexedVariants::new());
+        let row_count = self.scan_content(connection, |rowid, variants| {
+            if rowids.insert(rowid) {
+                for (index, texts) in std::iter::zip(&indexes, variants) {
+                    self.write_row(index, None, rowid, texts)?;
+                }
+            }
+            Ok(())
+        })?;
+        if rowids.is_empty() {
+            return Ok(stale_rows);
+        }
+        let mut variants = Vec::new();
+        for connection in indexes {
+            let checksums = compute_checksums(&connection, &self.name, &rowids, None)?;
+            variants.push(VariantIndex {
+                connection,
+                checksums,
+            });
+        }
+        let actual = self.compute_actual_checksums(connection, &rowids, &variants)?;
+        for rowid in rowids {
+            let column_variants =
+                match self.find_variant(connection, rowid, actual.get(&rowid), &variants)? {
+                    Some(CURRENT_VARIANT) => continue,
+                    Some(variant) => Some(vec![variant; self.columns.len()]),
+                    None => {
+                        let (mut column_variants, mut is_stale) = (Vec::new(), false);
+                        for name in &self.column_names {
+                            let get_checksum = |checksums: &BTreeMap<i64, RowChecksums>| {
+                                let row = checksums.get(&rowid)?;
+                                row.get(name).or(row.get(&Vec::new())).copied()
+                            };
+                            let checksum = get_checksum(&actual);
+                            let expected = Vec::from_iter(
+                                variants
+                                    .iter()
+                                    .map(|variant| get_checksum(&variant.checksums)),
+                            );
+                            let variant =
+                                expected.iter().position(|expected| *expected == checksum);
+                            // Unknown terms of computed text can be those of an earlier version.
+                            let is_version_dependent = self.formatted_columns.contains(name)
+                                || (self.is_computed
+                                    && expected
+                                        .iter()
+                                        .any(|other| *other != expected[CURRENT_VARIANT]));
+                            is_stale |= match variant {
+                                Some(variant) => variant != CURRENT_VARIANT,
+                                None => checksum.is_some() && is_version_dependent,
+                            };
+                            column_variants.push(variant);
+                        }
+                        if !is_stale {
+                            continue;
+                        }
+                        column_variants.into_iter().collect()
+                    }
+                };
+            if actual.contains_key(&rowid)
+                || self.contains_empty_row(connection, rowid, row_count)?
+            {
+                stale_rows.insert(rowid, column_variants);
             }
         }
         Ok(stale_rows)
-    }
-
-    /// Adds the rows that have the terms of `rounding`. Returns whether it had to compare any row.
-    fn add_stale_rows(
-        &self,
-        connection: &Connection,
-        rounding: Rounding,
-        stale_rows: &mut RowRoundings,
-    ) -> rusqlite::Result<bool> {
-        let legacy_index = create_empty_index(&self.definition)?;
-        let current_index = create_empty_index(&self.definition)?;
-        let mut rowids = BTreeSet::new();
-        let row_count = self.scan_content(
-            connection,
-            rounding,
-            |rowid, legacy_texts, current_texts| {
-                if stale_rows.get(&rowid).is_none_or(Option::is_none) && rowids.insert(rowid) {
-                    self.write_row(&legacy_index, None, rowid, legacy_texts)?;
-                    self.write_row(&current_index, None, rowid, current_texts)?;
-                }
-                Ok(())
-            },
-        )?;
-        if rowids.is_empty() {
-            return Ok(false);
-        }
-        let compute = |connection| compute_checksums(connection, &self.name, &rowids);
-        let mut checksums = [
-            compute(connection)?,
-            compute(&legacy_index)?,
-            compute(&current_index)?,
-        ];
-        for &rowid in &rowids {
-            let [actual, legacy, current] = (checksums.each_mut())
-                .map(|checksums| checksums.remove(&rowid).unwrap_or_default());
-            let is_stale = legacy.keys().chain(current.keys()).any(|column| {
-                actual.get(column) == legacy.get(column)
-                    && actual.get(column) != current.get(column)
-            });
-            if is_stale
-                && (!actual.is_empty() || self.contains_empty_row(connection, rowid, row_count)?)
-            {
-                stale_rows.insert(rowid, (actual == legacy).then_some(rounding));
-            }
-        }
-        Ok(true)
     }
 }
 
@@ -342,8 +493,8 @@ pub fn find_stale_rows(connection: &Connection) -> Result<Vec<StaleRows>> {
         let table = quote_identifier(&index.name);
         ensure!(
             rows.values().all(Option::is_some),
-            "the full-text index {table} has terms that the servers' SQLite {} computes differently, in a \
-             row that also differs from its content; import a copy after `INSERT INTO {table} ({table}) \
+            "the full-text index {table} has terms that the servers' SQLite {} does not compute from its \
+             content, and their original text is unknown; import a copy after `INSERT INTO {table} ({table}) \
              VALUES ('delete-all')`, and index the rows again in the tenant",
             rusqlite::version()
         );
@@ -363,20 +514,15 @@ pub fn reindex_stale_rows(connection: &Connection, stale_rows: Vec<StaleRows>) -
             "indexing rows again for the tenant, since the servers' SQLite {} computes their full-text terms differently",
             rusqlite::version()
         );
-        for rounding in ROUNDINGS {
-            index.scan_content(
-                connection,
-                rounding,
-                |rowid, legacy_texts, current_texts| {
-                    if rows.get(&rowid) == Some(&Some(rounding)) {
-                        rows.remove(&rowid);
-                        index.write_row(connection, Some("delete"), rowid, legacy_texts)?;
-                        index.write_row(connection, None, rowid, current_texts)?;
-                    }
-                    Ok(())
-                },
-            )?;
-        }
+        index.scan_content(connection, |rowid, variants| {
+            if let Some(Some(column_variants)) = rows.remove(&rowid) {
+                let indexed_texts = (column_variants.into_iter().enumerate())
+                    .map(|(column, variant)| variants[variant][column].clone());
+                index.write_row(connection, Some("delete"), rowid, &indexed_texts.collect())?;
+                index.write_row(connection, None, rowid, &variants[CURRENT_VARIANT])?;
+            }
+            Ok(())
+        })?;
     }
     Ok(connection.execute_batch("RELEASE full_text")?)
 }

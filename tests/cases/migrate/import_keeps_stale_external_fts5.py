@@ -1,7 +1,8 @@
 """`import` accepts an external-content FTS5 index that the servers tokenize differently.
 
 Trigger: SQLite 3.40.1 has indexed text that contains NUL with the trigram tokenizer, or, with `--real`, a REAL of
-17 digits with the default tokenizer. There is no fault.
+17 digits with the default tokenizer. There is no fault. With `--contentless`, the index names no content.
+`--exponent` uses a REAL above 1e30. With `--no-sizes`, the index stores neither offsets nor numbers of terms.
 
 Expected: the tenant answers as the source does. `--control` uses plain values.
 """
@@ -15,7 +16,7 @@ from harness import BugFound, Cluster, run_case
 
 SCHEMA = """
 CREATE TABLE notes (id INTEGER PRIMARY KEY, body);
-CREATE VIRTUAL TABLE search USING fts5(body, content=notes, content_rowid=id, tokenize={tokenizer});
+CREATE VIRTUAL TABLE search USING fts5(body, {content}, tokenize={tokenizer});
 CREATE TRIGGER after_insert AFTER INSERT ON notes BEGIN
     INSERT INTO search (rowid, body) VALUES (new.id, new.body);
 END;
@@ -31,11 +32,16 @@ def run_import_case(cluster: Cluster, is_control: bool) -> str:
     cluster.start_servers(1)
     if "--real" in sys.argv:
         tokenizer, term, value = "unicode61", "3", 0.3 if is_control else 0.1 + 0.2
+    elif "--exponent" in sys.argv:
+        tokenizer, term, value = "unicode61", "93183730380057e", 0.3 if is_control else 5.931837303800575e199
+    elif "--no-sizes" in sys.argv:
+        tokenizer, term, value = "trigram, detail=none, columnsize=0", "aaa", "aaa" if is_control else "aaa\0aaa"
     else:
         tokenizer, term, value = "trigram", "hello", "hello a bcd" if is_control else "hello a\0bcd"
     path = cluster.directory / "acme.db"
     source = open_database(path)
-    source.executescript(SCHEMA.format(tokenizer=tokenizer))
+    content = "content=''" if "--contentless" in sys.argv else "content=notes, content_rowid=id"
+    source.executescript(SCHEMA.format(content=content, tokenizer=tokenizer))
     source.execute("INSERT INTO notes VALUES (1, ?)", (value,))
     cluster.run_cli("import", "acme", path, *cluster.store_flags)
     differences = []

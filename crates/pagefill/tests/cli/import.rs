@@ -436,6 +436,15 @@ async fn added_column_is_refused_only_if_versions_read_its_default_differently()
         ("TEXT DEFAULT FALSE", true),
         ("INTEGER DEFAULT 0x100000000", true),
         ("DEFAULT 1.0", true),
+        ("DEFAULT (CAST('1e3' AS INTEGER))", true),
+        ("TEXT DEFAULT (CAST('9007199254740993' AS REAL))", true),
+        ("DEFAULT (CAST('0.00' AS DECIMAL))", false),
+        ("TEXT DEFAULT (CAST('empty' AS TEXT))", false),
+        ("TEXT DEFAULT (/* v2 */ 0.00)", true),
+        ("TEXT DEFAULT (CAST(0.30000000000000004 AS REAL))", true),
+        ("DEFAULT (-x'3130')", true),
+        ("DEFAULT x'3130'", false),
+        ("TEXT DEFAULT '1e3'", false),
         ("TEXT DEFAULT 0", false),
         ("TEXT DEFAULT -1.5", false),
         ("TEXT DEFAULT '0.00'", false),
@@ -485,4 +494,77 @@ async fn external_index_is_unchanged_without_earlier_terms_and_refused_with_unkn
     expect_failure(build_import(), remedy).await;
     source.execute_batch(remedy).unwrap();
     expect_success(build_import()).await;
+}
+
+#[tokio::test]
+async fn external_index_is_refused_only_if_a_formatted_number_differs_from_its_terms() {
+    let fixture = Fixture::new().await;
+    let contents = [
+        "CREATE VIEW priced AS SELECT id, body, round(price, 2) AS label FROM notes",
+        "CREATE VIEW nested AS SELECT id, body, printf('%.2f', price) AS label FROM notes;
+         CREATE VIEW priced AS SELECT * FROM nested",
+        "ALTER TABLE notes ADD label TEXT AS (round(price, 2)); ALTER TABLE notes RENAME TO priced",
+    ];
+    for (index, content) in contents.into_iter().enumerate() {
+        let name = format!("tenant-{index}");
+        let path = fixture.get_path(&name);
+        let source = Connection::open(&path).unwrap();
+        // The index omits a row and a label, and has another body for the last row.
+        let sql = format!(
+            "CREATE TABLE notes (id INTEGER PRIMARY KEY, body, price);
+             INSERT INTO notes VALUES (1, 'a', 2.675), (2, 'b', 2.675), (3, 'c', 2.675); {content};
+             CREATE VIRTUAL TABLE search USING fts5 (body, label, content=priced, content_rowid=id);
+             INSERT INTO search (rowid, body, label) VALUES (2, 'b', NULL), (3, 'other', '2.67')"
+        );
+        source.execute_batch(&sql).unwrap();
+        let restored_path = fixture.round_trip(&name, &name).await;
+        assert!(fs::read(restored_path).unwrap() == fs::read(&path).unwrap());
+
+        // SQLite 3.40.1 computes this label.
+        let sql = "INSERT INTO search (rowid, body, label) VALUES (1, 'a', '2.68')";
+        source.execute_batch(sql).unwrap();
+        let command = fixture.build_store_command("import", &["acme", &name]);
+        expect_failure(command, "VALUES ('delete-all')").await;
+    }
+}
+
+#[tokio::test]
+async fn external_index_without_offsets_gets_the_current_number_of_terms() {
+    let fixture = Fixture::new().await;
+    for detail in ["none", "column"] {
+        // SQLite 3.40.1 stops at the NUL.
+        let sql = format!(
+            "CREATE TABLE notes (body); INSERT INTO notes VALUES ('aaa' || char(0) || 'aaa');
+             CREATE VIRTUAL TABLE search USING fts5 (body, content=notes, tokenize=trigram, detail={detail});
+             INSERT INTO search (rowid, body) VALUES (1, 'aaa')"
+        );
+        let source = Connection::open(fixture.get_path(detail)).unwrap();
+        source.execute_batch(&sql).unwrap();
+        let restored = Connection::open(fixture.round_trip(detail, detail).await).unwrap();
+        let sql = "INSERT INTO search (search, rank) VALUES ('integrity-check', 1);
+            INSERT INTO search (search, rowid, body) SELECT 'delete', rowid, body FROM notes";
+        restored.execute_batch(sql).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn each_column_of_a_content_view_is_compared_with_its_own_earlier_text() {
+    let fixture = Fixture::new().await;
+    let source = Connection::open(fixture.get_path("source.db")).unwrap();
+    let sql = "CREATE TABLE orders (id INTEGER PRIMARY KEY, total, suffix, note);
+        INSERT INTO orders VALUES (1, 0.1 + 0.2, '.', 'at 37.774929500000006');
+        CREATE VIEW documents AS SELECT id, total || suffix AS label, note FROM orders;
+        CREATE VIRTUAL TABLE search USING fts5 (label, note, content=documents, content_rowid=id);
+        INSERT INTO search (rowid, label, note) SELECT id, '0.3.', note FROM orders";
+    source.execute_batch(sql).unwrap();
+    let restored = Connection::open(fixture.round_trip("repaired", "source.db").await).unwrap();
+    let sql = "INSERT INTO search (search, rank) VALUES ('integrity-check', 1)";
+    restored.execute_batch(sql).unwrap();
+
+    // The text does not show which of its decimals was a REAL.
+    let sql = "INSERT INTO orders VALUES (2, 0.1 + 0.2, ' at 37.774929500000006', NULL);
+        INSERT INTO search (rowid, label) VALUES (2, '0.3 at 37.774929500000006')";
+    source.execute_batch(sql).unwrap();
+    let command = fixture.build_store_command("import", &["acme", "source.db"]);
+    expect_failure(command, "their original text is unknown").await;
 }

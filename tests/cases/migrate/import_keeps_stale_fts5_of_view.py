@@ -1,0 +1,67 @@
+"""`import` keeps earlier terms of a REAL that a content view concatenates with text.
+
+Trigger: a period follows the REAL. With `--exponent`, the REAL is printed with an exponent. With `--mixed`, the
+same column also has stored text with a long decimal. There is no fault.
+
+Expected: the tenant answers as the source does. With either option, the import may refuse the file instead.
+`--control` concatenates 0.1 + 0.2 with a word.
+"""
+
+import random
+import sqlite3
+import sys
+
+from migrate_support import open_database, try_sql
+
+from harness import BugFound, Cluster, run_case
+
+SCHEMA = """
+CREATE TABLE orders (id INTEGER PRIMARY KEY, total REAL, note TEXT);
+CREATE VIEW documents AS SELECT id, 'Total ' || total || note AS body FROM orders;
+CREATE VIRTUAL TABLE search USING fts5(body, content=documents, content_rowid=id);
+CREATE VIRTUAL TABLE terms USING fts5vocab(search, row);
+CREATE TRIGGER after_insert AFTER INSERT ON orders BEGIN
+    INSERT INTO search (rowid, body) SELECT id, body FROM documents WHERE id = new.id;
+END;
+CREATE TRIGGER before_delete BEFORE DELETE ON orders BEGIN
+    INSERT INTO search (search, rowid, body) SELECT 'delete', id, body FROM documents WHERE id = old.id;
+END;
+"""
+
+
+def run_import_case(cluster: Cluster, is_control: bool) -> str:
+    cluster.start_store("--first-byte-ms", "1-2", "--no-fsync")
+    cluster.start_servers(1, "--worker-threads", "2", "--wal-size", "8MiB")
+    if is_control:
+        rows = [(0.1 + 0.2, " usd")]
+    elif "--exponent" in sys.argv:
+        generator = random.Random(1)
+        rows = [(generator.random() * 1e-5, " mol") for _ in range(300)]
+    else:
+        rows = [(0.1 + 0.2, " at 37.774929500000006" if "--mixed" in sys.argv else ".")]
+    path = cluster.directory / "acme.db"
+    source = open_database(path)
+    source.executescript(SCHEMA)
+    source.executemany("INSERT INTO orders (total, note) VALUES (?, ?)", rows)
+    query = " OR ".join(f'"{term}"' for (term,) in source.execute("SELECT term FROM terms"))
+    may_refuse = not is_control and ("--exponent" in sys.argv or "--mixed" in sys.argv)
+    result = cluster.run_cli("import", "acme", path, *cluster.store_flags, check=not may_refuse)
+    if result.returncode != 0:
+        assert "their original text is unknown" in result.stderr, result.stderr
+        return "the import refused the file"
+    differences = []
+    for sql in (
+        "INSERT INTO search (search, rank) VALUES ('integrity-check', 1)",
+        "DELETE FROM orders",
+        f"SELECT rowid FROM search WHERE search MATCH '{query}'",
+        f"SELECT body FROM search WHERE search MATCH '{query}'",
+    ):
+        expected, actual = source.execute(sql).fetchall(), try_sql(cluster, "acme", sql)
+        if actual != expected:
+            differences.append(f"`{sql[:70]}`: expected {expected}, actual {actual}")
+    if differences:
+        raise BugFound(f"the import of a file of SQLite {sqlite3.sqlite_version} succeeded; " + "; ".join(differences))
+    return "the tenant answers as its source does"
+
+
+run_case(run_import_case)
