@@ -62,6 +62,10 @@ exceeded the idle timeout. A shorter hold would only narrow that, so no response
 its request arrived. The release after 2 s remains for one that begins later. Test:
 `inner_commit_does_not_consume_the_idle_timeout_of_an_enclosing_transaction`. Cost: the first item below.
 
+After that change, no test failed without the release: the two earlier tests of enclosing transactions fail only without both
+rules. `held_response_is_released_for_a_queued_transaction` now fails without the hold or the release. So does
+`each_held_response_is_released_when_a_later_transaction_is_idle`, which also fails if responses are released only once.
+
 ## Not fixed
 
 - By reading: if transactions through the server always overlap, as those of many busy tenants can, nothing is held, and

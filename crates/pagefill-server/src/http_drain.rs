@@ -147,3 +147,47 @@ impl TrackedRequest<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+    use pagefill_cluster::create_expired_baton;
+
+    use super::*;
+
+    /// Answers `request` with a unique baton that has a transaction, and returns that baton.
+    async fn finish_begin(request: TrackedRequest<'_>) -> String {
+        let mut bytes = (BASE64_URL_SAFE_NO_PAD.decode(create_expired_baton())).unwrap();
+        // The last byte is the autocommit flag.
+        *bytes.last_mut().unwrap() = 0;
+        let baton = BASE64_URL_SAFE_NO_PAD.encode(bytes);
+        request.finish_request(Ok(Some(&baton))).await;
+        baton
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_held_response_is_released_when_a_later_transaction_is_idle() {
+        let drain = HttpDrain::new(&CancellationToken::new());
+        let mut baton = finish_begin(drain.track_request(None, false)).await;
+        let queued_begins = [(); 2].map(|()| drain.track_request(None, false));
+        let commit_transactions = async {
+            drain.started.cancelled().await;
+            for (index, begin) in queued_begins.into_iter().enumerate() {
+                let started_at = Instant::now();
+                let commit = drain.track_request(Some(&baton), true);
+                baton = finish_begin(begin).await;
+                commit.finish_request(Ok(None)).await;
+                let hold_ms = started_at.elapsed().as_millis();
+                assert!(
+                    (2000..2010).contains(&hold_ms),
+                    "expected COMMIT {index} to be held for 2000 ms, got {hold_ms} ms"
+                );
+            }
+        };
+        let close_listener = async {
+            drain.wait_for_transactions().await;
+            drain.listener_closed.cancel();
+        };
+        tokio::join!(commit_transactions, close_listener);
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagefill_testkit::{Cluster, HranaClient, HranaError, HranaStream, Server, Value};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::{Fixture, TIMEOUT};
 
@@ -82,6 +82,31 @@ async fn held_response_is_released_for_an_enclosing_transaction() {
         sleep(Duration::from_millis(800)).await;
         inner.execute("COMMIT").await.unwrap();
         outer.execute("COMMIT").await.unwrap();
+    };
+    let ((), status) = tokio::join!(commit_both, router.terminate());
+    assert!(status.unwrap().success());
+}
+
+#[tokio::test]
+async fn held_response_is_released_for_a_queued_transaction() {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(2, &[]).await;
+    let (_, router) = create_tenant(&cluster).await;
+    let client = HranaClient::new(&router.url(), TIMEOUT);
+    let [mut first, mut second] = ["acme"; 2].map(|tenant| client.open_stream(tenant));
+    first.execute("BEGIN IMMEDIATE").await.unwrap();
+    let commit_first = async {
+        sleep(Duration::from_millis(1500)).await;
+        let started_at = Instant::now();
+        first.execute("COMMIT").await.unwrap();
+        started_at.elapsed()
+    };
+    let commit_both = async {
+        // `second` waits for the write lock, so it has no transaction when the COMMIT arrives.
+        let (result, hold_time) = tokio::join!(second.execute("BEGIN IMMEDIATE"), commit_first);
+        result.unwrap();
+        assert!(hold_time >= Duration::from_secs(2), "{hold_time:?}");
+        second.execute("COMMIT").await.unwrap();
     };
     let ((), status) = tokio::join!(commit_both, router.terminate());
     assert!(status.unwrap().success());
