@@ -3,6 +3,7 @@
 Each server's replies to its peers are limited to `--megabits N` a second. `--readers N` clients of each
 other server's tenant read 30 MB at a time through s1. `--control` omits those reads.
 `--requests` sends requests of 7 MB instead, and limits the requests to each server.
+`--latency` also requires the other tenants' requests to take at most `MAX_SECONDS`.
 """
 
 import subprocess
@@ -14,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import BugFound, RequestError, run_case
 
+MAX_SECONDS = 2
 IS_REQUEST_LARGE = "--requests" in sys.argv
 LARGE_STATEMENTS = (
     ["SELECT 1 -- " + "x" * 700_000] * 10
@@ -79,6 +81,9 @@ def run_scenario(cluster, is_control):
     summary = f"errors {dict(Counter(errors))}, slowest requests in s {dict(max_seconds)}"
     if any(not error.startswith("large") for error in errors):
         raise BugFound(f"expected no error for the other tenants; got {summary}")
+    is_delayed = any(seconds > MAX_SECONDS for label, seconds in max_seconds.items() if label != "large")
+    if "--latency" in sys.argv and is_delayed:
+        raise BugFound(f"expected the other tenants' requests within {MAX_SECONDS} s; got {summary}")
     return summary
 
 

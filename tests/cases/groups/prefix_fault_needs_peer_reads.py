@@ -2,7 +2,7 @@
 
 All requests of the standby below the tenant's prefix fail, and the owner is killed. The other two servers can read
 and write. `--control` omits the slow listings. `--get` delays GETs instead. `--owner` gives the owner the fault,
-and kills the standby.
+and kills the standby. `--latency` also requires the first write within `MAX_SECONDS`.
 """
 
 import sys
@@ -12,6 +12,7 @@ from collections import Counter
 from harness import BugFound, RequestError, run_case
 
 DURATION = 70
+MAX_SECONDS = 30
 
 
 def check_failover(cluster, is_control):
@@ -32,7 +33,11 @@ def check_failover(cluster, is_control):
     while time.monotonic() < started_at + DURATION:
         try:
             cluster.execute_sql("app", "INSERT INTO t VALUES (1)", via=witness)
-            return f"first write after {time.monotonic() - started_at:.1f} s, errors {dict(errors)}"
+            seconds = time.monotonic() - started_at
+            summary = f"first write after {seconds:.1f} s, errors {dict(errors)}"
+            if "--latency" in sys.argv and seconds > MAX_SECONDS:
+                raise BugFound(f"expected a failover within {MAX_SECONDS} s; {summary}")
+            return summary
         except RequestError as error:
             errors[error.code] += 1
             time.sleep(0.2)
