@@ -44,3 +44,4 @@ A `sequence` of one `ROLLBACK` with `get_autocommit` and no baton now fails with
 
 - **Test:** `serverless_rollback_without_a_baton_reports_an_unknown_outcome`.
 - **Cost:** `exec("ROLLBACK")` as a connection's first request gets that code, where SQLite returns `SQLITE_ERROR`.
+- **Open:** a model-run check of that fix queued a `SELECT` behind the lost `COMMIT`. It gives the driver a new baton, so the `ROLLBACK` fails with `SQLITE_ERROR`, and a retry would apply the transaction twice (`queued_read_hides_lost_commit_response.py`, an expected failure). No fix was attempted. One option is `OUTCOME_UNKNOWN` also for a baton whose stream never had a transaction.

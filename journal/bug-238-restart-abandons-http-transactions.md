@@ -68,8 +68,11 @@ rules. `held_response_is_released_for_a_queued_transaction` now fails without th
 
 ## Not fixed
 
-- By reading: if transactions through the server always overlap, as those of many busy tenants can, nothing is held, and
-  those that are open after 5 s are abandoned as before the fix.
+- If transactions through the server always overlap, nothing is held, and those that are open after 5 s are abandoned as
+  before the fix. A model-run check of restarts showed that two Python clients of one tenant suffice: a deferred `BEGIN` is
+  answered without the write lock, so each queued writer is an open transaction. With four, 10 of 48 other writes failed
+  with `OVERLOADED` (`tests/cases/clients/overlapping_transactions_disable_http_drain.py`, an expected failure). That is a
+  regression of `65e9110`. Holding every response again was tried, and fails that commit's test of an outer transaction.
 - By reading: a held response still delays a transaction that its client has open on another server or on a WebSocket.
 - Transactions that are open or queued after those 5 s are abandoned as before (`--slow`), unless their clients continue on
   another server.
