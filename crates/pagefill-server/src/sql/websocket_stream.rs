@@ -107,7 +107,7 @@ struct Failure {
 /// The statements that end a failure.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Recovery {
-    /// No transaction was open, or its COMMIT has failed too, and no pragma or temporary object
+    /// No transaction was open, or its COMMIT or ROLLBACK has failed, and no pragma or temporary object
     /// was among the failed requests.
     BeginOrRollback,
     /// Becomes `BeginOrRollback` when a COMMIT fails, after which some clients send no ROLLBACK.
@@ -353,6 +353,15 @@ impl StreamTask {
                 }
                 Err(error) => {
                     let error = Error::from(error);
+                    // After a ROLLBACK, even a failed one, the next BEGIN is not a nested one.
+                    if let Some((_, Some(_))) = zip(&effects, &rollback_responses)
+                        .rfind(|(effects, _)| effects.statement_count > 0)
+                    {
+                        self.failure.get_or_insert(Failure {
+                            error: error.clone(),
+                            recovery: Recovery::BeginOrRollback,
+                        });
+                    }
                     self.record_failure(error.clone());
                     if effects.iter().any(|effects| effects.may_modify_connection) {
                         self.require_rollback();

@@ -145,6 +145,20 @@ async fn nested_begin_after_a_refused_commit_does_not_replace_the_transaction() 
 }
 
 #[tokio::test]
+async fn begin_after_a_refused_rollback_starts_a_new_transaction() {
+    let insert = "INSERT INTO t VALUES (1)";
+    let server = Server::start(Authenticator::disabled());
+    let mut client = open_client(&server, None).await;
+    (client.assert_outcomes(&[("BEGIN", "ok"), (insert, "ok")])).await;
+    *server.backend.next_error.lock() = Some(ErrorKind::Unavailable);
+    for sql in ["ROLLBACK", insert, "COMMIT"] {
+        client.assert_outcomes(&[(sql, "UNAVAILABLE")]).await;
+    }
+    (client.assert_outcomes(&[("BEGIN;", "ok"), (insert, "ok"), ("COMMIT", "ok")])).await;
+    assert_eq!(client.query_integer("SELECT count(*) FROM t").await, "1");
+}
+
+#[tokio::test]
 async fn begin_after_a_failed_commit_does_not_hide_a_lost_pragma() {
     let server = Server::start(Authenticator::disabled());
     for (script, failed_script) in [
