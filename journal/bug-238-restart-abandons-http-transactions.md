@@ -21,7 +21,7 @@ refused request to another server had none.
 
 After the handovers the server stays a member, and its listener stays open until it knows of no transaction over HTTP, for
 0.5 to 5 s. The response that ends a transaction is held until the closure, if all of its requests came to this server and
-no other was open. The client's next `BEGIN` is then refused before it takes a lock. No response is held while a
+no other was between two requests. The client's next `BEGIN` is then refused before it takes a lock. No response is held while a
 transaction has been idle for 2 to 5 s, as it may be waiting for one.
 
 | Case | Before | After |
@@ -60,19 +60,29 @@ later, although the listener stayed open. Those 250 ms now count from the listen
 **A slower outer transaction** (`held_commit_expires_outer_transaction.py --slow`). A hold of 2 s and a client's pause of 3.2 s
 exceeded the idle timeout. A shorter hold would only narrow that, so no response is held if another transaction was open when
 its request arrived. The release after 2 s remains for one that begins later. Test:
-`inner_commit_does_not_consume_the_idle_timeout_of_an_enclosing_transaction`. Cost: the first item below.
+`inner_commit_does_not_consume_the_idle_timeout_of_an_enclosing_transaction`. Cost: the first item under "Not fixed".
 
 After that change, no test failed without the release: the two earlier tests of enclosing transactions fail only without both
 rules. `held_response_is_released_for_a_queued_transaction` now fails without the hold or the release. So does
 `each_held_response_is_released_when_a_later_transaction_is_idle`, which also fails if responses are released only once.
 
+## Queued deferred transactions prevented the hold
+
+A model-run check of restarts found this regression of `65e9110`. A deferred `BEGIN`, Python's default, is answered without
+the write lock, so each queued writer was an open transaction and no response was held. With four clients of one tenant, 10 of
+48 other writes failed with `OVERLOADED` (`tests/cases/clients/overlapping_transactions_disable_http_drain.py`). Holding every
+response again was tried, and fails that commit's test of an outer transaction.
+
+Another transaction now prevents the hold only if it has no request in flight. With two and with four clients (one run each),
+no write failed or took over 0.6 s. Test: `listener_closes_between_deferred_transactions_that_queue_for_the_write_lock`.
+Cost, by reading: if an asynchronous client commits an inner transaction while a request of its outer one is in flight, the
+hold can again use 2 s of the outer one's idle timeout.
+
 ## Not fixed
 
-- If transactions through the server always overlap, nothing is held, and those that are open after 5 s are abandoned as
-  before the fix. A model-run check of restarts showed that two Python clients of one tenant suffice: a deferred `BEGIN` is
-  answered without the write lock, so each queued writer is an open transaction. With four, 10 of 48 other writes failed
-  with `OVERLOADED` (`tests/cases/clients/overlapping_transactions_disable_http_drain.py`, an expected failure). That is a
-  regression of `65e9110`. Holding every response again was tried, and fails that commit's test of an outer transaction.
+- If another transaction through the server is always between two requests, nothing is held, and those that are open after
+  5 s are abandoned as before the fix. That check saw this with two clients' consecutive read transactions on another tenant.
+  It is a regression of `65e9110`.
 - By reading: a held response still delays a transaction that its client has open on another server or on a WebSocket.
 - Transactions that are open or queued after those 5 s are abandoned as before (`--slow`), unless their clients continue on
   another server.

@@ -27,11 +27,17 @@ struct Transaction {
     answered_at: Instant,
     /// Whether all of its requests came to this server.
     has_affinity: bool,
+    /// Each of its requests in flight holds a strong reference.
+    requests: Arc<()>,
 }
 
 impl Transaction {
     fn is_recent(&self) -> bool {
         self.answered_at.elapsed() < TRANSACTION_TIMEOUT
+    }
+
+    fn is_waiting_for_client(&self) -> bool {
+        self.is_recent() && Arc::strong_count(&self.requests) == 1
     }
 
     fn is_idle(&self) -> bool {
@@ -55,10 +61,11 @@ pub(crate) struct TrackedRequest<'a> {
     drain: &'a HttpDrain,
     /// The request's baton, if that has a transaction.
     baton: Option<String>,
-    /// Whether it arrived during the drain, while no other transaction was open. Another one might
-    /// have the same client, and expire while the response is held.
+    /// Whether it arrived during the drain, while each open transaction had a request in flight.
+    /// One without a request might have the same client, and expire while the response is held.
     may_hold_response: bool,
     reference: Option<Arc<()>>,
+    _transaction_reference: Option<Arc<()>>,
 }
 
 impl HttpDrain {
@@ -74,14 +81,16 @@ impl HttpDrain {
 
     pub fn track_request(&self, baton: Option<&str>, closes_stream: bool) -> TrackedRequest<'_> {
         let baton = baton.filter(|baton| may_have_transaction(baton));
+        let transaction_reference =
+            baton.and_then(|baton| Some(self.transactions.lock().get(baton)?.requests.clone()));
         let may_hold_response = self.started.is_cancelled()
-            && (self.transactions.lock().iter())
-                .all(|(key, transaction)| baton == Some(key) || !transaction.is_recent());
+            && !(self.transactions.lock().values()).any(Transaction::is_waiting_for_client);
         TrackedRequest {
             drain: self,
             may_hold_response,
             baton: baton.map(str::to_owned),
             reference: (baton.is_some() || !closes_stream).then(|| self.requests.clone()),
+            _transaction_reference: transaction_reference,
         }
     }
 
@@ -117,6 +126,7 @@ impl HttpDrain {
         let transaction = Transaction {
             answered_at: Instant::now(),
             has_affinity,
+            requests: Arc::default(),
         };
         transactions.insert(baton.to_owned(), transaction);
     }

@@ -70,6 +70,31 @@ async fn listener_closes_between_transactions_of_cursors() {
 }
 
 #[tokio::test]
+async fn listener_closes_between_deferred_transactions_that_queue_for_the_write_lock() {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(2, &[]).await;
+    let (_, router) = create_tenant(&cluster).await;
+    let client = HranaClient::new(&router.url(), TIMEOUT);
+    let [mut first, mut second] = ["acme"; 2].map(|tenant| client.open_stream(tenant));
+    first.execute("BEGIN").await.unwrap();
+    first.execute(INSERT).await.unwrap();
+    second.execute("BEGIN").await.unwrap();
+    let commit_after = async |stream: &mut HranaStream, delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        stream.execute("COMMIT").await.unwrap();
+        let result = stream.execute("BEGIN").await;
+        assert!(matches!(result, Err(HranaError::Connect(_))), "{result:?}");
+    };
+    let commit_first = commit_after(&mut first, 1500);
+    let run_second = async {
+        second.execute(INSERT).await.unwrap();
+        commit_after(&mut second, 300).await;
+    };
+    let ((), (), status) = tokio::join!(commit_first, run_second, router.terminate());
+    assert!(status.unwrap().success());
+}
+
+#[tokio::test]
 async fn held_response_is_released_for_an_enclosing_transaction() {
     let fixture = Fixture::new().await;
     let cluster = fixture.start_cluster(2, &[]).await;
