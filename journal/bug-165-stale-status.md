@@ -29,6 +29,11 @@ Each has a test named `expected_failure_of_bug_165_*`.
 - The list shows a tenant as `closed` if the listing server has no route for it, and its owner is cut off from that server and its relays, or lost with its `replicated` group. Only the log names such an owner. Reading every closed tenant's log takes dozens of requests each, at every poll of the status page. Marking all closed tenants whenever any server is silent would hide the affected ones among them. I rejected both by reading.
 - A sweep, which runs about every 10 minutes, withdraws its request if the log has no deletion yet. If that happens while a stopped owner's seal is in transit, a status of a `bucket` tenant does not settle it. Sealing after every stopped owner would, but the status page would then open every tenant that it shows after a crash of the cluster.
 
+A model-run check of the `unconfirmed` state found it on a closed tenant that had been deleted and created again. No fix was tried. The causes are from reading, and both cases in `tests/cases/groups/` are expected failures.
+
+- `restart_makes_recreated_tenant_unconfirmed.py`: only the former owner's route table had the deletion, and its restart clears that. The others read the log only once their route is 30 s old.
+- `slow_store_keeps_recreated_tenant_unconfirmed.py`: if the former owner runs `2c31e40`, the list reads the log, and cancels that after 2 s. With 1 s of store latency no list completes it.
+
 An owner that no server reaches, and that misses the 4 s probe of the bucket, counts as stopped. The list keeps that result until the owner answers a ping. The list settles no deletion.
 
 ## Cost
