@@ -104,4 +104,4 @@ Of 300 seeds each, `store-cutoff` 41 and `server-loss` 173 and 260 failed with a
 
 ## Not diagnosed
 
-- One long fault run missed a file in `audit_tenant`, while the logs show a planned move.
+- One long fault run missed a file in `audit_tenant`, while the logs show a planned move. By reading, the audit takes `database_path` before its restore, and a server can delete that file once the tenant has left it. Not reproduced: after a drain the file remained for 20 s, and after 15 moves for balance for 95 s, which was as long as they were watched.

@@ -24,7 +24,7 @@ Three suspected places are unchanged. By reading, each has a bound:
 | A handover awaits its successor with the write lock | The successor gives up after 12 s without a seal, and a silent one fails the call |
 | A worker thread parses a response again to report discarded state | `--max-response-size` |
 
-Not tried: two live clusters that copy `nodes/` to each other, which the manual excludes.
+Two live clusters that copy `nodes/` to each other, which the manual excludes, are [bug 264](bug-264-copied-node-records-join-clusters.md).
 
 ## Overload and size
 
