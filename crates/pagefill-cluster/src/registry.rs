@@ -72,6 +72,13 @@ impl Registry {
             match self.store.get(&key, Priority::Commit).await {
                 Ok(object) => Ok(object.map(|_| key)),
                 Err(error @ StoreError::Unavailable { .. }) => Err(error),
+                // A rejection, such as HTTP 403, does not prove that a well-formed record is absent.
+                Err(error)
+                    if key.starts_with(RECORD_PREFIX)
+                        && MemberRecord::parse_key(&key).is_some() =>
+                {
+                    Err(error)
+                }
                 // A corrupt key may be invalid, or outside the permitted prefix.
                 Err(_) => Ok(None),
             }

@@ -17,6 +17,8 @@ struct CorruptingStore {
     objects: InMemory,
     /// Each listing consumes one, and returns it instead of the stored key.
     replacements: Mutex<Vec<String>>,
+    /// A GET of this key is rejected.
+    denied_key: Mutex<String>,
 }
 
 impl fmt::Display for CorruptingStore {
@@ -28,6 +30,10 @@ impl fmt::Display for CorruptingStore {
 #[async_trait::async_trait]
 impl ObjectStore for CorruptingStore {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        if path.as_ref() == *self.denied_key.lock() {
+            let (path, source) = (path.to_string(), "access denied".into());
+            return Err(object_store::Error::PermissionDenied { path, source });
+        }
         self.objects.get_opts(path, options).await
     }
 
@@ -139,4 +145,28 @@ async fn stray_objects_are_ignored() {
     let expected = [create_identity("a", 1), create_identity("b", 2)];
     let registry = Registry::new(store, expected[1].clone());
     assert_eq!(*registry.read_members().await.unwrap(), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn denied_read_of_a_listed_record_is_an_error() {
+    let (objects, store) = create_store(&[KEY_WITHOUT_CHECKSUM]).await;
+    *objects.denied_key.lock() = KEY_WITHOUT_CHECKSUM.to_owned();
+    let registry = Registry::new(store, create_identity("b", 2));
+    let result = registry.read_intact_records().await;
+    assert!(
+        matches!(result, Err(StoreError::Rejected { .. })),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn denied_read_of_a_key_that_cannot_be_a_record_repeats_the_listing() {
+    let (objects, store) = create_store(&[KEY_WITHOUT_CHECKSUM]).await;
+    for (original, replacement) in [("nodes", "oodes"), ("AWE", "@WE")] {
+        let corrupt_key = KEY_WITHOUT_CHECKSUM.replace(original, replacement);
+        *objects.replacements.lock() = vec![corrupt_key.clone()];
+        *objects.denied_key.lock() = corrupt_key;
+        let registry = Registry::new(store.clone(), create_identity("b", 2));
+        assert_eq!(registry.read_members().await.unwrap().len(), 2);
+    }
 }
