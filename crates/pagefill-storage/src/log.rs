@@ -448,7 +448,8 @@ impl Log {
                     // Only evidence from before the request counts.
                     let is_lost = suspect_position.replace(position) == Some(position) && is_listed
                         || earlier_proofs.is_past(position, &head.state);
-                    if is_lost && head.state.position == position {
+                    // This round's manifest may have shown a deletion, after which a purge frees the slots.
+                    if is_lost && head.state.position == position && !head.state.is_deleted {
                         return Err(self.report_gap(&head));
                     }
                 }

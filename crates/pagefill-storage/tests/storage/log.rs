@@ -327,6 +327,19 @@ async fn lost_last_record_fails_a_reader_that_knows_a_peers_progress() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn purged_record_is_no_gap_for_a_reader_that_knows_a_peers_progress() {
+    let mut owner = Owner::create(DAY).await;
+    owner.commit_small_writes(2).await;
+    let reader = open_log(&owner.store, "app").await.unwrap();
+    owner.commit_small_writes(2).await;
+    reader.record_proof(owner.position);
+    owner.delete().await;
+    (pagefill_storage::purge_deleted_tenants(&owner.log.bucket).await).unwrap();
+    reader.catch_up(1, PRIORITY).await.unwrap();
+    assert!(reader.lock_head().state.is_deleted);
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_seal_is_an_error() {
     let mut first = Owner::create(DAY).await;
     first.commit_small_writes(3).await;
