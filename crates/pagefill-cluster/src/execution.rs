@@ -6,6 +6,7 @@ use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::{RequestId, Txid};
 use pagefill_hrana::{Access, Intent, StreamRequest};
 use pagefill_sqlite::{MissStatistics, Workload};
+use pagefill_storage::run_blocking;
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -25,6 +26,8 @@ use crate::{
 
 /// A new stream's request is repeated for this long after a `RunError::PageMemory`.
 const REPETITION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The encoding of `[StreamRequest::Close]`. A pipeline with a rejected token is not parsed.
+const LONE_CLOSE_JSON: &str = r#"[{"type":"close"}]"#;
 
 /// What a follower has done with a read while its group was confirming the state.
 enum EarlyRun {
@@ -248,7 +251,15 @@ impl Node {
         lease: Option<&Arc<RequestLease>>,
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RunError> {
-        self.check_grant(replica, pipeline.grant)?;
+        if let Err(error) = self.check_grant(replica, pipeline.grant) {
+            // The client has abandoned the stream, which would count toward the limit until its timeout.
+            if pipeline.requests == LONE_CLOSE_JSON
+                && let Ok(Some(connection)) = owner.streams.resume(&pipeline.baton)
+            {
+                run_blocking(move || drop(connection)).await;
+            }
+            return Err(error.into());
+        }
         let (job, transaction_start) =
             create_owner_job(replica, owner, pipeline, request_id, lease).await?;
         let _transaction =

@@ -120,6 +120,38 @@ async fn write_that_waits_for_the_lock_does_not_outlive_its_token() {
     assert!(response.contains("no such table"), "{response}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn close_with_a_revoked_token_is_refused_but_frees_its_stream() {
+    let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
+    let (_network, nodes) = start_cluster(directory.path(), 1).await;
+    nodes[0].create_tenant(&tenant).await.unwrap();
+    let send_request = async |baton: &Option<String>, request, grant: Grant| {
+        let (baton, requests) = (baton.clone(), vec![request]);
+        let response = nodes[0].execute(&tenant, PipelineRequest { baton, requests }, grant);
+        let json = response.await.map_err(|error| error.kind)?;
+        let response: serde_json::Value = serde_json::from_slice(&json).unwrap();
+        Ok(response["baton"].as_str().map(str::to_owned))
+    };
+    let valid_grant = Grant::from(Access::ReadWrite);
+    let create_table = StreamRequest::Sequence("CREATE TEMP TABLE t (a)".into());
+    let baton = (send_request(&None, create_table, TOKEN_GRANT).await).unwrap();
+    nodes[0].revoke_tokens(&tenant, None).await.unwrap();
+
+    // After any other refused request, the client can continue the stream with a new token.
+    let query = StreamRequest::Sequence("SELECT * FROM t".into());
+    let result = send_request(&baton, query.clone(), TOKEN_GRANT).await;
+    assert_eq!(result, Err(ErrorKind::TokenRejected));
+    let baton = (send_request(&baton, query.clone(), valid_grant).await).unwrap();
+
+    // A WebSocket checks its token by a `Close` without a baton.
+    for baton in [&None, &baton, &baton] {
+        let result = send_request(baton, StreamRequest::Close, TOKEN_GRANT).await;
+        assert_eq!(result, Err(ErrorKind::TokenRejected));
+    }
+    let result = send_request(&baton, query, valid_grant).await;
+    assert_eq!(result, Err(ErrorKind::StreamExpired));
+}
+
 /// `revoke` waits for a server that it cannot call only if that server has a record.
 #[tokio::test(start_paused = true)]
 async fn server_that_is_cut_off_from_its_peers_keeps_its_record() {
