@@ -8,3 +8,7 @@
   have to be signed again, and tenants' pages would go with it to any host that a reply names. Following only within the
   endpoint's origin is safe, but would not help with a redirect to another endpoint.
 - **Remedy:** give the redirect's target as `--store-endpoint`, as the case's `--control` does.
+- **Examined again, by reading:** the case's redirect changes the origin, and nothing in a reply tells an intended target
+  from another. Only the operator can name it, which `--store-endpoint` already does. No code was written.
+- **Not run:** `reqwest` follows the redirect of a GET. For another origin it removes `Authorization`, but not
+  `x-amz-security-token`. That session token signs nothing without the secret key.
