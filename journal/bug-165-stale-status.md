@@ -15,10 +15,12 @@
 | The list showed a replaced owner's status | Each owner confirms each of its tenants | `replaced_owner_does_not_list_its_old_status` |
 | The list showed the tenants of an unreachable owner, and those in a failover, as `closed` | It reads the members from the bucket, and asks a silent one through three others. If a cached route names a member that stays silent, it waits for a successor or for the probe of the bucket, and shows the tenant as `unconfirmed` if that member is running | `list_is_relayed_to_a_server_that_cannot_reach_the_owner`, `list_waits_for_the_successor_of_a_dead_owner`, `list_shows_a_tenant_as_unconfirmed_until_its_unreachable_owner_has_stopped` |
 | That fix at first failed the whole list for one such tenant, so the status page and `pagefill status` showed no tenant in an outage (`one_tenant_fails_list.py`) | The new state. The two tests that required the error now require that state, without a txid | The same |
-| The list showed the tenant of a lost `replicated` group as `closed`, although no request could open it | It is `unconfirmed` while the route names a stopped owner of a replicated group. A route older than 30 s is read from the log again | `list_shows_the_tenant_of_a_lost_replicated_group_as_unconfirmed` |
+| The list showed the tenant of a lost `replicated` group as `closed`, although no request could open it | It is `unconfirmed` while the route names a stopped owner of a replicated group. The list checks that route against the log | `list_shows_the_tenant_of_a_lost_replicated_group_as_unconfirmed` |
 | A model-run check of these fixes found that on a store with 2.2 s of latency no owner confirmed its list, and a server of `2c31e40` then showed `closed` (`slow_store_fails_list.py`) | An owner has 5 s, as for a status. It marks an unconfirmed entry in `fill_error`, which that release displays | `owner_without_group_confirms_its_list_on_a_slow_store` |
 | The same check saw `closed` in 3% of the lists around a drain, as neither end of a handover had reported the tenant (`list_shows_moving_tenant_closed.py`) | The list asks the last known owner for the route, and repeats its round if that names an owner | `list_follows_a_handover_between_the_replies_of_two_servers` |
-| A model-run check of that fix, which caused it, saw a deleted tenant as `unconfirmed` after its creation, undeletion or import, without any fault (`recreated_tenant_is_unconfirmed.py`). The former owner's route table still named that server | A closing replica leaves its log's route in the table. A server of `2c31e40` does not, so if one names itself and has not reported the tenant, the list reads the log, for up to 2 s | `list_shows_a_recreated_tenant_as_closed`, and the case with `--mixed` |
+| A model-run check of that fix, which caused it, saw a deleted tenant as `unconfirmed` after its creation, undeletion or import, without any fault (`recreated_tenant_is_unconfirmed.py`). The former owner's route table still named that server | A closing replica leaves its log's route in the table. A server of `2c31e40` does not, so if one names itself and has not reported the tenant, the list reads the log | `list_shows_a_recreated_tenant_as_closed`, and the case with `--mixed` |
+| A model-run check of the `unconfirmed` state saw that again after the former owner's restart, which clears its route table (`restart_makes_recreated_tenant_unconfirmed.py`). The list trusted any route for 30 s, also one from before the owner stopped | Only a read of the log after that owner stopped is reused, for 30 s. If the log names another owner or none, the list repeats its round once, so that a successor's tenant does not appear `closed` | `list_shows_a_recreated_tenant_as_closed_after_its_former_owner_has_restarted`, `list_asks_the_successor_that_it_finds_in_the_log`, bounded by `successive_lists_share_a_read_of_a_lost_groups_log` |
+| The same check saw it beside a server of `2c31e40` with 1 s of store latency, as every list cancelled its read of the log after 2 s | The reads have 10 s | `slow_store_keeps_recreated_tenant_unconfirmed.py`, which needs that release. The first test of the previous row also runs on a slow store |
 
 `replaced_owner_does_not_report_its_old_status` used to accept the wrong `closed`, as it compared only the epoch and txid. It now requires the error, and makes that comparison after the partition. `loss_is_accepted_only_for_the_epoch_of_the_command` now reads its epoch as the command does; its assertions are unchanged.
 
@@ -29,10 +31,7 @@ Each has a test named `expected_failure_of_bug_165_*`.
 - The list shows a tenant as `closed` if the listing server has no route for it, and its owner is cut off from that server and its relays, or lost with its `replicated` group. Only the log names such an owner. Reading every closed tenant's log takes dozens of requests each, at every poll of the status page. Marking all closed tenants whenever any server is silent would hide the affected ones among them. I rejected both by reading.
 - A sweep, which runs about every 10 minutes, withdraws its request if the log has no deletion yet. If that happens while a stopped owner's seal is in transit, a status of a `bucket` tenant does not settle it. Sealing after every stopped owner would, but the status page would then open every tenant that it shows after a crash of the cluster.
 
-A model-run check of the `unconfirmed` state found it on a closed tenant that had been deleted and created again. No fix was tried. The causes are from reading, and both cases in `tests/cases/groups/` are expected failures.
-
-- `restart_makes_recreated_tenant_unconfirmed.py`: only the former owner's route table had the deletion, and its restart clears that. The others read the log only once their route is 30 s old.
-- `slow_store_keeps_recreated_tenant_unconfirmed.py`: if the former owner runs `2c31e40`, the list reads the log, and cancels that after 2 s. With 1 s of store latency no list completes it.
+By reading, a closed tenant can still be `unconfirmed` in two cases, which have no test: if the list cannot read its log in time, and for 30 s after a list found it without a successor, if this server has not learned of its recovery since.
 
 An owner that no server reaches, and that misses the 4 s probe of the bucket, counts as stopped. The list keeps that result until the owner answers a ping. The list settles no deletion.
 
@@ -43,7 +42,7 @@ An owner that no server reaches, and that misses the 4 s probe of the bucket, co
 - If the log names a dead owner that is still registered, and no successor appears, `closed` takes 4 s and a PUT, a GET and a DELETE. With an unregistered owner it takes one listing. If that PUT is denied, the status is `UNAVAILABLE`.
 - A status opens a `replicated` tenant whose owner has stopped, and a `bucket` one with a request for a sweep or a staged restore. If a live member cannot take over, it fails after 20 to 30 s.
 - A list takes one more listing, and a confirmation for each open tenant, which is that of a read. It waits 2 s for a failover, and once for 4 s after the loss of an owner that nobody succeeds.
-- While a running owner is unreachable, each list takes 2 s, and 5 s once in 10 s. While an owner has no proof, each takes 5 s. It spends up to 2 s more on the logs of lost groups, eight at a time.
+- While a running owner is unreachable, each list takes 2 s, and 5 s once in 10 s. While an owner has no proof, each takes 5 s. It starts reads of the logs of lost groups for 2 s, eight at a time, and waits up to 10 s in all. Each such log is read by the first list, and then once in 30 s. While GETs stall, a list can therefore take 10 s longer, where it took 2 s.
 - The CLI of `2c31e40` cannot parse a list while that has an `unconfirmed` tenant. It accepts only three states, and each would be false.
 
 The fixture of `tests/detection.rs` asked for the status at the instant of its faults. It now asks 1 s earlier, and the faults still begin at 15 s. That instant matters: the witness answers in 48 ms if the pings of each whole second meet the fault, and in 79 ms at the other phases that I tried.

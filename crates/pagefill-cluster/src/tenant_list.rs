@@ -15,7 +15,7 @@ use pagefill_format::{NodeIdentity, TenantName};
 use pagefill_storage::{Log, StorageError, TenantBucket, list_existing_tenants};
 use pagefill_store::Priority;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     Node, RequestError, TenantState, TenantStatus,
@@ -31,9 +31,11 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const UNCONFIRMED_FILL_ERROR: &str = "the owner cannot confirm that it is still the owner";
 const ROUTE_REQUEST_CONCURRENCY: usize = 64;
 const RELAY_COUNT: usize = 3;
-/// An older route of a replicated group whose owner has stopped is read from the log again.
+/// The log of a replicated group whose owner has stopped is read again after this.
 const MAX_UNSEALED_ROUTE_AGE: Duration = Duration::from_secs(30);
 const LOG_READ_CONCURRENCY: usize = 8;
+/// A read of a log takes several round trips, and a cancelled one leaves nothing for the next list.
+const LOG_READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// Concurrent and successive lists share a check for this long. A stopped process is not checked
 /// again while all its pings fail.
 const RUNNING_CHECK_MAX_AGE: Duration = Duration::from_secs(10);
@@ -41,9 +43,13 @@ const RUNNING_CHECK_MAX_AGE: Duration = Duration::from_secs(10);
 /// Resolves to false if the process is running, or the check has failed.
 type StoppedCheck = Shared<BoxFuture<'static, bool>>;
 
-/// The last check of each silent member and its start, by incarnation.
 #[derive(Default)]
-pub(crate) struct StoppedChecks(Mutex<HashMap<u64, (StoppedCheck, Instant)>>);
+pub(crate) struct StoppedChecks {
+    /// The last check of each silent member and its start, by incarnation.
+    members: Mutex<HashMap<u64, (StoppedCheck, Instant)>>,
+    /// When each tenant's log was last read after its owner had stopped, by that owner's incarnation.
+    log_reads: Mutex<HashMap<(TenantName, u64), Instant>>,
+}
 
 /// The members' answers to one round of `Request::ListOwnedTenants`.
 #[derive(Default)]
@@ -132,7 +138,7 @@ impl Node {
 
     /// Returns whether the silent `member` has stopped, or `None` while that is being checked.
     fn poll_stopped_check(self: &Arc<Self>, member: &NodeIdentity) -> Option<bool> {
-        let mut checks = self.stopped_checks.0.lock();
+        let mut checks = self.stopped_checks.members.lock();
         if let Some((check, started_at)) = checks.get(&member.incarnation) {
             let (is_stopped, age) = (check.clone().now_or_never(), started_at.elapsed());
             let is_current = match is_stopped {
@@ -170,6 +176,7 @@ impl Node {
         &self,
         tenant: &TenantName,
         reports: &OwnerReports,
+        log_deadline: Instant,
     ) -> Option<NodeIdentity> {
         let owner = self.get_route(tenant)?.ownership?.owner;
         let owner = reports.reporting_members.get(&owner)?;
@@ -180,7 +187,8 @@ impl Node {
                 if route.get_owner() == Some(owner)
                     && self.peers.get_version(owner) < LEASE_VERSION =>
             {
-                _ = timeout(LIST_RETRY_TIMEOUT, self.refresh_route(tenant)).await;
+                let deadline = log_deadline.max(Instant::now() + LIST_RETRY_TIMEOUT);
+                _ = timeout_at(deadline, self.refresh_route(tenant)).await;
                 Some(self.get_route(tenant)?.ownership?.owner)
             }
             Ok(Reply::Route(route)) => {
@@ -193,9 +201,14 @@ impl Node {
     }
 
     /// The members answer at different times, so neither end of a handover may report its tenant.
-    async fn add_moving_tenants(&self, tenants: Vec<TenantName>, reports: &mut OwnerReports) {
+    async fn add_moving_tenants(
+        &self,
+        tenants: Vec<TenantName>,
+        reports: &mut OwnerReports,
+        log_deadline: Instant,
+    ) {
         for tenants in tenants.chunks(ROUTE_REQUEST_CONCURRENCY) {
-            let find_owner = |tenant| self.find_moving_owner(tenant, reports);
+            let find_owner = |tenant| self.find_moving_owner(tenant, reports, log_deadline);
             let owners = join_all(tenants.iter().map(find_owner)).await;
             for (tenant, owner) in tenants.iter().zip(owners) {
                 (reports.unconfirmed_owners).extend(owner.map(|owner| (tenant.clone(), owner)));
@@ -203,21 +216,34 @@ impl Node {
         }
     }
 
-    /// A tenant may have been closed since its route was cached. On an error the route stays.
-    async fn refresh_old_route(&self, tenant: &TenantName) {
-        if (self.get_route_age(tenant)).is_none_or(|age| age >= MAX_UNSEALED_ROUTE_AGE) {
-            self.refresh_route(tenant).await;
-        }
+    /// Reads the logs of `tenants`, whose stopped owners may have sealed them since their routes were
+    /// cached. Returns whether any route names another owner now, or none.
+    async fn refresh_unsealed_routes(&self, tenants: &[(&TenantName, NodeIdentity)]) -> bool {
+        let log_reads = &self.stopped_checks.log_reads;
+        (log_reads.lock()).retain(|_, read_at| read_at.elapsed() < MAX_UNSEALED_ROUTE_AGE);
+        let refreshes = stream::iter(0..tenants.len())
+            .take_until(sleep(LIST_RETRY_TIMEOUT))
+            .for_each_concurrent(LOG_READ_CONCURRENCY, |index| async move {
+                let (tenant, ref owner) = tenants[index];
+                let key = (tenant.clone(), owner.incarnation);
+                if !log_reads.lock().contains_key(&key) && self.refresh_route(tenant).await.is_ok()
+                {
+                    log_reads.lock().insert(key, Instant::now());
+                }
+            });
+        _ = timeout(LOG_READ_TIMEOUT, refreshes).await;
+        tenants.iter().any(|(tenant, owner)| {
+            (self.get_route(tenant)).is_none_or(|route| route.get_owner() != Some(owner))
+        })
     }
 
-    async fn refresh_route(&self, tenant: &TenantName) {
+    async fn refresh_route(&self, tenant: &TenantName) -> Result<(), StorageError> {
         let bucket = TenantBucket::new(&self.store, tenant);
-        if let Ok(log) = Log::open_settled(bucket, Priority::Commit).await
-            && log.read_to_end(Priority::Commit).await.is_ok()
-        {
-            let route = Route::from(&log.lock_head().state);
-            self.learn_route(tenant, route);
-        }
+        let log = Log::open_settled(bucket, Priority::Commit).await?;
+        log.read_to_end(Priority::Commit).await?;
+        let route = Route::from(&log.lock_head().state);
+        self.learn_route(tenant, route);
+        Ok(())
     }
 
     /// Lists every tenant. One that no server owns has only its name and state.
@@ -225,13 +251,14 @@ impl Node {
     pub async fn list_tenants(self: &Arc<Self>) -> Result<Vec<TenantStatus>, RequestError> {
         let deadline = Instant::now() + LIST_RETRY_TIMEOUT;
         let (tenants, mut reports) = tokio::try_join!(biased; list_existing_tenants(&self.store), self.collect_owner_reports())?;
-        let (mut unconfirmed_tenants, unsealed_tenants) = loop {
+        let (log_deadline, mut has_read_logs) = (Instant::now() + LOG_READ_TIMEOUT, false);
+        let unconfirmed_tenants = loop {
             let is_unreported = |name: &&TenantName| {
                 !reports.statuses.contains_key(*name)
                     && !reports.unconfirmed_owners.contains_key(*name)
             };
             let unreported_tenants = tenants.iter().filter(is_unreported).cloned().collect();
-            self.add_moving_tenants(unreported_tenants, &mut reports)
+            self.add_moving_tenants(unreported_tenants, &mut reports, log_deadline)
                 .await;
             // An unsealed tenant's owner has stopped, and may have left commits that the bucket lacks.
             let (mut unconfirmed_tenants, mut unsealed_tenants) = (Vec::new(), Vec::new());
@@ -250,26 +277,21 @@ impl Node {
                     if is_stopped != Some(true) {
                         unconfirmed_tenants.push((tenant, owner));
                     } else if is_replicated {
-                        unsealed_tenants.push(tenant);
+                        unsealed_tenants.push((tenant, owner));
                     }
                 }
             }
             if unconfirmed_tenants.is_empty() || (!is_checking && Instant::now() >= deadline) {
-                break (unconfirmed_tenants, unsealed_tenants);
+                // A successor that the log names needs one more round to report its tenant.
+                if has_read_logs || !self.refresh_unsealed_routes(&unsealed_tenants).await {
+                    break unconfirmed_tenants.into_iter().chain(unsealed_tenants);
+                }
+                has_read_logs = true;
+            } else {
+                sleep(RETRY_DELAY).await;
             }
-            sleep(RETRY_DELAY).await;
             reports = self.collect_owner_reports().await?;
         };
-        let refreshes = stream::iter(&unsealed_tenants)
-            .for_each_concurrent(LOG_READ_CONCURRENCY, |tenant| {
-                self.refresh_old_route(tenant)
-            });
-        _ = timeout(LIST_RETRY_TIMEOUT, refreshes).await;
-        for tenant in unsealed_tenants {
-            if let Some((owner, true)) = self.find_silent_owner(tenant, &reports) {
-                unconfirmed_tenants.push((tenant, owner));
-            }
-        }
         for (tenant, owner) in unconfirmed_tenants {
             let status = TenantStatus {
                 state: TenantState::Unconfirmed,

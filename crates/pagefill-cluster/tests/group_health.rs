@@ -762,6 +762,65 @@ async fn list_shows_a_recreated_tenant_as_closed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn list_shows_a_recreated_tenant_as_closed_after_its_former_owner_has_restarted() {
+    for store_delay in [Duration::ZERO, Duration::from_millis(1500)] {
+        let mut cluster = Cluster::start(4, Durability::Replicated).await;
+        let group = cluster.get_group(0).await;
+        let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+        cluster.insert_rows(outsider, 1).await;
+        let node = cluster.get_node(group[0]);
+        node.delete_tenant(&cluster.tenant).await.unwrap();
+        // A surviving member would open the new tenant during the slow list.
+        cluster.kill_servers(&group);
+        cluster.start_server(group[0], None).await;
+        let node = cluster.get_node(outsider);
+        node.create_tenant(&cluster.tenant).await.unwrap();
+        cluster.set_store_delay(outsider, store_delay);
+        let statuses = node.list_tenants().await.unwrap();
+        assert_eq!(statuses[0].state, TenantState::Closed, "{store_delay:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_asks_the_successor_that_it_finds_in_the_log() {
+    let mut cluster = Cluster::start(4, Durability::Replicated).await;
+    let group = cluster.get_group(0).await;
+    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+    cluster.insert_rows(outsider, 1).await;
+    cluster.kill_servers(&group);
+    let node = cluster.get_node(outsider).clone();
+    assert_unconfirmed(&node.list_tenants().await.unwrap()[0], group[0]);
+    sleep(7 * SETTLING_TIME).await;
+    cluster.network.stores.lock()[&cluster.processes[outsider].address]
+        .config_mut(|config| config.wait_get_per_call = Duration::from_millis(1500));
+    let list = tokio::spawn(async move { node.list_tenants().await });
+    // The group returns while the list reads the log.
+    sleep(Duration::from_millis(100)).await;
+    for index in group {
+        let wal_directory = cluster.get_wal_directory(index);
+        cluster.start_server(index, Some(&wal_directory)).await;
+    }
+    cluster.insert_rows(group[0], 1).await;
+    let statuses = list.await.unwrap().unwrap();
+    let expected = cluster.get_status(group[0]).await;
+    assert_eq!(statuses[0].txid, expected.txid, "{statuses:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn successive_lists_share_a_read_of_a_lost_groups_log() {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let group = cluster.get_group(0).await;
+    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
+    cluster.insert_rows(outsider, 1).await;
+    cluster.kill_servers(&group);
+    let node = cluster.get_node(outsider);
+    node.list_tenants().await.unwrap();
+    cluster.stall_store_reads(false);
+    let statuses = timeout(Duration::from_secs(1), node.list_tenants()).await;
+    assert_unconfirmed(&statuses.unwrap().unwrap()[0], group[0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn last_of_three_servers_opens_the_tenant_while_it_waits_for_its_peers() {
     let mut waits = Vec::new();
     const READ_LATENCY: Duration = Duration::from_millis(60);
