@@ -20,3 +20,12 @@
   are now skipped. A cast or negation of a blob, or of a quoted number with an exponent or over 15 digits, counts as
   version-dependent without an evaluation, as does a `CAST` of over 15 digits in a `TEXT` column. So some defaults that both
   versions read alike are refused too. The first test above has these forms.
+- **Comments and printed REALs:** another model-run check found comments after the first token, a quoted type name in a `CAST`,
+  `CAST(1e15 AS REAL)` and `- -0.30000000000000004` (`import_accepts_version_dependent_schema.py`). All comments outside quotes
+  are now removed, and a computed REAL that becomes text is compared with its 15-digit form.
+- **Parsed REALs:** a model-run check of the operator's tools found that `REAL DEFAULT 0.002877` read 0.0028770000000000002 in the
+  source, so its index missed the tenant's rows (`import_changes_real_default.py`). SQLite 3.40.1 rounds to a `long double` first,
+  which changes 52 of the literals from 0.000001 to 0.199999. A literal that is within that error of a tie now counts as
+  version-dependent, also without an index. All 149 sampled literals that 3.40.1 misrounds were refused, and none of 12 usual
+  ones, such as 0.1, 9.99 and 1e308. The bound is that of x86-64; a source with a 64-bit `long double` was not tested.
+  The first test above has the forms of both items.

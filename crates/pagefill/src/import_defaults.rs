@@ -10,6 +10,7 @@ use crate::import_check::quote_identifier;
 
 /// The precision with which earlier versions print a REAL.
 const LEGACY_DIGIT_COUNT: usize = 15;
+const OPENING_QUOTES: [char; 4] = ['\'', '"', '`', '['];
 
 /// `field_index` is the column's position in a record. `index_xinfo` describes a `WITHOUT ROWID` table.
 const DEFAULTS_QUERY: &str = "SELECT tables.name AS table_name, tables.rootpage, columns.name,
@@ -46,16 +47,16 @@ pub fn has_text_affinity(declared_type: &str) -> bool {
 /// Returns a column definition for which this version reads what SQLite 3.40.1 reads for `default`.
 /// Returns `None` if its literal is one that both treat alike.
 fn build_legacy_definition(affinity: &str, default: &str) -> Option<String> {
-    if default.contains(['\'', '"', '`', '[']) {
-        return None;
-    }
+    // A quote that follows a number belongs to the type name of a CAST.
+    let unquoted_prefix = default.split(OPENING_QUOTES).next()?;
     let is_word_character = |character: char| character.is_alphanumeric() || character == '_';
-    let mut words = default.split(|character| !is_word_character(character));
+    let mut words = unquoted_prefix.split(|character| !is_word_character(character));
     let first_word = words.find(|word| !word.is_empty())?.to_ascii_uppercase();
     if ["TRUE", "FALSE"].contains(&first_word.as_str()) {
         return (affinity == "TEXT").then(|| format!("DEFAULT ({default})"));
     }
-    let start = default.find(|character: char| character.is_ascii_digit() || character == '.')?;
+    let start =
+        unquoted_prefix.find(|character: char| character.is_ascii_digit() || character == '.')?;
     let (prefix, rest) = default.split_at(start);
     let end = rest.find(|character| !is_word_character(character) && !".+-".contains(character));
     let (literal, suffix) = rest.split_at(end.unwrap_or(rest.len()));
@@ -103,26 +104,101 @@ fn converts_quoted_number(default: &str) -> bool {
         && (prefix.ends_with(['x', 'X']) || has_exponent || digit_count > LEGACY_DIGIT_COUNT)
 }
 
-/// Returns `sql` from its first token.
-fn skip_comments(mut sql: &str) -> &str {
-    loop {
-        sql = sql.trim_start();
-        let skip_comment = |start, end| Some(sql.strip_prefix(start)?.split_once(end)?.1);
-        match skip_comment("/*", "*/").or_else(|| skip_comment("--", "\n")) {
-            Some(rest) => sql = rest,
-            None => return sql,
-        }
+/// Returns whether `default` may compute a REAL and convert it to text that depends on the version.
+fn prints_computed_real(affinity: &str, default: &str) -> Result<bool> {
+    let Some(start) =
+        default.find(|character: char| character.is_ascii_digit() || character == '.')
+    else {
+        return Ok(false);
+    };
+    let (prefix, rest) = default.split_at(start);
+    let cast_count = prefix.to_ascii_uppercase().matches("CAST").count();
+    // A minus that directly precedes a number is part of its literal.
+    let is_negated = (prefix.split(OPENING_QUOTES).next())
+        .is_some_and(|operators| operators.contains('-'))
+        && (prefix.split_once('-')).is_some_and(|(_, operand)| operand.contains(['-', '+', '\'']));
+    let is_cast = cast_count > 0 && !default.starts_with(OPENING_QUOTES);
+    if !(is_cast || is_negated) || !(affinity == "TEXT" || has_text_affinity(rest)) {
+        return Ok(false);
     }
+    let sql = "SELECT CAST(CAST(?1 AS REAL) AS TEXT) != format('%!.15g', CAST(?1 AS REAL))";
+    Ok(Connection::open_in_memory()?.query_row(sql, [rest], |row| row.get(0))?)
+}
+
+/// Returns whether earlier versions may parse the number at the start of `text` to another REAL.
+/// They round it to the 64 bits of a `long double` first, which matters near a tie.
+fn may_round_twice(text: &str) -> Option<bool> {
+    let is_numeric = |character: char| character.is_ascii_digit() || ".eE+-".contains(character);
+    let literal = text.split(|character| !is_numeric(character)).next()?;
+    let value: f64 = literal.parse().ok()?;
+    if literal.parse::<i64>().is_ok() || value == 0.0 || value.is_infinite() {
+        return Some(false);
+    }
+    let (mantissa, exponent) = literal.split_once(['e', 'E']).unwrap_or((literal, "0"));
+    let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = format!("{integer}{fraction}");
+    let digits = digits.trim_end_matches('0');
+    let exponent =
+        i64::from(exponent.parse::<i32>().ok()?) + integer.len() as i64 - digits.len() as i64;
+    let digits = digits.trim_start_matches('0');
+    // With an exact significand and power of ten, the only error is a false tie, which rounds to even.
+    let has_exact_operands = digits.len() <= 18 && exponent.abs() <= 27;
+    if has_exact_operands && value.to_bits() & 1 == 0 {
+        return Some(false);
+    }
+    let significand: u128 = format!("{digits:0<38.38}").parse().ok()?;
+    let max_error = significand >> if has_exact_operands { 64 } else { 59 };
+    let [low, high] = [significand - max_error, significand + max_error]
+        .map(|bound| format!("{bound}e{}", exponent + digits.len() as i64 - 38).parse::<f64>());
+    // Beyond this exponent, they scale by an inexact `double`.
+    Some(low != high || exponent < -307)
+}
+
+/// Returns whether a read converts the number in `default` to a REAL that depends on the version.
+fn parses_inexact_real(affinity: &str, default: &str) -> bool {
+    let operators = default.split(OPENING_QUOTES).next().unwrap_or_default();
+    let is_quoted = operators.len() < default.len();
+    let is_converted = operators.to_ascii_uppercase().contains("CAST")
+        || match affinity {
+            "TEXT" => false,
+            "BLOB" => !is_quoted || operators.contains('-'),
+            _ => true,
+        };
+    let start = default.find(|character: char| character.is_ascii_digit() || character == '.');
+    is_converted && start.and_then(|start| may_round_twice(&default[start..])) == Some(true)
+}
+
+/// Returns `sql` with a space for each comment.
+fn remove_comments(mut sql: &str) -> String {
+    let mut result = String::new();
+    while let Some(character) = sql.chars().next() {
+        let (start_length, terminator, is_comment) = match character {
+            '/' if sql.starts_with("/*") => (2, "*/", true),
+            '-' if sql.starts_with("--") => (2, "\n", true),
+            '[' => (1, "]", false),
+            '\'' | '"' | '`' => (1, &sql[..1], false),
+            _ => (character.len_utf8(), "", false),
+        };
+        let rest = (sql[start_length..].split_once(terminator)).map_or("", |(_, rest)| rest);
+        let token = &sql[..sql.len() - rest.len()];
+        result.push_str(if is_comment { " " } else { token });
+        sql = rest;
+    }
+    result
 }
 
 /// Returns whether versions of SQLite read different values for a row that does not store the column.
 fn is_version_dependent(declared_type: &str, default: &str) -> Result<bool> {
-    let (affinity, default) = (get_affinity(declared_type), skip_comments(default));
+    let (affinity, default) = (get_affinity(declared_type), &remove_comments(default));
     let prints_long_number = affinity == "TEXT"
         && !default.contains(['\'', '"'])
         && default.to_ascii_uppercase().contains("CAST")
         && default.bytes().filter(u8::is_ascii_digit).count() > LEGACY_DIGIT_COUNT;
-    if prints_long_number || converts_quoted_number(default) {
+    if prints_long_number
+        || converts_quoted_number(default)
+        || parses_inexact_real(affinity, default)
+        || prints_computed_real(affinity, default)?
+    {
         return Ok(true);
     }
     let Some(legacy_definition) = build_legacy_definition(affinity, default) else {
