@@ -283,6 +283,10 @@ impl StreamTask {
             match result.map(|mut results| is_autocommit(results.pop())) {
                 Ok(true) => {}
                 Err(error) if self.is_connection_modified && error.code != "STREAM_EXPIRED" => {
+                    // The client has ended its transaction, so its next BEGIN repeats this rollback.
+                    if let Some(failure) = &mut self.failure {
+                        failure.recovery = Recovery::BeginOrRollback;
+                    }
                     return Err(error.into());
                 }
                 Ok(false) => self.stream.close(self.grant).await,

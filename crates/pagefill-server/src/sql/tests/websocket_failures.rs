@@ -159,6 +159,32 @@ async fn begin_after_a_refused_rollback_starts_a_new_transaction() {
 }
 
 #[tokio::test]
+async fn begin_after_a_refused_statement_and_rollback_keeps_a_pragma_or_reports_its_loss() {
+    let insert = "INSERT INTO t VALUES (1)";
+    for is_expired in [false, true] {
+        let server = Server::start(Authenticator::disabled());
+        let mut client = open_client(&server, None).await;
+        client.run_script(FOREIGN_KEYS_OFF).await;
+        (client.assert_outcomes(&[("BEGIN", "ok"), (insert, "ok")])).await;
+        for sql in [insert, "ROLLBACK", "BEGIN"] {
+            *server.backend.next_error.lock() = Some(ErrorKind::Unavailable);
+            client.assert_outcomes(&[(sql, "UNAVAILABLE")]).await;
+        }
+        (client.assert_outcomes(&[(insert, "UNAVAILABLE"), ("COMMIT", "UNAVAILABLE")])).await;
+        if is_expired {
+            server.backend.sessions.lock().clear();
+            for sql in ["BEGIN", insert, "BEGIN"] {
+                client.assert_outcomes(&[(sql, "STREAM_EXPIRED")]).await;
+            }
+        } else {
+            (client.assert_outcomes(&[("BEGIN", "ok"), (insert, "ok"), ("COMMIT", "ok")])).await;
+            assert_eq!(client.query_integer("SELECT count(*) FROM t").await, "1");
+            assert_eq!(client.query_integer("PRAGMA foreign_keys").await, "0");
+        }
+    }
+}
+
+#[tokio::test]
 async fn begin_after_a_failed_commit_does_not_hide_a_lost_pragma() {
     let server = Server::start(Authenticator::disabled());
     for (script, failed_script) in [
