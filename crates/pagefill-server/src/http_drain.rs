@@ -41,7 +41,7 @@ impl Transaction {
     }
 
     fn is_idle(&self) -> bool {
-        (IDLE_THRESHOLD..TRANSACTION_TIMEOUT).contains(&self.answered_at.elapsed())
+        self.is_waiting_for_client() && self.answered_at.elapsed() >= IDLE_THRESHOLD
     }
 }
 
@@ -173,6 +173,29 @@ mod tests {
         let baton = BASE64_URL_SAFE_NO_PAD.encode(bytes);
         request.finish_request(Ok(Some(&baton))).await;
         baton
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_that_queues_for_the_write_lock_does_not_release_a_held_response() {
+        let drain = HttpDrain::new(&CancellationToken::new());
+        let first_baton = finish_begin(drain.track_request(None, false)).await;
+        let second_baton = finish_begin(drain.track_request(None, false)).await;
+        let queued_write = drain.track_request(Some(&second_baton), true);
+        let commit_first = async {
+            drain.started.cancelled().await;
+            let commit = drain.track_request(Some(&first_baton), true);
+            commit.finish_request(Ok(None)).await;
+            assert!(drain.listener_closed.is_cancelled());
+        };
+        let commit_second = async {
+            sleep(Duration::from_secs(3)).await;
+            queued_write.finish_request(Ok(None)).await;
+        };
+        let close_listener = async {
+            drain.wait_for_transactions().await;
+            drain.listener_closed.cancel();
+        };
+        tokio::join!(commit_first, commit_second, close_listener);
     }
 
     #[tokio::test(start_paused = true)]
