@@ -75,14 +75,22 @@ response again was tried, and fails that commit's test of an outer transaction.
 
 Another transaction now prevents the hold only if it has no request in flight. With two and with four clients (one run each),
 no write failed or took over 0.6 s. Test: `listener_closes_between_deferred_transactions_that_queue_for_the_write_lock`.
-Cost, by reading: if an asynchronous client commits an inner transaction while a request of its outer one is in flight, the
-hold can again use 2 s of the outer one's idle timeout.
+Cost: the concurrent `COMMIT` under "Not fixed".
+
+A model-run check of that change found that a write which queued for 2 s counted as idle, and released the held responses. With
+14 clients, about 20 of 48 other writes failed (`tests/cases/clients/queued_write_releases_held_commit.py`). A transaction with a
+request in flight is no longer idle, and one run then had no failure. Test:
+`request_that_queues_for_the_write_lock_does_not_release_a_held_response`. Cost: a slow query no longer ends a hold.
 
 ## Not fixed
 
 - If another transaction through the server is always between two requests, nothing is held, and those that are open after
   5 s are abandoned as before the fix. That check saw this with two clients' consecutive read transactions on another tenant.
   It is a regression of `65e9110`.
+- If an asynchronous client commits an inner transaction while a request of its outer one is in flight, the hold uses 2 s of the
+  outer one's idle timeout. After a further pause of 3 s, that gets `STREAM_EXPIRED`. It is a regression of `287791b`, and
+  `tests/cases/history/held_commit_expires_concurrent_transaction.py` is its expected failure. The server cannot distinguish this
+  from another client's queued write. Not holding the response, as `65e9110` did, fails other clients' writes.
 - By reading: a held response still delays a transaction that its client has open on another server or on a WebSocket.
 - Transactions that are open or queued after those 5 s are abandoned as before (`--slow`), unless their clients continue on
   another server.

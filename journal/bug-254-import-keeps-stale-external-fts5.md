@@ -47,5 +47,8 @@ The first three are expected failures of `import_keeps_stale_external_fts5.py`.
   and a change that would make it negative fails.
 - `--exponent`: beyond an exponent of about 30, SQLite 3.40.1 also misrounds values that are not near a tie. In a plain
   table, such a term cannot be told from a number that the application formatted itself.
-- By reading, other version-dependent expressions of a view are not compared, such as `printf('%.0f')`, which prints no decimal.
+- If the first row whose `round` differs is written after the import's first check, the refusal follows the fence, and the source
+  stays read-only until `cutover --undo`. `late_rounded_row_is_refused_behind_fence.py` is the expected failure. A check in
+  `cutover` was not attempted: a row can still arrive between it and the fence. Accepting the row would give wrong answers.
+-dependent expressions of a view are not compared, such as `printf('%.0f')`, which prints no decimal.
   And with `detail=none`, one rounding must still explain a whole row.
