@@ -6,10 +6,11 @@
   tenant was written again.
 - **Cause:** only a page write or the sync of a complete file cleared a volume's disk error, and an idle standby does
   neither. A server with such an error reports no free space.
-- **Fix:** a successful sync clears an error that began with a sync.
-- **Test:** `resources::successful_sync_of_an_incomplete_file_clears_the_error_of_a_failed_one` in `pagefill-volume`.
-- **Cost:** none.
-- **Open:** in an incomplete file, an error that began elsewhere, as in a page write or an eviction, still takes a page
-  write to clear. `expected_failure_of_bug_255_idle_volume_keeps_the_error_of_a_page_write` shows it. Clearing it at any
-  successful sync was considered and not built: a sync does not show that pages can be written, so a server with a failing
-  disk would take tenants. A fix needs a periodic probe that writes a page.
+- **Fix:** a successful sync clears an error that began with a sync. Any other error, as of a page write or an eviction,
+  schedules a sync. If that succeeds and no page is staged, the volume reads one present page, verifies it and writes it
+  back under the file lock. Success clears the error, and a failure repeats both after 5 s.
+- **Rejected, by reading:** clearing any error at a successful sync, which does not show that pages can be written.
+- **Tests:** `resources::successful_sync_of_an_incomplete_file_clears_the_error_of_a_failed_one` and
+  `resources::idle_volume_keeps_the_error_of_a_page_write_only_until_the_disk_recovers` in `pagefill-volume`.
+- **Cost:** a sync and a page write every 5 s for each volume with a disk error. That write needs no free space, so a
+  nearly full disk can pass it. The server then reports the free space that it measures.

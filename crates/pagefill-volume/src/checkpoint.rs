@@ -32,6 +32,8 @@ impl Volume {
             if self.disk_error.lock().replace(error.to_string()).is_none() {
                 tracing::warn!(tenant = %self.get_tenant(), %error, "a disk write failed");
             }
+            // `probe_page_write` follows that sync.
+            self.sync_due.notify_one();
             error.into()
         })
     }
@@ -51,6 +53,31 @@ impl Volume {
         let result = result.and_then(|()| pages.chunks(PAGES_PER_FLUSH).try_for_each(write_chunk));
         self.record_disk_result(result)?;
         self.disk_error.lock().take_if(|_| !pages.is_empty());
+        Ok(())
+    }
+
+    /// Writes one present page again if the volume has a disk error, which success clears. An idle
+    /// volume has no other write. This one needs no free space, so it must follow a successful sync.
+    pub(crate) fn probe_page_write(&self) -> Result<(), VolumeError> {
+        if !self.has_disk_error() {
+            return Ok(());
+        }
+        let _file = self.lock_file()?;
+        let page_number = {
+            let state = self.state.read();
+            // The flush of staged pages is retried, and is the better test.
+            let has_staged_pages = state.staged.iter_from(0).next().is_some();
+            state.present.min().filter(|_| !has_staged_pages)
+        };
+        let mut page = vec![0; self.page_size.get()];
+        if let Some(page_number) = page_number
+            && self.file.read_page(page_number, &mut page)
+        {
+            // The file lock excludes other writes, so no byte of the file changes.
+            self.record_disk_result(self.file.write_pages(&[(page_number, page.into())]))?;
+            *self.disk_error.lock() = None;
+            self.sync_due.notify_one();
+        }
         Ok(())
     }
 

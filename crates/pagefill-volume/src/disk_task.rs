@@ -88,7 +88,7 @@ impl Volume {
             let (_thread, volume) = (self.limits.syncs.acquire().await, self.clone());
             let sync = move || {
                 volume.restore_disk_reserve();
-                volume.sync()
+                volume.sync().and_then(|()| volume.probe_page_write())
             };
             if run_blocking(sync).await.is_err() {
                 self.sync_due.notify_one();

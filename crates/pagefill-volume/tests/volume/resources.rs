@@ -503,20 +503,20 @@ async fn check_slow_truncation_copy(thread_path: &std::path::Path) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_255_idle_volume_keeps_the_error_of_a_page_write() {
+async fn idle_volume_keeps_the_error_of_a_page_write_only_until_the_disk_recovers() {
     let owner = create_owner(5000).await;
     let server = Server::start_with_limits(&owner, &Arc::default()).await;
     server.volume.maintain_working_set().await.unwrap();
     server.volume.checkpoint_and_sync().await.unwrap();
     let fault = inject_fault(&server.directory, DiskFault::Write(libc::ENOSPC));
     assert!(server.volume.fill().await.is_err());
-    tokio::time::sleep(Duration::from_secs(10)).await;
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    let error = server.volume.get_status().disk_error.unwrap();
+    assert!(error.contains("No space left on device"), "{error}");
     drop(fault);
     tokio::time::sleep(Duration::from_secs(60)).await;
-    server.volume.checkpoint_and_sync().await.unwrap();
-    let error = server.volume.get_status().disk_error;
-    let error = error.expect("bug 255 is fixed; make this test require no error");
-    assert!(error.contains("No space left on device"), "{error}");
+    assert_eq!(server.volume.get_status().disk_error, None);
+    assert!(server.volume.count_missing_pages() > 0);
     server.check_filled_file(&owner).await;
     assert_eq!(server.volume.get_status().disk_error, None);
 }
