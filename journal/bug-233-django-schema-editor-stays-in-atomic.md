@@ -7,5 +7,5 @@
 - **Cause:** Django's schema editor checks foreign keys and runs its deferred SQL before it exits its `atomic()`, without `finally`.
 - **Fix:** if either raises, `pagefill_django` exits the block with that exception, which rolls the change back.
 - **Tests:** `test_failed_end_of_a_schema_change_rolls_it_back_and_leaves_atomic` and
-  `test_write_after_a_schema_change_with_an_orphan_is_stored` in `tests/clients/test_django.py`.
+  `test_write_after_a_schema_change_with_an_orphan_is_stored` in `tests/clients/test_django.py`. Each fails without the fix.
 - **Cost:** one `ROLLBACK`.

@@ -29,7 +29,7 @@ transaction has been idle for 2 to 5 s, as it may be waiting for one.
 | Through a router, or the owner | 3 failed transactions and 10 failed writes | None; writes of up to 0.7 s (2 runs each) |
 | The history check, seed 4 (one run) | 16 abandoned transactions in 11 restarts | 7 in 9 |
 
-**Tests:** `crates/pagefill/tests/cli/http_drain.rs`.
+**Tests:** `crates/pagefill/tests/cli/http_drain.rs`. Without the bound of 5 s, `endless_transaction_does_not_prevent_a_shutdown` fails.
 
 **Cost:** a shutdown takes 0.5 to 5 s longer, and a `COMMIT` through that server can be answered that much later. The
 server cannot see that a transaction has ended on another one, so behind a load balancer 5 s is usual.

@@ -14,9 +14,11 @@
 - **Test:** `log::slow_reader_catches_up_while_the_owner_keeps_committing` in `pagefill-storage`.
   `log::reader_of_a_long_tail_detects_a_lost_record` checks that the new end hides no gap.
 - **Two gaps of the first fix,** found by a model-run check of the fixes. It refused to end if the new manifest's floor was
-  past the head, which it always was with requests of 5 s (`stress/catch_up_trails_compaction.py`, its only
-  test: an attempt at a unit test also passed without the fix). And the probe before a seal could end early, before a record
+  past the head, which it always was with requests of 5 s (`stress/catch_up_trails_compaction.py`,
+  `log::slow_reader_catches_up_while_each_manifest_has_a_floor_past_its_head`).
+  And the probe before a seal could end early, before a record
   that was written and lost during that probe. It now repeats until it finds a free slot, so a slow server's seal waits for a
   busy owner, as it did before (`log::probe_before_a_seal_detects_a_record_that_was_lost_after_the_listing`).
+  Without that repetition, the seal takes the lost slot in `standby_does_not_seal_the_slot_of_a_record_that_was_lost_after_its_listing`.
 - **Cost:** this end relies on the listing. It would miss a commit if a listing omitted more than the last 128 records.
   The listing's later pages can be read earlier, and there is no further request for them.

@@ -32,7 +32,8 @@ Model-run checks of the fix found these. The cases are in `tests/cases/migrate`.
 
 - **Tests:** `import::each_column_of_a_content_view_is_compared_with_its_own_earlier_text`,
   `import::external_index_is_refused_only_if_a_formatted_number_differs_from_its_terms` and
-  `import::external_index_without_offsets_gets_the_current_number_of_terms`. Only the case measures the pause.
+  `import::external_index_without_offsets_gets_the_current_number_of_terms`. Only the case times the pause.
+  `check_of_one_long_decimal_does_not_scan_the_index` bounds its VDBE steps, which are 300,473 without the lookup.
 - **Cost:** such a computed column is also refused if the application itself indexed other text. Each compared row is indexed
   three times, also during the pause. The whole index is still read, once, with `columnsize=0`, from 10,000 terms, or if a
   row matches no single variant.

@@ -19,7 +19,9 @@
 - **Cause:** the owner counted as cut off and refused them, and the router repeated only a call that had failed.
 - **Fix:** a refusal counts too. The wait for a fallback's silence continues across these calls, so that an owner that
   keeps refusing cannot prolong it.
-- **Test:** `read_returns_to_an_owner_that_refused_it_in_a_store_outage`.
+- **Tests:** `read_returns_to_an_owner_that_refused_it_in_a_store_outage` and
+  `refusing_owner_does_not_prolong_the_wait_for_a_silent_fallback`. With replies of 80 ms that wait takes 150 to 170 ms, and
+  230 to 295 ms if a refusal restarts it. With immediate replies the difference is at most 10 ms.
 - **Cost:** a refusing owner receives each waiting request again every 500 ms.
 
 ## What remains

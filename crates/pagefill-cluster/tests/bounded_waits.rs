@@ -102,3 +102,56 @@ async fn read_is_answered_if_its_server_shuts_down_while_it_opens_the_tenant() {
         tokio::join!(read, shut_down).0.unwrap().unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn refusing_owner_does_not_prolong_the_wait_for_a_silent_fallback() {
+    let cluster = Cluster::start(7, Durability::Replicated).await;
+    let group @ [owner, standby, witness] = cluster.get_group(0).await;
+    let outsiders = Vec::from_iter((0..7).filter(|index| !group.contains(index)));
+    let router = outsiders[0];
+    cluster.insert_rows(router, 1).await;
+    // No seal is stored, and a fallback keeps the read while it opens the tenant.
+    for &index in &outsiders {
+        cluster.set_put_delay(index, STALL_DURATION);
+        cluster.network.stores.lock()[&cluster.processes[index].address]
+            .config_mut(|config| config.wait_get_per_call = STALL_DURATION);
+    }
+    // Without the store and its group, the owner refuses reads.
+    cluster.set_store_delay(owner, STALL_DURATION);
+    cluster.crash_servers(&[standby, witness]);
+    sleep(7 * SECOND).await;
+    let count_reads = |index: usize| {
+        let messages = cluster.network.messages.lock();
+        let reads = messages.iter().filter(|(address, message)| {
+            *address == cluster.processes[index].address
+                && String::from_utf8_lossy(message).contains(READ)
+        });
+        reads.count()
+    };
+    let iter_fallbacks = || (outsiders.iter().copied()).filter(|index| count_reads(*index) > 0);
+    let check_fallbacks = async {
+        // The owner refuses every 600 ms, and next at 2500 ms.
+        sleep(Duration::from_millis(2450)).await;
+        assert!(count_reads(owner) >= 3, "the owner was not called again");
+        assert_eq!(iter_fallbacks().count(), 1);
+        cluster.isolate_server(iter_fallbacks().next().unwrap());
+        // Confirming the silence takes two such delays, so the refusal arrives meanwhile.
+        for process in &cluster.processes {
+            let link = [&process.address, &cluster.processes[router].address].map(String::clone);
+            (cluster.network.reply_delays.lock()).insert(link, Duration::from_millis(80));
+        }
+        let isolated_at = Instant::now();
+        while iter_fallbacks().count() == 1 {
+            sleep(Duration::from_millis(5)).await;
+        }
+        let wait_ms = isolated_at.elapsed().as_millis();
+        assert!(
+            wait_ms < 200,
+            "the next fallback got the read after {wait_ms} ms"
+        );
+    };
+    tokio::select! {
+        result = cluster.execute(router, READ) => panic!("the read has ended: {result:?}"),
+        () = check_fallbacks => {}
+    }
+}

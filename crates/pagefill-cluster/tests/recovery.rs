@@ -221,6 +221,46 @@ async fn standby_does_not_seal_the_slot_of_a_lost_record() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn standby_does_not_seal_the_slot_of_a_record_that_was_lost_after_its_listing() {
+    const STORE_DELAY: Duration = Duration::from_millis(200);
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    let bucket = &cluster.network.bucket;
+    let read_object = async |key: &Path| bucket.get(key).await.unwrap().bytes().await.unwrap();
+    let manifest_key = cluster.list_keys("/app/manifest").await.remove(0);
+    let manifest = read_object(&manifest_key).await;
+    let old_keys = cluster.list_keys("/app/log/").await;
+    cluster.isolate_server(standby);
+    cluster.insert_rows(owner, 400).await;
+    cluster.crash_servers(&[owner, witness]);
+
+    // The bucket returns to its state after 10 commits. The others reappear after the standby's listing.
+    bucket.put(&manifest_key, manifest.into()).await.unwrap();
+    let mut late_records = Vec::new();
+    let keys = cluster.list_keys("/app/log/").await;
+    for key in keys.iter().filter(|key| !old_keys.contains(key)).skip(10) {
+        late_records.push((key, read_object(key).await));
+        bucket.delete(key).await.unwrap();
+    }
+    assert_eq!(late_records.len(), 390);
+    let (lost_key, _) = late_records.remove(385);
+    cluster.set_store_delay(standby, STORE_DELAY);
+    let store_late_records = async {
+        // The standby has listed the log by then, and is still reading the first 10 records.
+        sleep(Duration::from_millis(700)).await;
+        for (key, record) in late_records {
+            bucket.put(key, record.into()).await.unwrap();
+        }
+    };
+    let write = cluster.execute(standby, "INSERT INTO item VALUES (1)");
+    let (result, ()) = tokio::join!(write, store_late_records);
+    assert_eq!(cluster.list_keys(lost_key.as_ref()).await, []);
+    assert!(result.is_err(), "{result:?}");
+    let error = cluster.count_rows(standby).await.unwrap_err();
+    assert!(error.message.contains(lost_key.as_ref()), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn outsider_does_not_seal_the_slot_of_a_lost_record() {
     for durability in [Durability::Bucket, Durability::Replicated] {
         let mut cluster = Cluster::start(4, durability).await;

@@ -526,3 +526,42 @@ pub fn reindex_stale_rows(connection: &Connection, stale_rows: Vec<StaleRows>) -
     }
     Ok(connection.execute_batch("RELEASE full_text")?)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    /// A cutover runs this check while writes are stopped. A scan takes several steps for each entry.
+    #[test]
+    fn check_of_one_long_decimal_does_not_scan_the_index() {
+        const ENTRY_COUNT: usize = 50_000;
+        for (indexed_text, stale_count) in [("0.30000000000000004", 0), ("0.3", 1)] {
+            let mut connection = Connection::open_in_memory().unwrap();
+            let body = "word ".repeat(ENTRY_COUNT);
+            let sql = format!(
+                "CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT);
+                 CREATE VIEW documents AS SELECT id, body FROM notes;
+                 CREATE VIRTUAL TABLE search USING fts5(body, content=documents, content_rowid=id);
+                 INSERT INTO notes VALUES (1, '{body}'), (2, '0.30000000000000004');
+                 INSERT INTO search (rowid, body) VALUES (1, '{body}'), (2, '{indexed_text}');"
+            );
+            connection.execute_batch(&sql).unwrap();
+            let step_count = Arc::new(AtomicUsize::new(0));
+            let counter = step_count.clone();
+            let count_step = move || {
+                counter.fetch_add(1, Relaxed);
+                false
+            };
+            connection.progress_handler(1, Some(count_step)).unwrap();
+            assert_eq!(find_stale_rows(&connection).unwrap().len(), stale_count);
+            let step_count = step_count.load(Relaxed);
+            assert!(
+                (1..ENTRY_COUNT).contains(&step_count),
+                "{step_count} VDBE steps for {ENTRY_COUNT} entries with indexed_text {indexed_text}"
+            );
+        }
+    }
+}

@@ -88,6 +88,28 @@ async fn create_owner_and_slow_store(latency: Duration) -> (Owner, Store) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_reader_catches_up_while_each_manifest_has_a_floor_past_its_head() {
+    // No manifest is recent enough to be trusted when it arrives.
+    let latency = COLLECTION_GRACE + Duration::from_millis(200);
+    let (mut owner, slow_store) = create_owner_and_slow_store(latency).await;
+    owner.commit_small_writes(5).await;
+    let durable_txid = owner.get_txid();
+    let commit_and_compact = async {
+        loop {
+            sleep(Duration::from_secs(2)).await;
+            owner.commit_small_writes(20).await;
+            owner.compact(CompactionGoal::Tail).await;
+        }
+    };
+    let result = tokio::select! {
+        result = timeout(Duration::from_secs(120), open_log(&slow_store, "app")) => result,
+        result = commit_and_compact => result,
+    };
+    let log = result.expect("no result in 120 s").unwrap();
+    assert!(log.lock_head().state.txid >= durable_txid);
+}
+
+#[tokio::test(start_paused = true)]
 async fn probe_before_a_seal_detects_a_record_that_was_lost_after_the_listing() {
     let (mut owner, slow_store) = create_owner_and_slow_store(Duration::from_millis(100)).await;
     let reader = open_log(&slow_store, "app").await.unwrap();

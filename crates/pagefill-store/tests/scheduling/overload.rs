@@ -103,6 +103,30 @@ async fn reads_that_a_slow_path_cannot_serve_fail_in_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn expected_failure_read_queues_for_30_seconds_on_a_slow_store() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    network.lock().extra_latency = Duration::from_secs(3);
+    let reads = (0..1500).map(async |index| {
+        sleep(Duration::from_millis(20 * index)).await;
+        let started_at = Instant::now();
+        let result = stores[0].get_range("a/a", 0..100, Urgent).await;
+        assert!(
+            matches!(
+                result,
+                Ok(_) | Err(pagefill_store::StoreError::Unavailable { .. })
+            ),
+            "{result:?}"
+        );
+        started_at.elapsed()
+    });
+    let longest = join_all(reads).await.into_iter().max().unwrap();
+    assert!(
+        (30..34).contains(&longest.as_secs()),
+        "the slowest read took {longest:?}; update the README's known issue"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn start_waits_for_a_stalled_store_but_not_for_a_refusing_one() {
     for is_down in [false, true] {
         let (network, stores) = create_servers(1, Tuning::default());
