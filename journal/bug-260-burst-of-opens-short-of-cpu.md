@@ -1,10 +1,8 @@
-# Bug 260: a burst of opens on too little CPU fails en masse (open)
+# Bug 260: a burst of opens on too little CPU fails en masse (narrowed)
 
 - **Found by:** a model-run check of overload. [Bursts of opens](open-bursts.md#what-is-left) has an earlier sighting.
-- **Case:** `tests/cases/stress/burst_of_opens_on_one_core.py`. It fails. CI does not run it, as its setup, its error
-  codes and its recovery depend on the available CPU.
-- **Expected failure:** `expected_failure_of_bug_260_abandoned_owner_lookups_hold_admission_permits` in
-  `crates/pagefill-cluster/tests/slow_open.rs`, in virtual time. It shows what holds the permits, and not the lack of CPU.
+- **Case:** `tests/cases/stress/burst_of_opens_on_one_core.py`. Its result depends on the machine's load, so `run` leaves it out.
+- **Tests:** see [Fix](#fix).
 - **Symptom:** with the store and three servers on one core, 1,136 to 1,631 of 2,500 concurrent first writes got
   `UNAVAILABLE` or no response, in three runs. At 32 at a time, all succeeded. Still on that core, a sample of 100 tenants
   had taken writes 38 s after the burst, and had its acknowledged rows.
@@ -12,12 +10,10 @@
   at load averages of 70 to 215. About 820 tenants had an owner after four minutes, and nearly all after eight. Writes
   still failed after ten, with `OVERLOADED` or `OUTCOME_UNKNOWN`, as a server had no admission permit left. That run ended
   there, so it shows neither a recovery nor what held the permits.
-- **Cause:** by reading, nothing limits concurrent opens below a server's 8,192 requests. They advance together, and so
+- **Cause:** by reading, nothing limited concurrent opens below a server's 8,192 requests. They advance together, and so
   reach the takeover's timeout of 12 s together.
-- **Considered, and not built for lack of time:** a limit on concurrent opens. It must adapt, since a fixed one would delay
-  the first answers after a rack loss, and let the tenants of a stalled prefix hold every permit.
 
-## What holds the permits
+## What held the permits before the fix
 
 Six servers and the store shared two or three cores of a busy machine, and 8,000 clients retried their first writes.
 Each build ran once.
@@ -44,10 +40,58 @@ A lane of the store client wakes only its first waiter, which wakes the next, so
 attempt admitted all waiters of a foreground lane that had a free connection in one pass. The burst stalled as before, so
 the change was not kept.
 
-## Fixes to try
+## Fix
 
-1. Let a tenant's concurrent lookups share one `acquire_ownership` and one permit, or end a lookup's wait for its probe
-   after the router's timeout. That frees the permits, but not the CPU.
-2. Limit a server's concurrent `pass_on` tasks and `request_successor` calls, and back them off while its store client is
-   overloaded.
-3. Limit concurrent opens, as above. `open_replica` precedes admission, so not even the 8,192 permits bound them.
+The tests use virtual time. Each failed with its part disabled. The first four are in
+`crates/pagefill-cluster/tests/slow_open.rs`, and the others in that crate's `src/owner_lookup.rs`.
+
+| Part | Test |
+|---|---|
+| Owner lookups open 32 tenants at once. Each further open starts after a timer of 1 ms, if that is at most 4 ms late. After 30 s in the queue, a lookup gets `OVERLOADED` | `opens_are_refused_only_while_timers_are_late` |
+| After a late timer, the open starts within 1 s. So the queue advances even if no open ends, and cannot deadlock | `opens_start_while_stalled_tenants_hold_every_permit` |
+| A tenant takes one open permit or queue entry, however many requests wait for it | `writes_to_one_tenant_share_one_open_permit` |
+| A tenant's lookups share one `acquire_ownership` and one admission permit for each value of `has_request` | `abandoned_owner_lookups_share_one_admission_permit` |
+| A handler that joined a running lookup joins the next too, unless this server has become the owner | `call_does_not_return_the_route_of_an_earlier_lookup`, `call_retries_after_the_error_or_panic_of_an_earlier_lookup` |
+| A handler that started no lookup leaves after 60 s | `only_the_creator_waits_past_the_routing_timeout` |
+
+A first version also limited repeated prefix checks, successor requests and prefetches. The cluster recovers without those
+limits, and by reading, the first two let stalled tenants delay the handover of others, so they were removed.
+
+## Measurements
+
+The machine has 32 cores and had load averages of 70 to 180, so timers were often late. No run had a quiet machine.
+"Before" is the release build of `287791b`. "After" is a release build of the fix with a queue timeout of 10 s. That refused up to
+595 of 2,400 first writes in bursts that "before" completed in two of three runs, so the timeout became 30 s. "Final" is a debug build.
+
+**Overload.** Six servers and the store were pinned to a few cores, and 8,000 clients retried their first writes. Each build ran once.
+
+| Build | Cores | Clients that succeeded | 32 clients, from 45 to 75 s after the others stopped |
+|---|---|---|---|
+| Before | 2 | 2 in 90 s | 48 writes succeeded, and 29 failed |
+| After | 2 | 3,102 in 98 s | 1,194 succeeded, and none failed |
+| Final | 3 | 5,166 in 92 s | 2,863 succeeded, and none failed |
+
+**Rack loss.** Two of six servers were killed, and each tenant that they had owned got a write at once. A standby has its
+tenant open, so a failover to it is not queued. The cells give the median and p99 latency in seconds, for three runs.
+
+| Tenants | Builds ran | Before | After |
+|---|---|---|---|
+| 1,200, of which 345 to 466 lost their owner | At the same time | 3.8/7.7, 2.6/7.5, 5.3/7.2. No errors | 2.0/5.9, 2.2/4.5, 2.6/6.9. No errors |
+| 2,400, of which 637 to 953 did | Alternately | 9.3/15.8, 1.9/4.7, 2.7/6.6. 12 `UNAVAILABLE` | 9.9/15.6, 2.1/3.5, 6.5/16.2. 64 `UNAVAILABLE` |
+
+In the second row, the three runs with errors and a p99 of 16 s had load averages of 167 to 179, and the others 79 to 98.
+
+**Stalled tenants.** On three servers, the prefixes of 300 opening tenants stalled. The first writes of 150 others had a median
+of 3.3 s before (load average 82), 10.7 s after (126, with 24 refusals), and 6.4 s in the final build (79, with none).
+
+**Cost:** past 32 concurrent opens, a server starts at most 500 to 1,000 more a second. While its timers are late, also
+because of other programs, it may start only one more a second.
+
+## What is left
+
+- In the final build's overload run, 50 attempts got `UNAVAILABLE` and 68 got `OUTCOME_UNKNOWN`. The expected failure of bug 184 in `slow_open.rs` shows the takeover's timeout.
+- The queue is FIFO, and an open under a stalled prefix keeps its permit until it times out. While timers are late, over 32
+  such tenants on a server delay other opens, and enough of them cause `OVERLOADED`. Open tenants are not queued.
+- Reads, standbys and handovers open tenants without the limit.
+- A handler does not learn that its caller has left. Only time limits the handlers that wait for a lookup.
+- `open_replica`, a started `probe_log` and the store client's queue have no deadline.

@@ -147,7 +147,7 @@ impl Node {
             .peers
             .defect_waits
             .join_wait(peer.incarnation, create_wait))
-        .await
+        .await;
     }
 }
 

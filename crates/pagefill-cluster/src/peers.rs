@@ -434,7 +434,7 @@ impl Peers {
             async move { while !peers.wait_or_ping(&peer, threshold, delay, delay / 2).await {} }
         };
         let key = (peer.incarnation, threshold);
-        self.silence_waits.join_wait(key, create_wait).await
+        self.silence_waits.join_wait(key, create_wait).await;
     }
 
     /// Returns true if `peer` reaches `threshold` of silence within `delay`. Otherwise pings it,

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     ErrorKind, Node, RequestError, admission::RequestLimits, follower::FollowerState,
-    group::GroupDriver, keys::KeyRing, message::Route, owner::Owner,
+    group::GroupDriver, keys::KeyRing, message::Route, owner::Owner, shared_wait::SharedWaits,
 };
 
 /// The least time between the starts of two probes.
@@ -86,6 +86,8 @@ pub(crate) struct Replica {
     pub request_count: AtomicU64,
     pub requests_per_second: AtomicU64,
     pub limits: RequestLimits,
+    /// The running owner lookups, by `has_request`.
+    pub owner_lookups: SharedWaits<bool, Result<Route, RequestError>>,
     pub closing: CancellationToken,
 }
 
@@ -305,6 +307,7 @@ impl Node {
             request_count: 0.into(),
             requests_per_second: 0.into(),
             limits: RequestLimits::for_tenant(),
+            owner_lookups: SharedWaits::default(),
             closing: self.stopping.child_token(),
         });
         replica

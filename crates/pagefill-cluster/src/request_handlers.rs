@@ -18,6 +18,7 @@ use crate::{
     idempotency::AttemptGuard,
     message::{Attempt, Pipeline, Reply, Route},
     owner::{DURABILITY_TIMEOUT, Owner},
+    owner_lookup::join_lookup,
     replica::Replica,
     request_lease::RequestLease,
     streams::Baton,
@@ -246,10 +247,10 @@ impl Node {
         if let Some(reply) = self.find_redirect(tenant, known_route.as_ref()) {
             return Ok(reply);
         }
+        let _open_admission = self.admit_open(tenant).await?;
         let open = || self.open_replica(tenant, Priority::Urgent);
         let acquire = async |replica: Arc<Replica>| {
             replica.follower.lock().last_use = Instant::now();
-            let _permits = self.admit_request(&replica, 0)?;
             let workload = match &prefetch {
                 Some(requests) => Some(parse_workload(requests, Default::default()).await?),
                 None => None,
@@ -257,7 +258,17 @@ impl Node {
             let has_request = workload
                 .as_ref()
                 .is_some_and(|workload| workload.intent != Intent::ReadOnly);
-            let takeover = self.acquire_ownership(&replica, TakeoverCause::Demand { has_request });
+            let create_lookup = || {
+                let (node, replica) = (self.clone(), replica.clone());
+                async move {
+                    let _permits = node.admit_request(&replica, 0)?;
+                    let cause = TakeoverCause::Demand { has_request };
+                    node.acquire_ownership(&replica, cause).await
+                }
+            };
+            let get_owned_route = || replica.get_owner().map(|_| replica.get_route());
+            let lookups = &replica.owner_lookups;
+            let takeover = join_lookup(lookups, has_request, create_lookup, get_owned_route);
             self.overlap_prefetch(&replica, workload.as_ref(), takeover)
                 .await
         };

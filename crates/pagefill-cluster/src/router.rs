@@ -36,7 +36,7 @@ const FALLBACK_SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_CANDIDATE_COUNT: usize = 8;
 const ROUTING_TIMEOUT: Duration = Duration::from_secs(15);
 /// The limit with the time that was spent on former owners.
-const MAX_ROUTING_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const MAX_ROUTING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// How long a write that is known to be applied waits for the response to its abandoned attempt.
 const LATE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);

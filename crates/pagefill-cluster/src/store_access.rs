@@ -171,7 +171,7 @@ impl Node {
                 }
             }
         };
-        replica.driver.write_checks.join_wait((), create_wait).await
+        replica.driver.write_checks.join_wait((), create_wait).await;
     }
 
     async fn can_peer_write(&self, tenant: &TenantName, peer: &NodeIdentity) -> bool {

@@ -27,7 +27,7 @@ const MAX_RECENT_FAILOVER_COUNT: usize = 100;
 const RETAKE_BACKOFF: Duration = Duration::from_secs(5);
 /// A request waits this long for a member of a replicated epoch to answer.
 const MISSING_TAIL_TIMEOUT: Duration = Duration::from_secs(2);
-const SEAL_TIMEOUT: Duration = Duration::from_secs(12);
+pub(crate) const SEAL_TIMEOUT: Duration = Duration::from_secs(12);
 /// While a takeover waits for the store, it checks this often whether the owner has returned.
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 

@@ -8,10 +8,14 @@ mod support;
 
 use std::time::Duration;
 
-use crashes::{Cluster, SETTLING_TIME};
-use pagefill_cluster::RequestError;
+use crashes::{Cluster, SETTLING_TIME, STALL_DURATION};
+use futures::future::join_all;
+use pagefill_cluster::{ErrorKind, RequestError};
 use pagefill_format::Durability;
-use tokio::time::{sleep, timeout};
+use support::execute_sql;
+use tokio::time::{Instant, advance, sleep, timeout};
+
+const LATE_CLOCK_STEP: Duration = Duration::from_millis(50);
 
 async fn restart_with_store_delay(delay: Duration) -> Cluster {
     let mut cluster = Cluster::start(1, Durability::Bucket).await;
@@ -69,12 +73,68 @@ async fn write_after_abandoned_writes(abandoned_count: usize) -> Result<String, 
 
 /// At most one client is waiting at any time, so its write should be admitted.
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_260_abandoned_owner_lookups_hold_admission_permits() {
+async fn abandoned_owner_lookups_share_one_admission_permit() {
     write_after_abandoned_writes(0).await.unwrap();
-    let result = write_after_abandoned_writes(1024).await;
-    let error = result.expect_err("bug 260 is fixed; make this test require success");
+    write_after_abandoned_writes(1024).await.unwrap();
+}
+
+/// Sends a write to each of `tenant_indexes` while no open can end, and returns how many are
+/// refused. Time passes in steps of `clock_step`, so a large step makes timers late.
+async fn count_refused_writes(
+    tenant_indexes: impl IntoIterator<Item = usize>,
+    clock_step: Duration,
+) -> usize {
+    let cluster = restart_with_store_delay(STALL_DURATION).await;
+    let writes = join_all(tenant_indexes.into_iter().map(async |index| {
+        let tenant = format!("app-{index}").parse().unwrap();
+        execute_sql(cluster.get_node(0), &tenant, "CREATE TABLE item (body)").await
+    }));
+    let advance_clock = async {
+        loop {
+            advance(clock_step).await;
+        }
+    };
+    let results =
+        tokio::select! { biased; results = writes => results, never = advance_clock => never };
+    let errors = results.into_iter().filter_map(Result::err);
+    errors
+        .filter(|error| error.kind == ErrorKind::Overloaded)
+        .count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn opens_are_refused_only_while_timers_are_late() {
     assert_eq!(
-        error.message,
-        "too many requests are waiting in this tenant"
+        count_refused_writes(0..300, Duration::from_millis(1)).await,
+        0
+    );
+    let refused_count = count_refused_writes(0..300, LATE_CLOCK_STEP).await;
+    assert!((1..=268).contains(&refused_count), "{refused_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn opens_start_while_stalled_tenants_hold_every_permit() {
+    let measure_duration = async |tenant_count| {
+        let started_at = Instant::now();
+        assert_eq!(
+            count_refused_writes(0..tenant_count, LATE_CLOCK_STEP).await,
+            0
+        );
+        started_at.elapsed()
+    };
+    // Each open ends at the store's timeout, so the difference is the last one's time in the queue.
+    let queue_duration = (measure_duration(33).await).abs_diff(measure_duration(32).await);
+    assert!(
+        queue_duration < Duration::from_secs(3),
+        "{queue_duration:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_to_one_tenant_share_one_open_permit() {
+    let tenant_indexes = std::iter::repeat_n(0, 300).chain(1..32);
+    assert_eq!(
+        count_refused_writes(tenant_indexes, LATE_CLOCK_STEP).await,
+        0
     );
 }
