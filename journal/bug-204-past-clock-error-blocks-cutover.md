@@ -18,7 +18,7 @@
   `migration::late_newest_file_neither_revives_a_cutover_nor_blocks_the_next`.
 - **Cost:** a source that is steadily ahead gets the delay too, up to the upload delay of its last file.
 - **Open:** the delay is as long as the past error, at each start. If the last file has the error too, the source looks
-  steadily ahead: there is no delay, and cutovers are ignored for that long.
+  steadily ahead: there is no delay, and cutovers are ignored for that long (`--last`, an expected failure).
 
 ## An unreadable old file
 

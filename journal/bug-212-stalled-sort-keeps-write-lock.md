@@ -8,4 +8,4 @@
 - **Fix:** a statement loses the lock once one call on a temporary file has taken 5 s, by the means of bug 52. When the disk resumes, its transaction fails with `SQLITE_INTERRUPT`. A query outside a write transaction, and a `VACUUM` that has committed, still succeed. In 45 s of the case no write failed, and the slowest took 5.6 s.
 - **Test:** `crates/pagefill-cluster/tests/stalled_temporary_file.rs`.
 - **Cost:** such a write used to survive a stall of up to 30 s.
-- **Limits:** the statement itself, and its thread, still wait for the disk. Each one holds the lock for 5 s, so two in a row can fail a waiting write. By reading, a stall that begins inside a commit, a rollback or a savepoint statement, or at the last write of a cursor's file, still keeps the lock.
+- **Limits:** the statement itself, and its thread, still wait for the disk. Each one holds the lock for 5 s, so two in a row can fail a waiting write. A stall that begins inside a commit, a rollback or a savepoint statement, or at the last write of a cursor's file, still keeps the lock. `stalled_transaction_end_keeps_write_lock.py` has an expected failure for each.

@@ -2,7 +2,7 @@
 
 - **Status:** narrowed. It is open for errors that do not come from running the request.
 - **Found by:** a model-run check of the clients.
-- **Case:** `tests/cases/clients/serverless_driver_commits_half.py`, also with `--idle`. With `--transport` it is an expected failure.
+- **Case:** `tests/cases/clients/serverless_driver_commits_half.py`, also with `--idle`. With `--transport`, `--proxy`, `--token` or `--body` it is an expected failure, as is `serverless_loses_settings_after_network_error.py`.
 - **Symptom:** of a debit and a credit in `Promise.all`, the first failed with `STREAM_EXPIRED` and the second committed.
 - **Cause:** version 1.4.1 drops its baton after any HTTP error, so its next statement autocommits on a new stream.
 - **Fix:** its requests that have a baton get their error in a 200 response, with the same baton. The server recognizes them by their trailing check for autocommit mode. A `ROLLBACK` still gets the HTTP error, after which the driver opens a new stream.

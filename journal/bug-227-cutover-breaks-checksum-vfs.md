@@ -50,3 +50,8 @@
 - **Fix:** that VFS can verify such a file only while the WAL has every page, so the check refuses that state.
 - **Test:** `migration::cutover_refuses_a_zeroed_page_trailer_while_the_wal_has_every_page`.
 - **Cost:** a database that reserves 8 bytes for another purpose is refused from a `VACUUM` until its WAL restarts.
+
+## Open
+
+Servers do not maintain the checksums, so that VFS cannot read a file that is restored from a written tenant.
+`tests/cases/migrate/restored_file_has_stale_checksums.py` is the expected failure.

@@ -86,6 +86,7 @@ request in flight is no longer idle, and one run then had no failure. Test:
 
 - If another transaction through the server is always between two requests, nothing is held, and those that are open after
   5 s are abandoned as before the fix. That check saw this with two clients' consecutive read transactions on another tenant.
+  The expected failure is `restart_abandons_http_transactions.py --readers`.
   It is a regression of `65e9110`.
 - If an asynchronous client commits an inner transaction while a request of its outer one is in flight, the hold uses 2 s of the
   outer one's idle timeout. After a further pause of 3 s, that gets `STREAM_EXPIRED`. It is a regression of `287791b`, and

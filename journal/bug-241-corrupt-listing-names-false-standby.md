@@ -19,6 +19,7 @@
 - **Their fix:** a key counts only if it is the exact encoding of its record, was verified earlier, or a GET finds it. That
   also tells a stray object from a corrupt key. After a corrupt key, known records that the listing lacks are read one by one.
   If they do not account for it in four listings, whatever needs every member fails. Registration goes on without that record,
-  and so could miss a duplicate node id or a running server of 0.1.0. Tests: `registry::tests`. It costs one GET for each
+  and so could miss a duplicate node id or a running server of 0.1.0, both expected failures of
+  `groups/corrupt_listings_hide_conflicting_server.py`. Tests: `registry::tests`. It costs one GET for each
   new record of `2c31e40`, and one per listing for each stray key with a comma.
 - **Limit:** servers of `2c31e40` neither write nor verify the checksum, so the fix is whole only after an upgrade.

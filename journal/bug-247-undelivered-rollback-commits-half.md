@@ -2,7 +2,7 @@
 
 - **Status:** narrowed. It is fixed if the client returns to a server that has restarted, and open otherwise.
 - **Found by:** a model-run check of the clients, whose load run met it twice in 200 s.
-- **Case:** `tests/cases/clients/undelivered_rollback_commits_half.py`, also with `--kill` and `--node`. With `--network` it is an expected failure.
+- **Case:** `tests/cases/clients/undelivered_rollback_commits_half.py`, also with `--kill` and `--node`. With `--network` or `--kill --redirect` it is an expected failure, as is `node_stays_expired_after_undelivered_rollback.py`.
 - **Symptom:** a statement and its block's `ROLLBACK` both got "Connection refused" from a server that only forwarded. Python's next block sent no `BEGIN`, and committed the failed block's first half. In Node.js a later `INSERT` succeeded inside the abandoned transaction and was lost, and each later `BEGIN` failed and kept the write lock held.
 - **Cause:** the packages keep their baton after a network error, and the owner keeps the transaction for its idle timeout.
 

@@ -51,5 +51,6 @@ The first three are expected failures of `import_keeps_stale_external_fts5.py`.
 - If the first row whose `round` differs is written after the import's first check, the refusal follows the fence, and the source
   stays read-only until `cutover --undo`. `late_rounded_row_is_refused_behind_fence.py` is the expected failure. A check in
   `cutover` was not attempted: a row can still arrive between it and the fence. Accepting the row would give wrong answers.
--dependent expressions of a view are not compared, such as `printf('%.0f')`, which prints no decimal.
+- Other version-dependent expressions of a view are not compared, such as `printf('%.0f')`, which prints no decimal
+  (`import_keeps_stale_fts5_of_view.py --printf`, an expected failure).
   And with `detail=none`, one rounding must still explain a whole row.

@@ -1,5 +1,6 @@
 //! Runs a prepared INSERT between `transaction()` and `rollback()`. The argument says where it is prepared:
 //! on the `connection` before the transaction, on the `transaction`, or on an `other` connection.
+//! With `unprepared`, it runs with `Connection::execute`.
 
 use std::env;
 
@@ -20,6 +21,10 @@ async fn main() -> anyhow::Result<()> {
     if target.as_deref() == Some("transaction") {
         statement = transaction.prepare(INSERT).await?;
     }
-    println!("{}", statement.execute(()).await.is_ok());
+    let is_success = match target.as_deref() {
+        Some("unprepared") => connection.execute(INSERT, ()).await.is_ok(),
+        _ => statement.execute(()).await.is_ok(),
+    };
+    println!("{is_success}");
     Ok(transaction.rollback().await?)
 }

@@ -1,6 +1,7 @@
 """After one expired transaction, every query of a Knex instance fails with STREAM_EXPIRED for good.
 
 The owner is killed before the COMMIT; the client's own server stays up. `--http` uses HTTP instead of a WebSocket.
+`--pragma` first sets a pragma.
 `--control` kills the owner before the transaction. CLIENT_NODE_MODULES needs `knex` and `@libsql/knex-libsql`.
 """
 
@@ -14,11 +15,12 @@ CLIENT_SOURCE = """
 import { setTimeout } from "node:timers/promises";
 import client from "@libsql/knex-libsql";
 import knex from "knex";
-const { URL, OWNER_PID, IS_CONTROL } = process.env;
+const { URL, OWNER_PID, IS_CONTROL, HAS_PRAGMA } = process.env;
 const database = knex({ client, connection: { filename: URL }, useNullAsDefault: true });
 const killOwner = () => process.kill(Number(OWNER_PID), "SIGKILL") && setTimeout(500);
 const getCode = (query) => query.then(() => null, (error) => error.code ?? error.message);
 await database("note").select();
+if (HAS_PRAGMA) await database.raw("PRAGMA foreign_keys = OFF");
 if (IS_CONTROL) await killOwner();
 await getCode(database.transaction(async (transaction) => {
   await transaction("note").insert({ body: 1 });
@@ -45,6 +47,7 @@ def check_recovery(cluster: Cluster, is_control: bool) -> str:
         URL=f"{'http' if '--http' in sys.argv else 'ws'}://{witness.host}:8080/t/acme/?authToken={token}",
         OWNER_PID=str(owner.process.pid),
         IS_CONTROL="1" * is_control,
+        HAS_PRAGMA="1" * ("--pragma" in sys.argv and not is_control),
     )
     if any(codes[-2:]):
         raise BugFound(f"expected success 10 s after the failover, got {codes}")

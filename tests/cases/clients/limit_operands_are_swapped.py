@@ -2,11 +2,14 @@
 
 A page of a query has the wrong rows, and a DELETE that keeps the newest 3 rows deletes exactly those.
 `--control` writes the same statements with `OFFSET`. `--node` uses the Node.js package.
-`--script` sends the DELETE in a Python script. A statement may be refused with an error that names `OFFSET`.
+`--script` sends the DELETE in a Python script, and `--rust` with Rust's `Connection::execute`.
+A statement may be refused with an error that names `OFFSET`.
 """
 
+import os
 import sqlite3
 import sys
+from pathlib import Path
 
 from clients_common import build_node_command, build_python_command, create_tenant, run_client, start_cluster
 
@@ -48,8 +51,14 @@ SETUP = ["CREATE TABLE events (id INTEGER PRIMARY KEY)", "INSERT INTO events VAL
 
 
 def check_rows(cluster: Cluster, is_control: bool) -> str:
-    server = start_cluster(cluster)[0]
-    token = create_tenant(cluster, "acme")
+    if is_rust := "--rust" in sys.argv:
+        # That client sends no token.
+        cluster.start_store("--no-fsync")
+        server, token = cluster.start_server("s1"), ""
+        cluster.call_admin("PUT", "tenants/acme")
+    else:
+        server = start_cluster(cluster)[0]
+        token = create_tenant(cluster, "acme")
     cluster.execute_sql("acme", *SETUP, token=token)
     page_limit, deletion_limit = ("5 OFFSET 2", "-1 OFFSET 3") if is_control else ("2, 5", "3, -1")
     query = f"SELECT id FROM events ORDER BY id LIMIT {page_limit}"
@@ -59,12 +68,16 @@ def check_rows(cluster: Cluster, is_control: bool) -> str:
     else:
         command = build_python_command(cluster, PYTHON_SOURCE)
     variables = {"QUERY": query, "DELETION": deletion, "IS_SCRIPT": "1" * ("--script" in sys.argv)}
-    page, is_deleted = run_client(command, URL=f"{server.url}/t/acme/", TOKEN=token, **variables)
+    if is_rust:
+        command = [str(Path(os.environ["RUST_CLIENT"]).with_name("script")), "execute"]
+        page, is_deleted = None, run_client(command, DATABASE_URL=f"{server.url}/t/acme/", SCRIPT=deletion)
+    else:
+        page, is_deleted = run_client(command, URL=f"{server.url}/t/acme/", TOKEN=token, **variables)
     actual = page, [row[0] for row in cluster.execute_sql("acme", "SELECT id FROM events", token=token)]
     reference = sqlite3.connect(":memory:")
     reference.executescript(";".join(SETUP))
     expected_page = None if page is None else [row[0] for row in reference.execute(query)]
-    assert not is_control or (page and is_deleted), "a statement with OFFSET was refused"
+    assert not is_control or ((page or is_rust) and is_deleted), "a statement with OFFSET was refused"
     if is_deleted:
         reference.execute(deletion)
     expected = expected_page, [row[0] for row in reference.execute("SELECT id FROM events")]

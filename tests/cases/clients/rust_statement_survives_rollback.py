@@ -2,9 +2,11 @@
 
 Expected: no row, as on a file. A proxy compares the program's requests with those of a correct one, which runs the
 statement on a second connection. `--control` prepares the statement on the transaction.
+`--unprepared` runs it with `Connection::execute` during the transaction.
 """
 
 import os
+import sys
 from pathlib import Path
 
 from clients_common import run_client, start_recording_proxy
@@ -26,8 +28,11 @@ def check_rollback(cluster: Cluster, is_control: bool) -> str:
         # Only the ROLLBACK has a baton, whose value is random.
         return [(*head, body) for *head, body in requests if b"ROLLBACK" not in body and b'"sql"' in body]
 
-    actual = record_requests("transaction" if is_control else "connection")
+    target = "unprepared" if "--unprepared" in sys.argv else "connection"
+    actual = record_requests("transaction" if is_control else target)
     if rows := cluster.execute_sql("acme", "SELECT * FROM entries"):
+        if target == "unprepared":
+            raise BugFound(f"expected no row after rollback(); got {rows}")
         relation = "equal" if actual == record_requests("other") else "differ from"
         raise BugFound(
             f"expected no row after rollback(); got {rows}; {len(actual)} requests {relation} a correct program's"

@@ -2,7 +2,8 @@
 
 The callback sends a debit and a credit with `Promise.all`. Before them the owner is killed or, with `--idle`,
 the transaction is idle for 6 s. With `--transport`, a proxy closes the debit's connection instead.
-`--control` has no trigger.
+With `--proxy` it answers the debit with HTTP 502. With `--token` or `--body` it corrupts that part, which the server
+refuses. `--control` has no trigger.
 """
 
 import sys
@@ -18,14 +19,19 @@ import http from "node:http";
 import { once } from "node:events";
 import { text } from "node:stream/consumers";
 const proxy = http.createServer(async (request, response) => {
-  const body = await text(request);
-  if (body.includes("balance - 50")) return request.socket.destroy();
+  let body = await text(request);
+  const fault = body.includes("balance - 50") && process.env.TRIGGER;
+  if (fault === "transport") return request.socket.destroy();
+  if (fault === "proxy") return response.writeHead(502).end();
+  if (fault === "token") request.headers.authorization = "Bearer invalid";
+  if (fault === "body") body = `${body.slice(0, -1)} `;
   const options = { method: request.method, headers: request.headers };
   const forwardReply = (reply) => reply.pipe(response.writeHead(reply.statusCode, reply.headers));
   http.request(new URL(request.url, process.env.URL), options, forwardReply).end(body);
 });
 await once(proxy.listen(0, "127.0.0.1"), "listening");
-const url = process.env.TRIGGER === "transport" ? `http://127.0.0.1:${proxy.address().port}/t/acme/` : process.env.URL;
+const hasProxy = ["transport", "proxy", "token", "body"].includes(process.env.TRIGGER);
+const url = hasProxy ? `http://127.0.0.1:${proxy.address().port}/t/acme/` : process.env.URL;
 const database = connect({ url, authToken: process.env.TOKEN });
 const runTransfer = database.transactionAsync(async (transaction) => {
   await transaction.get("SELECT balance FROM accounts WHERE id = 1");
@@ -47,7 +53,9 @@ def check_balances(cluster: Cluster, is_control: bool) -> str:
     schema = "CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER)"
     cluster.execute_sql("acme", schema, "INSERT INTO accounts VALUES (1, 100), (2, 100)", token=token)
     owner, _, witness = cluster.wait_for_group("acme")
-    trigger = next((name for name in ("idle", "transport") if f"--{name}" in sys.argv), "kill")
+    trigger = next(
+        (name for name in ("idle", "transport", "proxy", "token", "body") if f"--{name}" in sys.argv), "kill"
+    )
     error = run_client(
         build_node_command(cluster, CLIENT_SOURCE),
         URL=f"{witness.url}/t/acme/",

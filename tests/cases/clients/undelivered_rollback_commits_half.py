@@ -6,6 +6,7 @@ ROLLBACK get "Connection refused". The owner keeps the transaction for 5 s, and 
 `--node` uses Node.js's `transaction()`. A later INSERT outside any block succeeds and is lost, and the retries fail
 while they keep the abandoned transaction and its write lock alive.
 `--network` resets the client's connections instead, while its server keeps running.
+`--redirect` sends the client's later connections to another server instead of a restart, as a load balancer does.
 `--upgrade` starts with PAGEFILL_PREVIOUS_BINARY, whose batons have no tag. `--wait` keeps the server stopped for 6 s.
 """
 
@@ -118,6 +119,10 @@ def check_transfer(cluster: Cluster, is_control: bool) -> str:
     wait_until(start_path.exists, "the failure of the client's first block")
     if "--network" in sys.argv:
         cluster.heal_links()
+    elif "--redirect" in sys.argv:
+        rule = f"ip daddr {router.host} tcp dport 8080 dnat to {group[2].host}"
+        script = f"table ip balancer {{ chain output {{ type nat hook output priority 0; {rule}; }}; }}"
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
     else:
         time.sleep(6 if "--wait" in sys.argv else 0)
         cluster.start_server(router.node_id)

@@ -2,13 +2,15 @@
 
 Four clients run transactions of 0.15 s through a server outside the tenant's group, or with `--owner` through
 its owner, until a connection is refused. That server gets SIGTERM. A fifth client writes through another
-server. With `--slow` each transaction takes 1.6 s. `--control` omits the signal.
+server. With `--slow` each transaction takes 1.6 s. With `--readers`, another client of the stopping server runs
+overlapping read transactions on another tenant. `--control` omits the signal.
 """
 
 import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 from harness import BugFound, RequestError, run_case
 
@@ -21,6 +23,9 @@ def run_scenario(cluster, is_control):
     group = cluster.wait_for_group("app")
     [router] = [server for server in cluster.servers.values() if server not in group]
     router = group[0] if "--owner" in sys.argv else router
+    if "--readers" in sys.argv:
+        cluster.call_admin("PUT", "tenants/other")
+        cluster.execute_sql("other", "CREATE TABLE t (value)")
     statement_delay = 0.8 if "--slow" in sys.argv else 0.075
     deadline, errors = time.monotonic() + 14, []
 
@@ -37,6 +42,18 @@ def run_scenario(cluster, is_control):
                     errors.append(f"transaction {error.code}")
                 return
 
+    def run_read_transactions():
+        """Begin each transaction before the previous one ends, so that one is always between two requests."""
+        previous = None
+        while "--readers" in sys.argv and time.monotonic() < deadline:
+            stream = cluster.open_stream("other", router)
+            with suppress(RequestError):
+                stream.execute_sql("BEGIN", "SELECT count(*) FROM t")
+                if previous:
+                    previous.execute_sql("COMMIT", close=True)
+            previous = stream
+            time.sleep(0.1)
+
     def measure_write():
         start = time.monotonic()
         try:
@@ -47,6 +64,7 @@ def run_scenario(cluster, is_control):
 
     with ThreadPoolExecutor(64) as pool:
         clients, writes = [pool.submit(run_transactions) for _ in range(4)], []
+        clients.append(pool.submit(run_read_transactions))
         time.sleep(2)
         if not is_control:
             router.process.terminate()

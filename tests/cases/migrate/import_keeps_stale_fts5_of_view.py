@@ -1,9 +1,10 @@
 """`import` keeps earlier terms of a REAL that a content view concatenates with text.
 
 Trigger: a period follows the REAL. With `--exponent`, the REAL is printed with an exponent. With `--mixed`, the
-same column also has stored text with a long decimal. There is no fault.
+same column also has stored text with a long decimal. With `--printf`, the view rounds the REAL with `printf('%.0f')`.
+There is no fault.
 
-Expected: the tenant answers as the source does. With either option, the import may refuse the file instead.
+Expected: the tenant answers as the source does. With any of these options, the import may refuse the file instead.
 `--control` concatenates 0.1 + 0.2 with a word.
 """
 
@@ -17,7 +18,7 @@ from harness import BugFound, Cluster, run_case
 
 SCHEMA = """
 CREATE TABLE orders (id INTEGER PRIMARY KEY, total REAL, note TEXT);
-CREATE VIEW documents AS SELECT id, 'Total ' || total || note AS body FROM orders;
+CREATE VIEW documents AS SELECT id, 'Total ' || {expression} || note AS body FROM orders;
 CREATE VIRTUAL TABLE search USING fts5(body, content=documents, content_rowid=id);
 CREATE VIRTUAL TABLE terms USING fts5vocab(search, row);
 CREATE TRIGGER after_insert AFTER INSERT ON orders BEGIN
@@ -34,6 +35,8 @@ def run_import_case(cluster: Cluster, is_control: bool) -> str:
     cluster.start_servers(1, "--worker-threads", "2", "--wal-size", "8MiB")
     if is_control:
         rows = [(0.1 + 0.2, " usd")]
+    elif "--printf" in sys.argv:
+        rows = [(0.49999999999999994, " usd"), (2.4999999999999996, " usd")]
     elif "--exponent" in sys.argv:
         generator = random.Random(1)
         rows = [(generator.random() * 1e-5, " mol") for _ in range(300)]
@@ -41,10 +44,11 @@ def run_import_case(cluster: Cluster, is_control: bool) -> str:
         rows = [(0.1 + 0.2, " at 37.774929500000006" if "--mixed" in sys.argv else ".")]
     path = cluster.directory / "acme.db"
     source = open_database(path)
-    source.executescript(SCHEMA)
+    expression = "printf('%.0f', total)" if "--printf" in sys.argv else "total"
+    source.executescript(SCHEMA.format(expression=expression))
     source.executemany("INSERT INTO orders (total, note) VALUES (?, ?)", rows)
     query = " OR ".join(f'"{term}"' for (term,) in source.execute("SELECT term FROM terms"))
-    may_refuse = not is_control and ("--exponent" in sys.argv or "--mixed" in sys.argv)
+    may_refuse = not is_control and any(flag in sys.argv for flag in ("--exponent", "--mixed", "--printf"))
     result = cluster.run_cli("import", "acme", path, *cluster.store_flags, check=not may_refuse)
     if result.returncode != 0:
         assert "their original text is unknown" in result.stderr, result.stderr

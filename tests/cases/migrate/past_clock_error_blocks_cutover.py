@@ -4,13 +4,21 @@ Trigger: the replica's store runs 1 hour behind while Litestream uploads its fir
 between header and modification time as a source that ran 1 hour ahead. All clocks are correct before the follower starts.
 Expected (M8, M14): a cutover after `Following` creates the tenant. `--control` leaves the clock alone.
 The open remainder is that `Following` comes as late as the error was large. With `--short`, the error is 30 s.
+With `--last`, the replica's last file has the error too, and the follower still ignores the cutover.
 """
 
 import subprocess
 import sys
 import time
 
-from migrate_support import describe_bucket_replica, open_database, read_log, start_import, start_litestream
+from migrate_support import (
+    describe_bucket_replica,
+    open_database,
+    read_log,
+    start_import,
+    start_litestream,
+    sync_litestream,
+)
 
 from harness import BINARY, BugFound, Cluster, run_case, wait_until
 
@@ -24,8 +32,10 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     source.executescript("CREATE TABLE orders (id); INSERT INTO orders VALUES (0)")
     start_litestream(cluster, {path: describe_bucket_replica("acme")})
     time.sleep(3)
+    if "--last" in sys.argv:
+        sync_litestream(cluster, path)
     cluster.set_store_faults()
-    for order_id in range(1, 5):
+    for order_id in [] if "--last" in sys.argv else range(1, 5):
         source.execute("INSERT INTO orders VALUES (?)", (order_id,))
         time.sleep(1)
     for name in ("follower", "restarted_follower"):
@@ -44,6 +54,8 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
                 return "the follower created the tenant"
             except subprocess.TimeoutExpired:
                 assert "ignoring a cutover that precedes" in read_log(cluster, name), read_log(cluster, name)
+                if "--last" in sys.argv:
+                    raise BugFound("expected a tenant after `cutover`; the follower ignored that cutover") from None
         follower.kill()
     raise BugFound(
         "expected a tenant after `cutover`; two followers ignored two cutovers each, with the source read-only"
