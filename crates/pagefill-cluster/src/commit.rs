@@ -88,6 +88,8 @@ pub(crate) struct CommitQueue {
     uploaded_at: Option<Instant>,
     /// Whether such a layer is on its way to a store that has not failed. Later writes wait behind it.
     is_uploading: bool,
+    /// Like `is_uploading`, but also while the store fails.
+    pub has_pending_upload: bool,
     /// Oldest first.
     unstored: VecDeque<UnstoredEntry>,
     /// The size and the last txid of the entries before `unstored`.
@@ -106,6 +108,7 @@ impl CommitQueue {
             is_in_outage: false,
             uploaded_at: None,
             is_uploading: false,
+            has_pending_upload: false,
             unstored: VecDeque::new(),
             stored_bytes: 0,
             stored_record_bytes: 0,
@@ -313,6 +316,7 @@ impl Owner {
                 sleep(OUTAGE_CHECK_INTERVAL).await;
             }
         };
+        self.commits.lock().has_pending_upload = true;
         let layer = tokio::select! {
             biased;
             () = wait_for_outage, if byte_count <= MAX_OUTAGE_RESIDENT_BYTES => None,
@@ -323,6 +327,7 @@ impl Owner {
             }
         };
         self.commits.lock().is_uploading = false;
+        self.commits.lock().has_pending_upload = false;
         if let Some(layer) = layer {
             return Some((layer, false));
         }

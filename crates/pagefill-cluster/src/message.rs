@@ -176,6 +176,8 @@ pub(crate) enum TenantRequest {
     NoteCommit(CommitNotice),
     /// From version 3: like `ProbeWrite`, for a GET and a listing.
     ProbePrefixReads,
+    /// From version 3: like `ProbeWrite`, below `layers/`.
+    ProbeLayerWrite,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -495,6 +495,7 @@ impl Node {
                 Reply::Done
             }
             TenantRequest::ProbeWrite => self.answer_write_probe(tenant).await,
+            TenantRequest::ProbeLayerWrite => self.answer_layer_write_probe(tenant).await,
             TenantRequest::ProbePrefixReads => self.answer_prefix_read_probe(tenant).await,
             TenantRequest::GetRoute => self.get_route(tenant).map_or(Reply::Refused, Reply::Route),
             TenantRequest::CountLocalPages => {

@@ -56,6 +56,12 @@ async fn probe_write(store: &Store, tenant: &TenantName, probe_timeout: Duration
     )
 }
 
+async fn probe_layer_write(store: &Store, tenant: &TenantName, probe_timeout: Duration) -> bool {
+    let key = TenantBucket::new(store, tenant).format_key("layers/access-check");
+    let result = timeout(probe_timeout, store.probe_write(&key)).await;
+    matches!(result, Ok(Ok(())))
+}
+
 /// Returns whether a GET and a listing, which a takeover needs, succeed within `probe_timeout`.
 async fn probe_prefix_reads(store: &Store, tenant: &TenantName, probe_timeout: Duration) -> bool {
     let key = format_probe_key(store, tenant);
@@ -105,6 +111,13 @@ impl Node {
             && probe_write(&self.store, tenant, CHECK_INTERVAL).await
             && !self.store.is_overloaded();
         match is_prompt {
+            true => Reply::Done,
+            false => Reply::Refused,
+        }
+    }
+
+    pub(crate) async fn answer_layer_write_probe(&self, tenant: &TenantName) -> Reply {
+        match probe_layer_write(&self.store, tenant, CHECK_INTERVAL).await {
             true => Reply::Done,
             false => Reply::Refused,
         }
@@ -382,15 +395,61 @@ impl Node {
         Some(successor)
     }
 
+    /// Returns whether `peer` can store a large commit. A peer of version 2 lacks the probe, and does not qualify.
+    async fn can_peer_write_layers(&self, tenant: &TenantName, peer: &NodeIdentity) -> bool {
+        let request = TenantRequest::ProbeLayerWrite.address(tenant);
+        self.can_peer_accept_tenants(peer).await
+            && self.can_peer_write(tenant, peer).await
+            && self.peers.get_version(peer) >= LEASE_VERSION
+            && matches!(self.peers.call_live(peer, request).await, Ok(Reply::Done))
+    }
+
+    /// Returns whether commits wait for an upload, and this server's writes fail below `layers/` but
+    /// not below `log/`. A busy link or an outage would delay both.
+    async fn lacks_layer_access(&self, replica: &Replica) -> bool {
+        let (store, tenant) = (&self.bucket_lease.probe_store, &replica.tenant);
+        (replica.get_owner()).is_some_and(|owner| owner.commits.lock().has_pending_upload)
+            && !probe_layer_write(store, tenant, OWNER_PROBE_TIMEOUT).await
+            && probe_write(store, tenant, OWNER_PROBE_TIMEOUT).await
+            && replica.is_stalled()
+    }
+
+    /// Like `find_successor_with_prefix`, if this server lacks access only to the tenant's `layers/`.
+    async fn find_successor_with_layer_access(&self, replica: &Replica) -> Option<NodeIdentity> {
+        if !self.lacks_layer_access(replica).await {
+            return None;
+        }
+        'candidates: for peer in self.list_successor_candidates(replica) {
+            for check_index in 0..CHECK_COUNT {
+                let next_check = Instant::now() + CHECK_INTERVAL / 2;
+                if !self.can_peer_write_layers(&replica.tenant, &peer).await {
+                    continue 'candidates;
+                }
+                if check_index > 0 && !self.lacks_layer_access(replica).await {
+                    return None;
+                }
+                sleep_until(next_check).await;
+            }
+            return Some(peer);
+        }
+        None
+    }
+
     /// Passes the tenant on, with its commits in flight, if another server can store them and this one cannot.
     async fn pass_on(self: Arc<Self>, replica: Arc<Replica>) {
         let epoch = replica.log.get_position().epoch;
         let mut successor = None;
         if !self.is_cut_off() {
             let mut is_cut_off = self.bucket_lease.is_cut_off.subscribe();
+            let search = async {
+                match self.find_successor_with_prefix(&replica).await {
+                    None => self.find_successor_with_layer_access(&replica).await,
+                    successor => successor,
+                }
+            };
             successor = tokio::select! {
                 biased;
-                successor = self.find_successor_with_prefix(&replica) => successor,
+                successor = search => successor,
                 _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off) => None,
             };
         }

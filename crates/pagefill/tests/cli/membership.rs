@@ -337,3 +337,23 @@ async fn owner_that_cannot_write_below_the_log_prefix_is_replaced() {
     (wait_until("a write succeeds", TIMEOUT, insert_row).await).unwrap();
     assert_ne!(admin.get_tenant("acme").await.unwrap().owner, Some(owner));
 }
+
+#[tokio::test]
+async fn owner_that_cannot_write_below_the_layers_prefix_is_replaced() {
+    let fixture = Fixture::new().await;
+    let arguments = ["--wal-size", "8MiB", "--takeover-timeout", "2s"];
+    let cluster = fixture.start_cluster(2, &arguments).await;
+    let admin = cluster.servers[0].admin();
+    admin.create_tenant("acme").await.unwrap();
+    let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
+    (client.execute("acme", "CREATE TABLE files (body)").await).unwrap();
+    let owner = admin.get_tenant("acme").await.unwrap().owner.unwrap();
+    let fault = (Fault::new(FaultKind::AccessDenied).with_method("PUT")).with_client(&owner);
+    (fixture.store).set_faults(vec![fault.with_key_contains("/acme/layers/")]);
+    let insert_row = || async {
+        let result = client.execute("acme", "INSERT INTO files VALUES (randomblob(5000000))");
+        Ok(result.await.ok())
+    };
+    (wait_until("a large write succeeds", TIMEOUT, insert_row).await).unwrap();
+    assert_ne!(admin.get_tenant("acme").await.unwrap().owner, Some(owner));
+}
