@@ -34,9 +34,37 @@ Model-run checks of the fix found these. The cases are in `tests/cases/migrate`.
   `import::external_index_is_refused_only_if_a_formatted_number_differs_from_its_terms` and
   `import::external_index_without_offsets_gets_the_current_number_of_terms`. Only the case times the pause.
   `check_of_one_long_decimal_does_not_scan_the_index` bounds its VDBE steps, which are 300,473 without the lookup.
-- **Cost:** such a computed column is also refused if the application itself indexed other text. Each compared row is indexed
-  three times, also during the pause. The whole index is still read, once, with `columnsize=0`, from 10,000 terms, or if a
+- **Cost:** such a computed column is also refused if the application itself indexed other text.
+  The whole index is still read, once, with `columnsize=0`, from 10,000 terms, or if a
   row matches no single variant.
+
+## A regression and a gap of the second fix
+
+A model-run check of `a44d561` found both.
+
+**A cutover stopped writes to compare an intact index** (`cutover_pauses_for_intact_fts5.py`). With `round(price, 2)` in the
+view, each of 100,000 rows was indexed three times, and all of that was repeated behind the fence. And a lookup of a row's
+terms reads their entries of all rows, which for English text is most of the index.
+
+- **Fix:** equal variants are indexed once. Up to 32 KiB of version-dependent text is verified by phrase queries with a rowid.
+  The first check keeps a fingerprint of each intact row's texts and `_docsize` record, and later checks skip those rows.
+- **Tests:** `repeated_check_with_a_late_row_reads_no_entries_of_other_rows` and `repeated_check_finds_rows_that_have_become_stale`.
+- **Cost:** a hash set with 8 bytes for each such row. By reading, a row is missed if it gets an earlier version's terms during the
+  import, while its content and number of terms stay the same. The first 2 KiB of skipped text are queried again, so such a
+  `rebuild` is detected if it changes one of those rows and the index has `detail=full` and `_docsize`.
+
+| Pause, on a loaded machine | Before (release build) | After (development build, one run) |
+|---|---|---|
+| Three long decimals, `trigram`, 125 MB | 10.1 and 15.2 s | 1.2 s |
+| `--price`, 97 MB | 88 and 147 s | 2.3 s, or 3.7 s with `--late-prices`; 1.4 s without `round` |
+
+With `--price` the whole import still takes 58 s, against 5 s without `round`.
+
+**Columns were compared without their number of terms** (`import_accepts_version_dependent_schema.py --full-text`). With
+`detail=column`, deleting such a row failed with `SQLITE_CORRUPT`. That number now decides between variants with equal terms.
+Test: `each_column_without_offsets_is_compared_with_its_own_number_of_terms`.
+
+For 800 random small files of SQLite 3.40.1, the exit status and the number of repaired rows were the same before and after both changes.
 
 ## Still open
 
@@ -48,9 +76,13 @@ The first three are expected failures of `import_keeps_stale_external_fts5.py`.
   and a change that would make it negative fails.
 - `--exponent`: beyond an exponent of about 30, SQLite 3.40.1 also misrounds values that are not near a tie. In a plain
   table, such a term cannot be told from a number that the application formatted itself.
+- The pause still includes a term lookup, or a read of the whole index, for stale rows, and for late rows that phrase queries
+  cannot verify: over 32 KiB in total or 1 KiB in a column, with `columnsize=0`, or without `detail=full`.
+  `cutover_pauses_for_intact_fts5.py --stale` is the expected failure, with a pause of 5.5 s.
 - If the first row whose `round` differs is written after the import's first check, the refusal follows the fence, and the source
   stays read-only until `cutover --undo`. `late_rounded_row_is_refused_behind_fence.py` is the expected failure. A check in
   `cutover` was not attempted: a row can still arrive between it and the fence. Accepting the row would give wrong answers.
 - Other version-dependent expressions of a view are not compared, such as `printf('%.0f')`, which prints no decimal
   (`import_keeps_stale_fts5_of_view.py --printf`, an expected failure).
-  And with `detail=none`, one rounding must still explain a whole row.
+  And with `detail=none`, one rounding must still explain a whole row. One of those 800 files, with `detail=none` and
+  REALs near a tie, fails the import with "database disk image is malformed" during the repair.

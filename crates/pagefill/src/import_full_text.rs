@@ -3,7 +3,7 @@
 //! Earlier versions print a REAL with 15 digits, and their trigram tokenizer stops at NUL. An application
 //! may index any part of its content, so a row counts only if the index has exactly those earlier terms.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use anyhow::{Result, ensure};
@@ -18,6 +18,12 @@ use crate::import_defaults::has_text_affinity;
 const MIN_LONG_REAL_LENGTH: usize = 17;
 /// From this number of terms, the whole index is read instead of each term.
 const TERM_LOOKUP_LIMIT: u16 = 10_000;
+/// A phrase query holds an index cursor for each of its terms.
+const MAX_PHRASE_BYTES: usize = 1 << 10;
+/// The text that one check of an index looks up as phrases. Further rows are compared together.
+const PHRASE_BUDGET_BYTES: usize = 32 << 10;
+/// The text of `IntactRows` that is looked up again, to detect a rebuild with other terms.
+const RECHECK_BUDGET_BYTES: usize = 2 << 10;
 /// The functions whose digits for a REAL depend on the version, as `EXPLAIN` prints them.
 const FORMATTING_FUNCTIONS: [&str; 4] = ["round(", "printf(", "format(", "quote("];
 
@@ -42,6 +48,11 @@ const CURRENT_VARIANT: usize = 0;
 /// For each stale row, the variant whose terms each column has, or `None` if a column has unknown terms.
 type IndexedVariants = BTreeMap<i64, Option<Vec<usize>>>;
 
+/// Fingerprints of the rows in which an earlier check of the same source found no stale terms. Each
+/// covers the index's schema, and the row's rowid, texts and numbers of terms.
+pub type IntactRows = HashSet<u64>;
+
+#[derive(Hash)]
 struct ExternalIndex {
     name: String,
     definition: String,
@@ -49,6 +60,8 @@ struct ExternalIndex {
     columns: Vec<String>,
     /// The same names as keys of `RowChecksums`.
     column_names: Vec<Vec<u8>>,
+    /// Their positions among all columns, which include the `UNINDEXED` ones.
+    column_positions: Vec<usize>,
     is_trigram: bool,
     /// Whether a read computes the content, whose text can then contain a printed REAL.
     is_computed: bool,
@@ -64,7 +77,17 @@ pub struct StaleRows {
 /// A temporary index of one variant of the rows that are compared.
 struct VariantIndex {
     connection: Connection,
+    /// Omits the rows whose texts equal those of a preceding variant.
+    rowids: BTreeSet<i64>,
     checksums: BTreeMap<i64, RowChecksums>,
+}
+
+/// Returns the distinct variants of the row `rowid` with their indexes, from `CURRENT_VARIANT`.
+fn list_row_variants(
+    variants: &[VariantIndex],
+    rowid: i64,
+) -> impl Iterator<Item = (usize, &VariantIndex)> {
+    (variants.iter().enumerate()).filter(move |(_, variant)| variant.rowids.contains(&rowid))
 }
 
 /// Returns a temporary database with only the table of `definition`, in a transaction.
@@ -193,6 +216,13 @@ fn read_term_counts(
     statement.query_row([rowid], |row| row.get(0)).optional()
 }
 
+/// Returns the varint of the column at `position` in a result of `read_term_counts`.
+fn get_term_count(counts: Option<&[u8]>, position: usize) -> Option<&[u8]> {
+    counts?
+        .split_inclusive(|byte| byte & 0x80 == 0)
+        .nth(position)
+}
+
 impl ExternalIndex {
     /// Returns `None` unless `definition` has external content whose terms can depend on the version.
     /// An empty table shows what the definition means, so that only FTS5 parses it.
@@ -212,7 +242,8 @@ impl ExternalIndex {
         let (mut columns, mut is_all_text) = (Vec::new(), true);
         let (mut column_names, mut formatted_columns) = (Vec::new(), BTreeSet::new());
         let all_columns = query_texts(&sample, "SELECT name FROM pragma_table_info(?)", [&name])?;
-        for (rowid, column) in (1..).zip(all_columns) {
+        let mut column_positions = Vec::new();
+        for (position, (rowid, column)) in (1..).zip(all_columns).enumerate() {
             let quoted_column = quote_identifier(&column);
             let sql = format!("INSERT INTO {table} (rowid, {quoted_column}) VALUES (?, 'abc 123')");
             sample.execute(&sql, [rowid])?;
@@ -229,6 +260,7 @@ impl ExternalIndex {
                 formatted_columns.insert(column.clone().into_bytes());
             }
             column_names.push(column.into_bytes());
+            column_positions.push(position);
             columns.push(quoted_column);
         }
         let is_trigram = definition.to_ascii_lowercase().contains("trigram");
@@ -238,6 +270,7 @@ impl ExternalIndex {
             definition,
             columns,
             column_names,
+            column_positions,
             is_trigram,
             is_computed,
             formatted_columns,
@@ -384,7 +417,7 @@ impl ExternalIndex {
     ) -> rusqlite::Result<Option<usize>> {
         // Without offsets, a repeated term shows only in the number of terms.
         let counts = read_term_counts(connection, &self.name, rowid)?;
-        for (index, variant) in variants.iter().enumerate() {
+        for (index, variant) in list_row_variants(variants, rowid) {
             if variant.checksums.get(&rowid) == checksums
                 && read_term_counts(&variant.connection, &self.name, rowid)? == counts
             {
@@ -394,63 +427,168 @@ impl ExternalIndex {
         Ok(None)
     }
 
-    fn compare_rows(&self, connection: &Connection) -> rusqlite::Result<IndexedVariants> {
-        let create_index = || create_empty_index(&self.definition);
-        let indexes = [create_index()?, create_index()?, create_index()?];
-        let (mut rowids, mut stale_rows) = (BTreeSet::new(), IndexedVariants::new());
-        let row_count = self.scan_content(connection, |rowid, variants| {
-            if rowids.insert(rowid) {
-                for (index, texts) in std::iter::zip(&indexes, variants) {
-                    self.write_row(index, None, rowid, texts)?;
+    /// Returns whether each version-dependent column of the row begins with its current terms, which
+    /// needs no other row's entries. Returns `None` if the texts exceed `remaining_bytes`, or if FTS5
+    /// rejects the query, as it does for NUL or without `detail=full`.
+    fn match_current_phrases(
+        &self,
+        connection: &Connection,
+        rowid: i64,
+        variants: &RowVariants,
+        remaining_bytes: &mut usize,
+    ) -> Option<bool> {
+        for (index, text) in variants[CURRENT_VARIANT].iter().enumerate() {
+            let is_version_dependent = self.formatted_columns.contains(&self.column_names[index])
+                || variants.iter().any(|texts| texts[index] != *text);
+            if !is_version_dependent || text.is_empty() {
+                continue;
+            }
+            if text.len() > MAX_PHRASE_BYTES {
+                return None;
+            }
+            *remaining_bytes = remaining_bytes.checked_sub(text.len())?;
+            let phrase = format!("^{}", quote_identifier(str::from_utf8(text).ok()?));
+            let (table, column) = (quote_identifier(&self.name), &self.columns[index]);
+            let sql = format!("SELECT 1 FROM {table} WHERE {column} MATCH ? AND rowid = ?");
+            let mut statement = connection.prepare_cached(&sql).ok()?;
+            if !statement.exists((phrase, rowid)).ok()? {
+                return Some(false);
+            }
+        }
+        Some(true)
+    }
+
+    /// Adds to `variants` the rows that neither `intact_rows` nor a phrase query shows to be intact.
+    /// Returns their fingerprints, and the number of all rows.
+    fn index_unverified_rows(
+        &self,
+        connection: &Connection,
+        variants: &mut [VariantIndex],
+        intact_rows: &mut IntactRows,
+    ) -> rusqlite::Result<(BTreeMap<i64, u64>, u64)> {
+        let (sample, mut fingerprints) = (create_empty_index(&self.definition)?, BTreeMap::new());
+        let (mut phrase_bytes, mut recheck_bytes) = (PHRASE_BUDGET_BYTES, RECHECK_BUDGET_BYTES);
+        let (mut visited_rowids, mut is_rebuilt) = (BTreeSet::new(), false);
+        let row_count = self.scan_content(connection, |rowid, texts| {
+            if !visited_rowids.insert(rowid) {
+                return Ok(());
+            }
+            let counts = read_term_counts(connection, &self.name, rowid)?;
+            let mut hasher = DefaultHasher::new();
+            (self, rowid, texts, &counts).hash(&mut hasher);
+            let fingerprint = hasher.finish();
+            let match_phrases = |remaining_bytes| {
+                counts.as_ref()?;
+                self.match_current_phrases(connection, rowid, texts, remaining_bytes)
+            };
+            if intact_rows.contains(&fingerprint) {
+                is_rebuilt |= match_phrases(&mut recheck_bytes) == Some(false);
+                if !is_rebuilt {
+                    return Ok(());
+                }
+                intact_rows.remove(&fingerprint);
+            } else if match_phrases(&mut phrase_bytes) == Some(true) {
+                self.write_row(&sample, None, rowid, &texts[CURRENT_VARIANT])?;
+                if read_term_counts(&sample, &self.name, rowid)? == counts {
+                    intact_rows.insert(fingerprint);
+                    return Ok(());
+                }
+            }
+            fingerprints.insert(rowid, fingerprint);
+            for (index, variant) in variants.iter_mut().enumerate() {
+                if !texts[..index].contains(&texts[index]) {
+                    variant.rowids.insert(rowid);
+                    self.write_row(&variant.connection, None, rowid, &texts[index])?;
                 }
             }
             Ok(())
         })?;
+        Ok((fingerprints, row_count))
+    }
+
+    fn compare_rows(
+        &self,
+        connection: &Connection,
+        intact_rows: &mut IntactRows,
+    ) -> rusqlite::Result<IndexedVariants> {
+        let create_index = || {
+            create_empty_index(&self.definition).map(|connection| VariantIndex {
+                connection,
+                rowids: BTreeSet::new(),
+                checksums: BTreeMap::new(),
+            })
+        };
+        let mut variants = [create_index()?, create_index()?, create_index()?];
+        let (fingerprints, row_count) =
+            self.index_unverified_rows(connection, &mut variants, intact_rows)?;
+        let rowids = BTreeSet::from_iter(fingerprints.keys().copied());
+        let mut stale_rows = IndexedVariants::new();
         if rowids.is_empty() {
             return Ok(stale_rows);
         }
-        let mut variants = Vec::new();
-        for connection in indexes {
-            let checksums = compute_checksums(&connection, &self.name, &rowids, None)?;
-            variants.push(VariantIndex {
-                connection,
-                checksums,
-            });
+        for variant in &mut variants {
+            variant.checksums = compute_checksums(&variant.connection, &self.name, &rowids, None)?;
         }
         let actual = self.compute_actual_checksums(connection, &rowids, &variants)?;
-        for rowid in rowids {
+        for (rowid, fingerprint) in fingerprints {
             let column_variants =
                 match self.find_variant(connection, rowid, actual.get(&rowid), &variants)? {
-                    Some(CURRENT_VARIANT) => continue,
+                    Some(CURRENT_VARIANT) => {
+                        intact_rows.insert(fingerprint);
+                        continue;
+                    }
                     Some(variant) => Some(vec![variant; self.columns.len()]),
                     None => {
+                        let counts = read_term_counts(connection, &self.name, rowid)?;
                         let (mut column_variants, mut is_stale) = (Vec::new(), false);
-                        for name in &self.column_names {
+                        let mut is_current = true;
+                        for (name, &position) in
+                            self.column_names.iter().zip(&self.column_positions)
+                        {
                             let get_checksum = |checksums: &BTreeMap<i64, RowChecksums>| {
                                 let row = checksums.get(&rowid)?;
                                 row.get(name).or(row.get(&Vec::new())).copied()
                             };
                             let checksum = get_checksum(&actual);
-                            let expected = Vec::from_iter(
-                                variants
-                                    .iter()
-                                    .map(|variant| get_checksum(&variant.checksums)),
-                            );
-                            let variant =
-                                expected.iter().position(|expected| *expected == checksum);
+                            let current_checksum =
+                                get_checksum(&variants[CURRENT_VARIANT].checksums);
+                            let (mut variant, mut has_distinct_variants) = (None, false);
+                            let mut has_equal_count = false;
+                            for (index, candidate) in list_row_variants(&variants, rowid) {
+                                let expected = get_checksum(&candidate.checksums);
+                                has_distinct_variants |= expected != current_checksum;
+                                // The number of terms decides between variants with equal checksums.
+                                if expected == checksum && !has_equal_count {
+                                    let expected_counts =
+                                        read_term_counts(&candidate.connection, &self.name, rowid)?;
+                                    has_equal_count =
+                                        get_term_count(expected_counts.as_deref(), position)
+                                            == get_term_count(counts.as_deref(), position);
+                                    if has_equal_count || variant.is_none() {
+                                        variant = Some(index);
+                                    }
+                                }
+                            }
+                            let is_formatted = self.formatted_columns.contains(name);
                             // Unknown terms of computed text can be those of an earlier version.
-                            let is_version_dependent = self.formatted_columns.contains(name)
-                                || (self.is_computed
-                                    && expected
-                                        .iter()
-                                        .any(|other| *other != expected[CURRENT_VARIANT]));
+                            let is_version_dependent =
+                                is_formatted || (self.is_computed && has_distinct_variants);
                             is_stale |= match variant {
                                 Some(variant) => variant != CURRENT_VARIANT,
                                 None => checksum.is_some() && is_version_dependent,
                             };
+                            is_current &=
+                                variant.is_some() || !(is_formatted || has_distinct_variants);
                             column_variants.push(variant);
                         }
                         if !is_stale {
+                            // Adding an omitted row to the index changes its fingerprint.
+                            let sizes_table = format!("{}_docsize", self.name);
+                            let is_omitted = counts.is_none()
+                                && connection.table_exists(Some("main"), sizes_table.as_str())?;
+                            if is_current || is_omitted {
+                                intact_rows.insert(fingerprint);
+                            }
                             continue;
                         }
                         column_variants.into_iter().collect()
@@ -468,6 +606,14 @@ impl ExternalIndex {
 
 /// Returns the rows for `reindex_stale_rows`. Fails if the terms to remove for one are unknown.
 pub fn find_stale_rows(connection: &Connection) -> Result<Vec<StaleRows>> {
+    find_stale_rows_with_cache(connection, &mut IntactRows::new())
+}
+
+/// Like `find_stale_rows`, but skips the rows in `intact_rows`, and adds those that a later check can skip.
+pub fn find_stale_rows_with_cache(
+    connection: &Connection,
+    intact_rows: &mut IntactRows,
+) -> Result<Vec<StaleRows>> {
     register_math_functions(connection)?;
     let query_schema = |column| {
         let sql = format!(
@@ -478,7 +624,8 @@ pub fn find_stale_rows(connection: &Connection) -> Result<Vec<StaleRows>> {
     let mut stale_rows = Vec::new();
     for (name, definition) in std::iter::zip(query_schema("name")?, query_schema("sql")?) {
         let result = ExternalIndex::load(connection, name, definition).and_then(|index| {
-            (index.map(|index| Ok((index.compare_rows(connection)?, index)))).transpose()
+            (index.map(|index| Ok((index.compare_rows(connection, intact_rows)?, index))))
+                .transpose()
         });
         let (rows, index) = match result {
             Ok(Some((rows, index))) if !rows.is_empty() => (rows, index),
@@ -562,6 +709,99 @@ mod tests {
                 (1..ENTRY_COUNT).contains(&step_count),
                 "{step_count} VDBE steps for {ENTRY_COUNT} entries with indexed_text {indexed_text}"
             );
+        }
+    }
+
+    #[test]
+    fn each_column_without_offsets_is_compared_with_its_own_number_of_terms() {
+        let connection = Connection::open_in_memory().unwrap();
+        // SQLite 3.40.1 stops at the NUL. The number of terms of `note` takes two bytes.
+        let sql = "CREATE TABLE notes (id INTEGER PRIMARY KEY, tag, note, body);
+            INSERT INTO notes VALUES
+                (1, 'tag', hex(zeroblob(99)) || ' 37.774929500000006', 'aaa' || char(0) || 'aaa');
+            CREATE VIEW documents AS SELECT * FROM notes;
+            CREATE VIRTUAL TABLE search USING fts5
+                (tag UNINDEXED, note, body, content=documents, content_rowid=id, tokenize=trigram, detail=column);
+            INSERT INTO search (rowid, note, body) SELECT id, note, 'aaa' FROM notes";
+        connection.execute_batch(sql).unwrap();
+        reindex_stale_rows(&connection, find_stale_rows(&connection).unwrap()).unwrap();
+        let sql = "INSERT INTO search (search, rank) VALUES ('integrity-check', 1)";
+        connection.execute_batch(sql).unwrap();
+    }
+
+    /// Returns an indexed view of `body` and `label`, with `row_count` rows of 200 terms.
+    fn create_indexed_view(label: &str, row_count: usize) -> Connection {
+        let (connection, body) = (Connection::open_in_memory().unwrap(), "word ".repeat(200));
+        let sql = format!(
+            "CREATE TABLE notes (id INTEGER PRIMARY KEY, body DEFAULT '{body}', price DEFAULT (0.1 + 0.2));
+             CREATE VIEW documents AS SELECT id, body, {label} AS label FROM notes;
+             CREATE VIRTUAL TABLE search USING fts5(body, label, content=documents, content_rowid=id);
+             WITH ids (id) AS (SELECT 1 UNION SELECT id + 1 FROM ids LIMIT {row_count})
+             INSERT INTO notes (id) SELECT id FROM ids;
+             INSERT INTO search (search) VALUES ('rebuild')"
+        );
+        connection.execute_batch(&sql).unwrap();
+        connection
+    }
+
+    #[test]
+    fn repeated_check_with_a_late_row_reads_no_entries_of_other_rows() {
+        const ROW_COUNT: usize = 300;
+        // The labels together exceed `PHRASE_BUDGET_BYTES`.
+        let mut connection = create_indexed_view("printf('%500.2f', price)", ROW_COUNT);
+        let mut intact_rows = IntactRows::new();
+        assert!(
+            find_stale_rows_with_cache(&connection, &mut intact_rows)
+                .unwrap()
+                .is_empty()
+        );
+        let sql = "INSERT INTO notes (id) VALUES (1000);
+            INSERT INTO search (rowid, body, label) SELECT * FROM documents WHERE id = 1000";
+        connection.execute_batch(sql).unwrap();
+        let step_count = Arc::new(AtomicUsize::new(0));
+        let counter = step_count.clone();
+        let count_step = move || {
+            counter.fetch_add(1, Relaxed);
+            false
+        };
+        connection.progress_handler(1, Some(count_step)).unwrap();
+        assert!(
+            find_stale_rows_with_cache(&connection, &mut intact_rows)
+                .unwrap()
+                .is_empty()
+        );
+        let step_count = step_count.load(Relaxed);
+        assert!(
+            (1..200 * ROW_COUNT).contains(&step_count),
+            "{step_count} VDBE steps"
+        );
+    }
+
+    #[test]
+    fn repeated_check_finds_rows_that_have_become_stale() {
+        let delete_all = "INSERT INTO search (search) VALUES ('delete-all');";
+        let insert = "INSERT INTO search (rowid, body, label) SELECT id, body, format('%!.15g', price) FROM notes";
+        // Row 300 is beyond `RECHECK_BUDGET_BYTES`.
+        let delete = "INSERT INTO search (search, rowid, body, label) SELECT 'delete', * FROM documents WHERE id = 300;";
+        let update = "UPDATE notes SET price = 0.1 + 0.7 WHERE id = 300;";
+        for (setup, change, expected_count) in [
+            ("", format!("{delete_all} {insert}"), 300),
+            ("", format!("{delete} {update} {insert} WHERE id = 300"), 1),
+            (delete, format!("{insert} WHERE id = 300"), 1),
+        ] {
+            let (connection, mut intact_rows) =
+                (create_indexed_view("price", 300), IntactRows::new());
+            connection.execute_batch(setup).unwrap();
+            assert!(
+                find_stale_rows_with_cache(&connection, &mut intact_rows)
+                    .unwrap()
+                    .is_empty()
+            );
+            connection.execute_batch(&change).unwrap();
+            for _ in 0..2 {
+                let stale_rows = find_stale_rows_with_cache(&connection, &mut intact_rows).unwrap();
+                assert_eq!(stale_rows[0].rows.len(), expected_count, "{change}");
+            }
         }
     }
 }

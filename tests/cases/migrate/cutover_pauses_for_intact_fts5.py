@@ -4,6 +4,7 @@ Default trigger: the schema of `cutover_reads_whole_fts5_index.py`, with English
 ones. Three of the 100,000 rows have a decimal of 17 digits, and otherwise the same length as the other rows.
 With `--price`, the tokenizer is the default, and the view has `round(price, 2)` for prices with two decimals.
 With `--late-prices`, the rows that are written during the import also have a price and frequent words.
+With `--stale`, the three rows have a NUL instead of the decimal, so the import must index them again.
 
 Expected: a pause below MAX_PAUSE_SECONDS, the bound of that case. `--control` uses a short decimal, or omits `round`.
 """
@@ -39,10 +40,11 @@ def run_import_case(cluster: Cluster, is_control: bool) -> str:
     schema = SCHEMA.format(price=price, tokenizer="unicode61" if has_price else "trigram")
     source.executescript(schema + "CREATE TEMP TABLE staged (body, price); BEGIN")
     words = re.findall("[a-z]+", " ".join(topics.values()))
+    suffix = "\0end" if "--stale" in sys.argv else " at 37.774929500000006"
     for index in range(ROW_COUNT):
         body = " ".join(generator.choices(words, k=100 if has_price else 50))
         if index < 3 and not has_price:
-            body += " at 37.77" if is_control else " at 37.774929500000006"
+            body += " at 37.77" if is_control else suffix
         source.execute(
             "INSERT INTO staged VALUES (?, ?)", (body, generator.randrange(10_000) / 100 if has_price else None)
         )
@@ -60,7 +62,7 @@ def run_import_case(cluster: Cluster, is_control: bool) -> str:
     assert process.wait(300) == 0, read_log(cluster, "import")
     pause_seconds, total_seconds = time.monotonic() - committed_at, time.monotonic() - started_at
     assert cluster.execute_sql("acme", "SELECT count(*) FROM search WHERE search MATCH 'qzqzq'") == [(late_count,)]
-    assert "indexing rows again" not in read_log(cluster, "import")
+    assert "--stale" in sys.argv or "indexing rows again" not in read_log(cluster, "import")
     summary = (
         f"writes were stopped for {pause_seconds:.1f} s of an import of {total_seconds:.1f} s, "
         f"in a database of {path.stat().st_size // 10**6} MB"

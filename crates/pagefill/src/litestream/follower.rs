@@ -24,7 +24,7 @@ use super::source_clock::estimate_source_time;
 use crate::import_activation::Activator;
 use crate::import_check::{check_pages, check_row_sizes, check_schema};
 use crate::import_defaults::check_column_defaults;
-use crate::import_full_text::{find_stale_rows, reindex_stale_rows};
+use crate::import_full_text::{find_stale_rows, find_stale_rows_with_cache, reindex_stale_rows};
 
 const DOWNLOAD_CONCURRENCY: usize = 8;
 /// Other polls list only the new files of level 0.
@@ -272,7 +272,9 @@ impl Follower {
             let (tenant, stale_fence_timestamp_ms) =
                 (self.tenant.clone(), self.stale_fence_timestamp_ms);
             let max_value_size = self.max_value_size;
-            let check_mirror = move |mirror: &Mirror, connection: &Connection| {
+            let check_mirror = move |mirror: &Mirror,
+                                     connection: &Connection,
+                                     intact_rows: &mut _| {
                 // Checking the pages reads all of them, which a cutover cannot wait for.
                 if is_new_snapshot {
                     check_schema(connection)?;
@@ -283,7 +285,7 @@ impl Follower {
                     check_row_sizes(connection, max_value_size)?;
                     check_column_defaults(connection)?;
                     // A refusal should precede the fence. The activation finds the rows again.
-                    find_stale_rows(connection)?;
+                    find_stale_rows_with_cache(connection, intact_rows)?;
                 }
                 let Some(Marker {
                     timestamp_ms,
@@ -309,8 +311,11 @@ impl Follower {
                 Ok(Some(cutover_id))
             };
             let check = move |mirror: &mut Mirror| {
-                let cutover =
-                    mirror.query_database(|connection| check_mirror(mirror, connection))?;
+                let mut intact_rows = std::mem::take(&mut mirror.intact_rows);
+                let cutover = mirror.query_database(|connection| {
+                    check_mirror(mirror, connection, &mut intact_rows)
+                })?;
+                mirror.intact_rows = intact_rows;
                 if is_new_snapshot {
                     mirror.max_unchecked_row_bytes = 0;
                 }

@@ -22,7 +22,7 @@ use super::replica::FileEntry;
 use super::write_version::{WAL_WRITE_VERSION, WRITE_VERSION_OFFSET};
 use crate::import_check::{check_row_sizes, check_schema, find_max_payload_size};
 use crate::import_defaults::check_column_defaults;
-use crate::import_full_text::{find_stale_rows, reindex_stale_rows};
+use crate::import_full_text::{IntactRows, find_stale_rows_with_cache, reindex_stale_rows};
 use crate::import_reindex::rebuild_stale_indexes;
 
 const UNDO_ADVICE: &str = "the source refuses writes until `pagefill cutover --undo` succeeds";
@@ -35,6 +35,7 @@ pub struct Mirror {
     pub checksums: PageChecksums,
     /// An upper bound on the size of the rows that have been written since the last `check_row_sizes`.
     pub max_unchecked_row_bytes: u64,
+    pub intact_rows: IntactRows,
     _directory: TempDir,
 }
 
@@ -94,6 +95,7 @@ impl Mirror {
                 page_size,
                 checksums,
                 max_unchecked_row_bytes: 0,
+                intact_rows: IntactRows::new(),
                 _directory: directory,
             };
             Ok((mirror, position))
@@ -154,6 +156,7 @@ impl Mirror {
         (self.file).write_all_at(&[WAL_WRITE_VERSION], WRITE_VERSION_OFFSET as u64)?;
         self.changed_pages.insert(1);
         let may_have_oversized_row = self.max_unchecked_row_bytes > max_value_size.as_u64();
+        let mut intact_rows = std::mem::take(&mut self.intact_rows);
         self.change_database(|connection| {
             fence::drop_fence_objects(connection)?;
             check_schema(connection)?;
@@ -166,7 +169,8 @@ impl Mirror {
             }
             check_column_defaults(connection).context(UNDO_ADVICE)?;
             rebuild_stale_indexes(connection)?;
-            let stale_rows = find_stale_rows(connection).context(UNDO_ADVICE)?;
+            let stale_rows =
+                find_stale_rows_with_cache(connection, &mut intact_rows).context(UNDO_ADVICE)?;
             reindex_stale_rows(connection, stale_rows)
         })
     }
