@@ -18,7 +18,7 @@ pub struct Counters {
     last_insert_rowid: i64,
     change_count: u64,
     total_change_count: u64,
-    /// Whether the stream has set `PRAGMA foreign_keys`, even to its default.
+    /// Whether the stream has set `PRAGMA foreign_keys = ON`, although that is the default.
     has_set_foreign_keys: bool,
 }
 

@@ -19,6 +19,7 @@ use crate::alter_column::{list_tokens, unquote_name};
 use crate::lexer::{
     StatementKind, is_any_keyword, is_full_rollback, split_tokens, starts_with_keywords,
 };
+use crate::pragma::PragmaKind;
 use crate::statement::Executor;
 
 /// Every foreign key, with its table names in lower case.
@@ -114,7 +115,47 @@ fn has_replace_keyword(sql: &str) -> bool {
         .any(|(token, next_token)| is_any_keyword(token, &["REPLACE"]) && next_token != "(")
 }
 
+/// Returns whether `sql` creates the table by which Knex replaces the one that it drops next.
+fn starts_knex_rebuild(sql: &str) -> bool {
+    let is_knex_name = |name| unquote_name(name).starts_with("_knex_temp_alter");
+    starts_with_keywords(sql, &["CREATE", "TABLE"])
+        && split_tokens(sql).nth(2).is_some_and(is_knex_name)
+}
+
 impl Executor {
+    /// Returns whether DROP TABLE deletes the table's rows first, if foreign keys are on.
+    /// Knex cannot turn them off for a rebuild inside a transaction.
+    fn has_implicit_delete(&self) -> bool {
+        self.counter_offsets.lock().has_set_foreign_keys() && !self.transaction.is_in_knex_rebuild
+    }
+
+    /// Must follow every successful statement. `PRAGMA foreign_keys = ON` enables the implicit DELETE,
+    /// unless Knex sends it to restore the value from before a rebuild.
+    pub fn track_implicit_delete(&mut self, sql: &str, kind: StatementKind<'_>) {
+        let has_foreign_keys =
+            || self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY) == Ok(true);
+        match kind {
+            StatementKind::SchemaWrite => {
+                let is_rebuild = starts_knex_rebuild(sql);
+                self.transaction.is_in_knex_rebuild = is_rebuild;
+                self.is_knex_restore_pending |= is_rebuild && !has_foreign_keys();
+            }
+            StatementKind::Pragma {
+                name,
+                kind: PragmaKind::Setting,
+            } if name.eq_ignore_ascii_case("foreign_keys")
+                && self.connection.is_autocommit()
+                && has_foreign_keys() =>
+            {
+                let is_restore = std::mem::take(&mut self.is_knex_restore_pending);
+                if !is_restore {
+                    self.counter_offsets.lock().record_foreign_keys_pragma();
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// Returns whether SQLite's count is above zero. A negative count cannot be observed.
     fn has_pending_violations(&self) -> bool {
         let (mut current, mut highest) = (0, 0);
@@ -206,7 +247,7 @@ impl Executor {
     /// rebuild a table turn foreign keys off, but many clients lose that setting on the way.
     pub fn should_suspend_foreign_keys(&mut self, sql: &str) -> Result<bool, Error> {
         if !starts_with_keywords(sql, &["DROP", "TABLE"])
-            || self.counter_offsets.lock().has_set_foreign_keys()
+            || self.has_implicit_delete()
             || !self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?
         {
             return Ok(false);
@@ -269,6 +310,9 @@ impl Executor {
             self.resolve_updates()?;
         }
         let is_pending = self.uncounted_keys.is_some() && self.has_pending_violations();
+        let has_implicit_delete = self.uncounted_keys.is_some()
+            && starts_with_keywords(sql, &["DROP", "TABLE"])
+            && self.has_implicit_delete();
         let Some(uncounted) = &mut self.uncounted_keys else {
             return Ok(None);
         };
@@ -276,8 +320,6 @@ impl Executor {
         uncounted.follows_rollback = kind == StatementKind::RollbackTo;
         uncounted.may_replace |= kind.is_write() && has_replace_keyword(sql);
         let has_foreign_keys = self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?;
-        let has_implicit_delete = starts_with_keywords(sql, &["DROP", "TABLE"])
-            && self.counter_offsets.lock().has_set_foreign_keys();
         let mut sandbox = self.sandbox.lock();
         let writes = &mut sandbox.table_writes;
         writes.is_recording =

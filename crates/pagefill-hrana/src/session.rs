@@ -228,6 +228,7 @@ impl Session {
     pub fn reset(&mut self) -> bool {
         let is_rolled_back = self.close_stream().is_ok();
         self.is_closed = false;
+        self.executor.is_knex_restore_pending = false;
         self.set_counters(Counters::default());
         let connection = &self.executor.connection;
         is_rolled_back

@@ -74,6 +74,8 @@ pub(crate) struct Executor {
     pub request: RequestState,
     /// Present once the transaction has made SQLite's count of foreign key violations inexact.
     pub uncounted_keys: Option<UncountedKeys>,
+    /// Whether Knex has rebuilt a table since foreign keys were turned off.
+    pub is_knex_restore_pending: bool,
     pub row_counts: Cell<RowCounts>,
     /// Whether every write statement of the transaction, the running one included, is a DELETE.
     pub has_only_deletes: Arc<AtomicBool>,
@@ -107,6 +109,7 @@ impl Executor {
             transaction: TransactionState::default(),
             request: RequestState::default(),
             uncounted_keys: None,
+            is_knex_restore_pending: false,
             row_counts: Cell::default(),
             has_only_deletes: Arc::default(),
             is_snapshot_stale: Cell::new(false),
@@ -207,15 +210,7 @@ impl Executor {
         (self.finish_activity(result, kind.is_write())).map_err(|error| {
             (lost_violation.filter(|_| error.code == "SQLITE_CONSTRAINT")).unwrap_or(error)
         })?;
-        if let StatementKind::Pragma {
-            name,
-            kind: PragmaKind::Setting,
-        } = kind
-            && name.eq_ignore_ascii_case("foreign_keys")
-            && self.connection.is_autocommit()
-        {
-            self.counter_offsets.lock().record_foreign_keys_pragma();
-        }
+        self.track_implicit_delete(sql, kind);
         // Clients keep their own last id across streams, unless a result replaces it.
         let rowid = self.connection.last_insert_rowid();
         let is_target = |table: &String| inserts_into(sql, table);

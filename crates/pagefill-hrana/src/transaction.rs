@@ -20,6 +20,8 @@ pub(crate) struct TransactionState {
     pub is_read_only: bool,
     /// False if SAVEPOINT has opened the transaction.
     pub has_begin: bool,
+    /// Whether the last schema change has created the new table of a rebuild by Knex.
+    pub is_in_knex_rebuild: bool,
     /// When the last statement outside a transaction began, and so when an open transaction did.
     pub started_at: Instant,
     /// The error of every statement, once the transaction was rolled back.
@@ -35,6 +37,7 @@ impl Default for TransactionState {
         Self {
             is_read_only: false,
             has_begin: false,
+            is_in_knex_rebuild: false,
             accepts_begin: false,
             started_at: Instant::now(),
             abort_error: None,

@@ -5,6 +5,7 @@ mod dump;
 mod failures;
 mod foreign_keys;
 mod intent;
+mod knex;
 mod protocol;
 mod row_counts;
 mod sandbox;
