@@ -258,9 +258,11 @@ impl Session {
                 self.close_stream()?;
                 StreamResponse::Close
             }
-            StreamRequest::Execute { stmt } => StreamResponse::Execute {
-                result: self.collect_result(stmt)?,
-            },
+            StreamRequest::Execute { stmt } => {
+                let result = self.collect_result(stmt);
+                (self.executor).track_knex_transaction(stmt, result.as_ref().err());
+                StreamResponse::Execute { result: result? }
+            }
             StreamRequest::Batch { batch } => StreamResponse::Batch {
                 result: self.collect_batch_result(batch)?,
             },

@@ -22,6 +22,8 @@ pub(crate) struct TransactionState {
     pub has_begin: bool,
     /// Whether the last schema change has created the new table of a rebuild by Knex.
     pub is_in_knex_rebuild: bool,
+    /// Whether a request of Knex's form has opened the transaction.
+    has_knex_begin: bool,
     /// When the last statement outside a transaction began, and so when an open transaction did.
     pub started_at: Instant,
     /// The error of every statement, once the transaction was rolled back.
@@ -38,6 +40,7 @@ impl Default for TransactionState {
             is_read_only: false,
             has_begin: false,
             is_in_knex_rebuild: false,
+            has_knex_begin: false,
             accepts_begin: false,
             started_at: Instant::now(),
             abort_error: None,
@@ -159,6 +162,28 @@ impl Executor {
                 self.transaction.abort_error = Some(Error::new("TRANSACTION_ABORTED", message));
             }
         })
+    }
+
+    /// Must follow the `execute` request `stmt`, with its `error`. Aborts a transaction of Knex whose
+    /// COMMIT has failed: Knex sends no ROLLBACK, so its later writes would succeed and never commit.
+    /// Other drivers omit the semicolon or `want_rows`, or use another kind of request.
+    pub fn track_knex_transaction(&mut self, stmt: &Stmt, error: Option<&Error>) {
+        if stmt.want_rows != Some(true) || self.connection.is_autocommit() {
+            return;
+        }
+        match (stmt.source.sql.as_deref(), error) {
+            (Some("BEGIN;"), None) => self.transaction.has_knex_begin = true,
+            (Some("COMMIT;"), Some(error)) if self.transaction.has_knex_begin => {
+                // If this fails, the client's ROLLBACK or the stream's end tries again.
+                let _ = self.roll_back_connection();
+                let message = format!(
+                    "the transaction was rolled back after its \"COMMIT;\" failed, as Knex requires; \
+                     send ROLLBACK. \"COMMIT\" without a semicolon keeps it open. The cause: {error}"
+                );
+                self.transaction.abort_error = Some(Error::new("TRANSACTION_ABORTED", message));
+            }
+            _ => {}
+        }
     }
 
     /// Refuses the request's later writes if a statement of `kind`, which failed with `error`, was to
