@@ -76,6 +76,35 @@ fn is_libsql_package(headers: &HeaderMap) -> bool {
         .is_some_and(|version| version.as_bytes().starts_with(b"libsql-remote-"))
 }
 
+/// Returns whether `request` has the form of the ROLLBACK in `transaction()` of Node.js's `libsql`.
+fn is_node_rollback(headers: &HeaderMap, request: &PipelineRequest) -> bool {
+    use StreamRequest::{Batch, Close, GetAutocommit};
+    let is_python = (headers.get("x-libsql-client-version")).is_some_and(|version| {
+        version
+            .as_bytes()
+            .starts_with(b"libsql-remote-libsql-python")
+    });
+    is_libsql_package(headers)
+        && !is_python
+        && matches!(&request.requests[..], [batch @ Batch { .. }, GetAutocommit, Close]
+            if answer_rollback(batch).is_some())
+}
+
+/// That ROLLBACK also follows a COMMIT whose outcome is unknown, and `transaction()` throws only the
+/// ROLLBACK's `error`. So that must not advise a retry.
+fn convert_node_rollback_error(error: ApiError) -> ApiError {
+    if !matches!(error.code, "OVERLOADED" | "UNAVAILABLE") {
+        return error;
+    }
+    ApiError::from(RequestError {
+        kind: ErrorKind::OutcomeUnknown,
+        message: format!(
+            "the ROLLBACK was not run; if it follows a COMMIT, the transaction may have committed. \
+             The cause: {error}"
+        ),
+    })
+}
+
 fn strip_baton_suffix(baton: &str) -> String {
     baton.trim_end_matches(UNKNOWN_OUTCOME_SUFFIX).to_owned()
 }
@@ -232,6 +261,7 @@ pub(super) async fn serve_pipeline(
         [requests @ .., StreamRequest::Close] => find_discarded_state(requests),
         _ => None,
     };
+    let may_hide_commit_error = is_node_rollback(&headers, &body);
     let expired_answer = answer_expired_stream(&body);
     let rollback_answer = answer_rollback_after_unknown_outcome(&body);
     body.baton = body.baton.as_deref().map(strip_baton_suffix);
@@ -248,6 +278,10 @@ pub(super) async fn serve_pipeline(
         true => (tag_response(json, state.baton_issuer), reservation),
         false => (json, reservation),
     });
+    let result = match may_hide_commit_error {
+        true => result.map_err(convert_node_rollback_error),
+        false => result,
+    };
     let json = match (result, discarded_state) {
         (Ok((json, reservation)), None) => attach_reservation(json, reservation),
         (Ok((json, reservation)), Some(state)) => {

@@ -234,3 +234,34 @@ async fn restarted_server_reports_a_rollback_only_after_closing_the_stream() {
     }
     assert!(server.backend.sessions.lock().is_empty());
 }
+
+#[tokio::test]
+async fn refused_node_rollback_reports_an_unknown_outcome() {
+    use ErrorKind::{Overloaded, TokenRejected, Unavailable};
+    let server = Server::start(Authenticator::disabled());
+    let baton = begin_transaction(&server).await;
+    let python_headers = [(
+        LIBSQL_HEADERS[0].0,
+        "libsql-remote-libsql-python-rpc-0.1.11",
+    )];
+    for (headers, sql, backend_error, expected_code) in [
+        (LIBSQL_HEADERS, "ROLLBACK;", Unavailable, "OUTCOME_UNKNOWN"),
+        (LIBSQL_HEADERS, "ROLLBACK;", Overloaded, "OUTCOME_UNKNOWN"),
+        (
+            LIBSQL_HEADERS,
+            "ROLLBACK;",
+            TokenRejected,
+            "AUTH_JWT_INVALID",
+        ),
+        (LIBSQL_HEADERS, "COMMIT;", Unavailable, "UNAVAILABLE"),
+        (&python_headers, "ROLLBACK;", Unavailable, "UNAVAILABLE"),
+        (&[], "ROLLBACK;", Unavailable, "UNAVAILABLE"),
+    ] {
+        *server.backend.next_error.lock() = Some(backend_error);
+        let batch = json!({"type": "batch", "batch": {"steps": [{"stmt": {"sql": sql}}]}});
+        let requests = json!([batch, {"type": "get_autocommit"}, {"type": "close"}]);
+        let request = json!({"baton": baton, "requests": requests});
+        let (_, lines) = server.post(PIPELINE, headers, request).await;
+        assert_eq!(lines[0]["code"], expected_code, "{headers:?} {sql}");
+    }
+}

@@ -1,0 +1,11 @@
+# Bug 268: `transaction()` of Node.js's `libsql` threw `UNAVAILABLE` for a transaction that committed
+
+- **Status:** fixed.
+- **Found by:** a model-run check of the clients.
+- **Case:** `tests/cases/clients/node_rollback_hides_unknown_outcome.py`.
+- **Symptom:** the client's server was cut off during a `COMMIT`. The advised retry would have applied the transaction twice.
+- **Cause:** the driver answers any error with `ROLLBACK`, whose own error replaced the `COMMIT`'s `OUTCOME_UNKNOWN`.
+- **Fix:** that `ROLLBACK` gets `OUTCOME_UNKNOWN` instead of `OVERLOADED` or `UNAVAILABLE`. It is a batch with `get_autocommit` and `close`, from a `libsql` package other than Python's.
+- **Test:** `refused_node_rollback_reports_an_unknown_outcome`.
+- **Rejected:** a suffix on the baton, as for bug 216. It would miss a `COMMIT` whose response is lost.
+- **Cost:** a refused `ROLLBACK` that follows no `COMMIT` gets that code too, as does Rust's `execute("ROLLBACK")`, whose request is the same.
