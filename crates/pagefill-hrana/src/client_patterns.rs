@@ -167,6 +167,24 @@ pub fn has_comma_limit(sql: &str) -> bool {
     false
 }
 
+/// Returns whether `batch` is a prepared statement of the `libsql` packages that calls
+/// `last_insert_rowid()` before any RETURNING. Their scripts, whose errors Python can hide, have no `want_rows`.
+pub fn reads_last_insert_rowid(batch: &Batch) -> bool {
+    let [BatchStep { stmt, .. }] = &batch.steps[..] else {
+        return false;
+    };
+    let sql = stmt.source.sql.as_deref().unwrap_or_default();
+    let tokens = split_tokens(sql).take_while(|token| !is_any_keyword(token, &["RETURNING"]));
+    stmt.want_rows == Some(true)
+        && matches!(
+            classify_statement(sql),
+            StatementKind::Read | StatementKind::RowWrite
+        )
+        && (tokens.clone().zip(tokens.skip(1))).any(|(name, next_token)| {
+            next_token == "(" && is_any_keyword(name, &["last_insert_rowid"])
+        })
+}
+
 /// A request of `@tursodatabase/serverless`. That driver drops its baton after any HTTP error, so
 /// its later statements would run without their transaction and settings.
 #[derive(Clone, Copy)]

@@ -4,7 +4,7 @@ use std::io;
 
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
-use axum::http::{HeaderMap, HeaderName, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use pagefill_cluster::{BatonIssuer, Grant, create_expired_baton, has_autocommit_flag};
@@ -13,7 +13,7 @@ use pagefill_hrana::{
     Batch, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse,
     ServerlessRequestKind, StreamRequest, StreamResponse, StreamResult, answer_expired_stream,
     answer_rollback, classify_serverless_cursor, classify_serverless_pipeline,
-    find_discarded_state, has_comma_limit, restrict_lone_setting,
+    find_discarded_state, has_comma_limit, reads_last_insert_rowid, restrict_lone_setting,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -32,6 +32,8 @@ const JSON_HEADERS: [(HeaderName, &str); 1] = [(header::CONTENT_TYPE, "applicati
 const BODY_CHUNK_BYTES: usize = 64 << 10;
 /// Follows a baton that was returned with `OUTCOME_UNKNOWN`. The backend never sees it.
 const UNKNOWN_OUTCOME_SUFFIX: &str = ".unknown";
+/// The baton of a stream with zero counters and no other state, also from `2c31e40`.
+const INITIAL_BATON: &str = "AAAAAAA";
 
 /// A request whose token was checked before and after its body was read.
 pub(super) struct Authorized<T> {
@@ -103,6 +105,20 @@ fn convert_node_rollback_error(error: ApiError) -> ApiError {
              The cause: {error}"
         ),
     })
+}
+
+/// Fails if `batch`, from a `libsql` package, reads `last_insert_rowid()` on a new stream, where it is 0.
+fn check_last_insert_rowid(baton: Option<&str>, batch: &Batch) -> Result<(), ApiError> {
+    if baton.is_none_or(|baton| baton == INITIAL_BATON) && reads_last_insert_rowid(batch) {
+        return Err(ApiError::new(
+            StatusCode::BAD_REQUEST,
+            "STREAM_STATE_DISCARDED",
+            "the statement was not run: last_insert_rowid() would be 0, because the libsql package \
+             closes its stream at each commit; use RETURNING, the rowid in the INSERT's result, or \
+             one transaction for both statements",
+        ));
+    }
+    Ok(())
 }
 
 fn strip_baton_suffix(baton: &str) -> String {
@@ -245,6 +261,9 @@ pub(super) async fn serve_pipeline(
             "the libsql package swaps the operands of `LIMIT offset, count`; write `LIMIT count OFFSET offset`",
         ));
     }
+    if is_libsql && let [StreamRequest::Batch { batch }, ..] = &body.requests[..] {
+        check_last_insert_rowid(body.baton.as_deref(), batch)?;
+    }
     if body.baton.is_none() && answer_serverless_rollback(&body, None).is_some() {
         let result = state.backend.execute(&tenant, body, grant).await;
         return match result {
@@ -341,6 +360,9 @@ pub(super) async fn serve_cursor(
     let mut baton = body.baton.as_deref().map(strip_baton_suffix);
     check_baton_issuer(&state, &tenant, &mut baton, grant).await?;
     let is_libsql = is_libsql_package(&headers);
+    if is_libsql {
+        check_last_insert_rowid(baton.as_deref(), &body.batch)?;
+    }
     let mut stream = BackendStream {
         backend: state.backend,
         tenant,

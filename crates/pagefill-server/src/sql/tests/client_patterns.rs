@@ -265,3 +265,40 @@ async fn refused_node_rollback_reports_an_unknown_outcome() {
         assert_eq!(lines[0]["code"], expected_code, "{headers:?} {sql}");
     }
 }
+
+#[tokio::test]
+async fn libsql_cannot_read_the_last_rowid_of_a_closed_stream() {
+    let server = Server::start(Authenticator::disabled());
+    for (sql, want_rows, is_refused) in [
+        ("SELECT last_insert_rowid ();", true, true),
+        ("INSERT INTO t VALUES (LAST_INSERT_ROWID ());", true, true),
+        ("INSERT INTO t VALUES (last_insert_rowid ());", false, false),
+        (
+            "INSERT INTO t VALUES (1) RETURNING last_insert_rowid ();",
+            true,
+            false,
+        ),
+        ("CREATE VIEW v AS SELECT last_insert_rowid ();", true, false),
+        (
+            "SELECT 'last_insert_rowid()' AS last_insert_rowid;",
+            true,
+            false,
+        ),
+    ] {
+        let batch = json!({"steps": [{"stmt": {"sql": sql, "want_rows": want_rows}}]});
+        let requests = json!([{"type": "batch", "batch": batch}, {"type": "close"}]);
+        for (path, request) in [
+            (CURSOR, json!({"batch": batch})),
+            (PIPELINE, json!({"requests": requests})),
+        ] {
+            assert_eq!(server.post(path, &[], &request).await.0, 200, "{sql}");
+            let (_, lines) = server.post(path, LIBSQL_HEADERS, &request).await;
+            let expected_code = is_refused.then_some("STREAM_STATE_DISCARDED");
+            assert_eq!(lines[0]["code"].as_str(), expected_code, "{sql}");
+        }
+    }
+    let stmt = json!({"sql": "SELECT last_insert_rowid ();", "want_rows": true});
+    let baton = begin_transaction(&server).await;
+    let request = json!({"baton": baton, "batch": {"steps": [{"stmt": stmt}]}});
+    assert_eq!(server.post(CURSOR, LIBSQL_HEADERS, request).await.0, 200);
+}

@@ -1,0 +1,11 @@
+# Bug 270: in the `libsql` packages, `last_insert_rowid()` and `changes()` are 0 after a commit
+
+- **Status:** narrowed.
+- **Found by:** a model-run check of the clients.
+- **Case:** `tests/cases/clients/libsql_loses_counters_at_commit.py`, also with `--node`. With `--changes` or `--begin` it is an expected failure.
+- **Symptom:** `SELECT last_insert_rowid()` returned 0 after Python's `commit()`. In Node.js, the write after an autocommitted `INSERT` stored that 0.
+- **Cause:** the packages close their stream with each commit and drop its baton, so their next request is that of a new connection. No server can restore the counters.
+- **Fix:** their prepared query or row write fails with `STREAM_STATE_DISCARDED` if it calls `last_insert_rowid()`, before any `RETURNING`, on a stream with no state and zero counters.
+- **Test:** `libsql_cannot_read_the_last_rowid_of_a_closed_stream`.
+- **Cost:** the same call fails on a new connection, where SQLite returns 0, and in a program that ignores its value.
+- **Open:** 0 is a meaningful result of `changes()` and `total_changes()`, and of `last_insert_rowid()` after an ignored `INSERT` in a transaction. Scripts, whose form Rust's `Connection::execute` shares, are not refused: Python's `Connection.executescript` would hide the error and lose the write. A call in a view or trigger is not seen.
