@@ -1,6 +1,6 @@
 //! Runs pipelines on blocking threads: readers concurrently, and a tenant's writers in batches.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -9,7 +9,7 @@ use pagefill_hrana::{Access, Intent, PipelineResponse, StreamRequest};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::run_blocking;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     ErrorKind, Grant, Node, RequestError, metering::read_thread_cpu_time, owner::Owner,
@@ -19,6 +19,8 @@ use crate::{
 pub(crate) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
 /// After this many writers the write lock is released, for those that wait for it elsewhere.
 const MAX_WRITER_BATCH_LENGTH: usize = 64;
+/// A batch of this age starts no further writer, so that slow writes do not add up to a waiter's timeout.
+const MAX_WRITER_BATCH_DURATION: Duration = Duration::from_millis(20);
 /// A writer that was overtaken this often keeps the write lock while it waits, so that it ends.
 const MAX_YIELD_COUNT: usize = 4;
 
@@ -225,12 +227,13 @@ impl WriterQueue {
     /// thread would cost more than a small transaction does.
     fn run_writers(&self, write_guard: WriteGuard) {
         let mut write_guard = Some(write_guard);
+        let started_at = Instant::now();
         let writers = std::iter::from_fn(|| self.0.lock().pop_front())
             .filter_map(|writer| writer.lock().take());
         for (job, outcome) in writers.take(MAX_WRITER_BATCH_LENGTH) {
             _ = outcome.send(job.run(&mut write_guard));
-            if write_guard.is_none() {
-                // The job's transaction is still open and has kept the lock, or it has yielded it.
+            // Without a guard, the job's transaction is still open and has kept the lock, or it has yielded it.
+            if write_guard.is_none() || started_at.elapsed() >= MAX_WRITER_BATCH_DURATION {
                 break;
             }
         }

@@ -1,4 +1,4 @@
-//! The pacing of a busy tenant's entries. Time is virtual.
+//! The pacing of a busy tenant's entries, in virtual time, and the length of its batches of writers.
 
 #[path = "support/crashes.rs"]
 #[allow(dead_code, reason = "no server crashes here")]
@@ -7,14 +7,17 @@ mod crashes;
 mod streams;
 mod support;
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use crashes::Cluster;
 use pagefill_cluster::Operation;
 use pagefill_format::{Durability, TenantName};
+use pagefill_hrana::Access;
+use serde_json::{Value, json};
 use streams::Stream;
 use support::{execute_sql, start_cluster};
 use tokio::{
+    sync::Notify,
     task::JoinSet,
     time::{Instant, sleep},
 };
@@ -85,4 +88,50 @@ async fn page_that_one_entry_changes_many_times_counts_once_toward_the_lag() {
     stream.execute(&updates).await.unwrap();
     let duration = started_at.elapsed();
     assert!(duration < Duration::from_secs(1), "{duration:?}");
+}
+
+/// Time is real, as virtual time stops during a statement. Only the order of the commits is asserted.
+#[tokio::test]
+async fn consecutive_slow_writes_release_the_write_lock_to_a_write_by_sql_id() {
+    /// The writes of both clients fit into one batch of 64.
+    const MAX_WRITE_COUNT_PER_CLIENT: usize = 30;
+    const SLOW_WRITE: &str = "INSERT INTO item
+        WITH RECURSIVE series(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM series LIMIT 300000)
+        SELECT sum(x) FROM series";
+    let directory = tempfile::tempdir().unwrap();
+    let (_network, nodes) = start_cluster(directory.path(), 1).await;
+    let (node, tenant) = (&nodes[0], &"app".parse::<TenantName>().unwrap());
+    node.create_tenant(tenant).await.unwrap();
+    let create_table = execute_sql(node, tenant, "CREATE TABLE item (value)");
+    create_table.await.unwrap();
+    let (write_count, is_stopped, write_notification) =
+        (Cell::new(0), Cell::new(false), Notify::new());
+    let send_writes = async || {
+        for _ in (0..MAX_WRITE_COUNT_PER_CLIENT).take_while(|_| !is_stopped.get()) {
+            let response = execute_sql(node, tenant, SLOW_WRITE).await.unwrap();
+            assert!(response.contains(r#""affected_row_count":1"#), "{response}");
+            write_count.set(write_count.get() + 1);
+            write_notification.notify_one();
+        }
+    };
+    let write_by_sql_id = async {
+        write_notification.notified().await;
+        let mut baton = Value::Null;
+        for request in [
+            json!({"type": "store_sql", "sql_id": 1, "sql": "INSERT INTO item VALUES (0)"}),
+            json!({"type": "execute", "stmt": {"sql_id": 1}}),
+        ] {
+            let pipeline = serde_json::from_value(json!({"baton": baton, "requests": [request]}));
+            let body = node.execute(tenant, pipeline.unwrap(), Access::ReadWrite);
+            let response: Value = serde_json::from_slice(&body.await.unwrap()).unwrap();
+            assert_eq!(response["results"][0]["type"], "ok", "{response}");
+            baton = response["baton"].clone();
+        }
+        is_stopped.set(true);
+    };
+    tokio::join!(send_writes(), send_writes(), write_by_sql_id);
+    assert!(
+        write_count.get() < 2 * MAX_WRITE_COUNT_PER_CLIENT,
+        "the write by sql_id waited for every later write"
+    );
 }

@@ -1,0 +1,12 @@
+# Bug 272: two busy writers starved handovers, restores, deletions and writes by `sql_id`
+
+- **Found by:** a model-run check of the core.
+- **Case:** `tests/cases/sql/writer_batch_starves_lock.py`, also with `--sigterm`.
+- **Symptom:** while two clients sent writes of 0.5 s in a loop, a write by `sql_id` failed with `SQLITE_BUSY`, and a restore
+  in place or a deletion with `OVERLOADED`. With writes of 1.5 s, SIGTERM exceeded `--shutdown-timeout` without a handover.
+- **Cause:** `WriterQueue::run_writers` ran up to 64 writes under one hold of the write lock, including those that arrived
+  after other waiters. A waiter outside that queue times out after 8 s.
+- **Fix:** a batch starts no further write after 20 ms. The lock is fair, so a waiter waits for at most one batch for each
+  writer that arrived before it.
+- **Test:** `group_commit::consecutive_slow_writes_release_the_write_lock_to_a_write_by_sql_id`.
+- **Cost:** at most one more transfer of the lock between threads every 20 ms. Not measured.
