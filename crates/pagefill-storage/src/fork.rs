@@ -1,6 +1,6 @@
 //! Creates a tenant that shares the layers of another.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::OnceLock};
 
 use pagefill_format::{Epoch, ForkPin, LayerDescriptor, LayerId, Manifest, TenantName};
 use pagefill_store::{Priority, Store};
@@ -59,8 +59,8 @@ pub async fn fork_tenant(
         &TenantBucket::new(store, tenant),
     );
     source.read_active_manifest(Priority::Commit).await?;
-    let build_layers = |fork_epoch| async move {
-        let plan = RestorePlan::new(History::read(source, target).await?, target).await?;
+    let build_layers = |fork_epoch, history, target| async move {
+        let plan = RestorePlan::new(history, target).await?;
         let state = plan.merge_commits(bucket, fork_epoch).await?;
         let txid = state.txid;
         let LayerStack {
@@ -80,8 +80,34 @@ pub async fn fork_tenant(
         for (origin, pin) in group_pins(tenant, fork_epoch, descriptors) {
             pin_layers(TenantBucket::new(store, &origin), pin).await?;
         }
-        Ok(LayerStack { page_size, layers })
+        Ok::<_, StorageError>(LayerStack { page_size, layers })
     };
-    let build_layers = |fork_epoch| retry_collected(move || build_layers(fork_epoch));
+    // The first epoch distinguishes the tenants that have had the source's name.
+    let read_history = |target| async move {
+        let (log, history) = History::read_log(source, target).await?;
+        let first_epoch = log.lock_head().state.first_epoch;
+        Ok::<_, StorageError>((first_epoch, history))
+    };
+    let initial_head = &OnceLock::new();
+    let run_attempt = |fork_epoch| async move {
+        let (first_epoch, history) = read_history(target).await?;
+        let (initial_first_epoch, initial_txid) =
+            *initial_head.get_or_init(|| (first_epoch, history.timeline.txid));
+        let is_head = matches!(target, RestoreTarget::Latest | RestoreTarget::Shipped);
+        let error = match build_layers(fork_epoch, history, target).await {
+            Err(error) if is_head && error.is_object_missing() => error,
+            result => return result,
+        };
+        // Each compaction of a busy source releases a layer of its head. Once the floor has passed the
+        // initial head, that is reached from a stored restore point, whose layers stay for the retention.
+        let target = RestoreTarget::Txid(initial_txid);
+        match read_history(target).await {
+            Ok((first_epoch, history)) if first_epoch == initial_first_epoch => {
+                (build_layers(fork_epoch, history, target).await).or(Err(error))
+            }
+            _ => Err(error),
+        }
+    };
+    let build_layers = |fork_epoch| retry_collected(move || run_attempt(fork_epoch));
     create_tenant(bucket, build_layers, |_| Ok(())).await
 }

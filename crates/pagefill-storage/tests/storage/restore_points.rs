@@ -1,7 +1,16 @@
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{
+    cell::Cell,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
+use object_store::{
+    memory::InMemory,
+    throttle::{ThrottleConfig, ThrottledStore},
+};
 use pagefill_format::Txid;
-use pagefill_storage::{CompactionGoal, RestoreTarget, list_registered_tenants};
+use pagefill_storage::{CompactionGoal, RestoreTarget, fork_tenant, list_registered_tenants};
+use pagefill_store::{Store, Tuning};
 
 use crate::support::*;
 
@@ -197,4 +206,43 @@ async fn history_of_a_tenant_that_writes_rarely_expires_on_time() {
     owner.check_every_state().await;
     let expired = RestoreTarget::Txid(Txid::new(7));
     assert_refused(&owner, expired, &["no restore point"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_succeeds_although_compactions_keep_releasing_the_layers_of_the_head() {
+    const LATENCY: Duration = Duration::from_millis(100);
+    for target in [RestoreTarget::Latest, RestoreTarget::Shipped] {
+        let backend = Arc::new(InMemory::new());
+        let store = Store::from_object_store(backend.clone(), Tuning::default());
+        let config = ThrottleConfig {
+            wait_get_per_call: LATENCY,
+            wait_put_per_call: LATENCY,
+            ..Default::default()
+        };
+        let slow_backend = Arc::new(ThrottledStore::new(backend, config));
+        let slow_store = Store::from_object_store(slow_backend, Tuning::default());
+        let mut owner = Owner::import(&store, "app", Pages::generate(512, 300), DAY).await;
+        owner.commit_small_writes(3).await;
+        let (initial_txid, is_finished) = (owner.get_txid(), Cell::new(false));
+        let fork = async {
+            let [source, tenant] = ["app", "fork"].map(parse_name);
+            let result = fork_tenant(&slow_store, &source, &tenant, target).await;
+            is_finished.set(true);
+            result
+        };
+        let write_and_compact = async {
+            while !is_finished.get() {
+                owner.compact(CompactionGoal::Tail).await;
+                owner.compact(CompactionGoal::Snapshot).await;
+                owner.commit_small_writes(1).await;
+                tokio::time::sleep(2 * LATENCY).await;
+            }
+        };
+        let (result, ()) = tokio::join!(biased; fork, write_and_compact);
+        let txid = result.unwrap().txid;
+        assert!(txid >= initial_txid, "{txid} precedes {initial_txid}");
+        owner.rewrite_backup().await;
+        let restored = restore_pages(&store, "fork", RestoreTarget::Latest).await;
+        assert_eq!(restored.unwrap(), (txid, owner.states[&txid].clone()));
+    }
 }
