@@ -94,22 +94,71 @@ fn list_writes(connection: &Connection, table: &str) -> [String; 3] {
     ]
 }
 
+/// Runs `request`, and returns the message of its error, which is empty if it succeeds.
+fn execute_for_error_message(session: &mut Session, request: Value) -> Result<String> {
+    let results = session.execute(&[serde_json::from_value(request)?], Access::ReadWrite);
+    let results = serde_json::to_value(results)?;
+    let message = results[0]["error"]["message"].as_str().unwrap_or_default();
+    Ok(message.to_owned())
+}
+
 /// Runs `request`, and returns its error if that names a missing extension, or a table that is not in `names`.
 fn find_missing_extension(
     session: &mut Session,
     request: Value,
     names: &BTreeSet<String>,
 ) -> Result<Option<String>> {
-    let results = session.execute(&[serde_json::from_value(request)?], Access::ReadWrite);
-    let results = serde_json::to_value(results)?;
-    let message = results[0]["error"]["message"].as_str().unwrap_or_default();
+    let message = execute_for_error_message(session, request)?;
     let is_missing = (MISSING_EXTENSION_MESSAGES.iter()).any(|part| message.contains(part))
         || (message.split_once(MISSING_TABLE_PREFIX))
             .is_some_and(|(_, name)| !names.contains(&name.to_lowercase()));
-    Ok(is_missing.then(|| message.to_owned()))
+    Ok(is_missing.then_some(message))
 }
 
-/// Fails if a table depends on a collation, function, module or tokenizer that a server's session lacks.
+/// Returns whether `message` reports a missing column that is named as the rowid.
+fn is_missing_rowid_error(message: &str) -> bool {
+    let Some((_, reference)) = message.split_once("no such column: ") else {
+        return false;
+    };
+    let column = reference.rsplit('.').next().unwrap_or(reference);
+    ["rowid", "oid", "_rowid_"].contains(&column.to_lowercase().as_str())
+}
+
+/// Fails if a view, or a trigger of one of `tables`, uses the rowid of a view or a subquery, which only
+/// older versions of SQLite accept. `session` has the schema of `connection`.
+fn check_rowid_references(
+    connection: &Connection,
+    session: &mut Session,
+    tables: &BTreeSet<String>,
+) -> Result<()> {
+    let sql = "SELECT name FROM sqlite_schema WHERE type = 'view'";
+    let views = query_texts(connection, sql, [])?;
+    let reads = views.iter().map(|view| {
+        let sql = format!("SELECT * FROM {}", quote_identifier(view));
+        (format!("view {view}"), sql)
+    });
+    let writes = tables.iter().flat_map(|table| {
+        list_writes(connection, table).map(|sql| (format!("a trigger of {table}"), sql))
+    });
+    let mut problems = BTreeSet::new();
+    for (object, sql) in reads.chain(writes) {
+        let message = execute_for_error_message(session, json!({"type": "describe", "sql": sql}))?;
+        if is_missing_rowid_error(&message) {
+            problems.insert(format!("\n  {object}: {message}"));
+        }
+    }
+    ensure!(
+        problems.is_empty(),
+        "the schema uses a rowid that does not exist in the servers' SQLite {}, where views and \
+         subqueries have none; drop or redefine what uses it:{}",
+        rusqlite::version(),
+        String::from_iter(problems)
+    );
+    Ok(())
+}
+
+/// Fails if a table depends on a collation, function, module or tokenizer that a server's session lacks,
+/// or if `check_rowid_references` fails.
 ///
 /// The schema is created again in an empty database, because a read-only connection parses neither
 /// triggers nor CHECK constraints.
@@ -135,8 +184,8 @@ pub fn check_schema(connection: &Connection) -> Result<()> {
         let is_written = sql.starts_with("CREATE TABLE") || sql.starts_with("CREATE TRIGGER");
         tables.extend(is_written.then_some(table));
     }
-    for table in tables {
-        for sql in list_writes(connection, &table) {
+    for table in &tables {
+        for sql in list_writes(connection, table) {
             let request = json!({"type": "describe", "sql": sql});
             let problem = find_missing_extension(&mut session, request, names)?;
             problems.extend(problem.map(|message| (table.clone(), message)));
@@ -151,7 +200,7 @@ pub fn check_schema(connection: &Connection) -> Result<()> {
          redefine what uses them:{}",
         problems.concat()
     );
-    Ok(())
+    check_rowid_references(connection, &mut session, &tables)
 }
 
 /// Returns whether `table` holds a REAL that earlier versions of SQLite print with fewer digits.

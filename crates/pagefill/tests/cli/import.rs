@@ -357,6 +357,47 @@ async fn index_in_the_order_of_a_replaced_collation_is_refused() {
 }
 
 #[tokio::test]
+async fn schema_that_uses_the_rowid_of_a_view_is_refused() {
+    let fixture = Fixture::new().await;
+    // Each schema, and the object that its refusal names.
+    let cases = [
+        ("CREATE VIEW w AS SELECT rowid, a FROM v", Some("view w")),
+        (
+            "CREATE VIEW w AS SELECT s.OID FROM (SELECT a FROM t) AS s",
+            Some("view w"),
+        ),
+        (
+            "CREATE TRIGGER r AFTER INSERT ON t BEGIN SELECT _rowid_ FROM v; END",
+            Some("a trigger of t"),
+        ),
+        (
+            "CREATE TRIGGER r INSTEAD OF DELETE ON v BEGIN SELECT old.rowid; END",
+            Some("a trigger of v"),
+        ),
+        (
+            "CREATE VIEW numbered AS SELECT rowid, a FROM t;
+             CREATE VIEW w AS SELECT rowid FROM numbered;
+             CREATE VIEW missing_column AS SELECT centroid FROM t;
+             CREATE VIEW missing_function AS SELECT custom(rowid) FROM t;
+             CREATE TRIGGER r AFTER INSERT ON t BEGIN SELECT new.rowid, rowid FROM w; END",
+            None,
+        ),
+    ];
+    for (index, (schema, expected_object)) in cases.into_iter().enumerate() {
+        let (tenant, file) = (format!("tenant-{index}"), format!("{index}.db"));
+        let sql = format!("CREATE TABLE t (a); CREATE VIEW v AS SELECT a FROM t; {schema}");
+        let connection = Connection::open(fixture.get_path(&file)).unwrap();
+        connection.execute_batch(&sql).unwrap();
+        drop(connection);
+        let command = fixture.build_store_command("import", &[&tenant, &file]);
+        match expected_object {
+            Some(object) => expect_failure(command, &format!("what uses it:\n  {object}: ")).await,
+            None => _ = expect_success(command).await,
+        }
+    }
+}
+
+#[tokio::test]
 async fn schema_that_needs_an_extension_is_refused_with_its_name() {
     let fixture = Fixture::new().await;
     // Each schema is created with a built-in name, which is then replaced by `custom`.
