@@ -250,14 +250,15 @@ impl BucketCopy {
             .await
     }
 
-    /// Returns whether `copy` was written after `original`. Otherwise it may be a record of a history
-    /// that the source has lost since.
+    /// Returns whether `copy` has the length of `original`, and was written after it. Otherwise it
+    /// may be a record of a history that the source has lost.
     fn is_copy_of(&self, copy: &ListEntry, original: &ListEntry) -> bool {
         let compute_age_ms = |store: &Store, entry: &ListEntry| {
             i128::from(store.get_unix_time_ms()) - i128::from(to_unix_time_ms(entry.modified))
         };
-        compute_age_ms(&self.destination, copy) + 2 * i128::from(MAX_CLOCK_ERROR_MS)
-            < compute_age_ms(&self.source, original)
+        copy.size == original.size
+            && compute_age_ms(&self.destination, copy) + 2 * i128::from(MAX_CLOCK_ERROR_MS)
+                < compute_age_ms(&self.source, original)
     }
 
     /// The layers of its large commits must have been copied. They are verified first, so that a

@@ -1,6 +1,6 @@
 //! The copy of a bucket whose source goes back, and whose writer stops or is late.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::HashMap, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use pagefill_format::{
@@ -451,5 +451,70 @@ async fn late_manifest_of_a_fork_is_refused_once_its_pin_is_released() {
     assert!(
         late_put.await.unwrap().is_none(),
         "the fork exists without its layers"
+    );
+}
+
+async fn read_records(owner: &Owner) -> Vec<(String, Bytes)> {
+    let mut records = Vec::new();
+    for key in owner.list_keys("log/").await {
+        records.push((key.clone(), read_bytes(&owner.store, &key).await));
+    }
+    records
+}
+
+/// Applies the PUTs of an interrupted round more than twice `MAX_CLOCK_ERROR_MS` after this call.
+async fn put_records_late(destination: &Store, records: Vec<(String, Bytes)>) {
+    // The in-memory store takes modification times from the wall clock.
+    std::thread::sleep(Duration::from_millis(4100));
+    for (key, bytes) in records {
+        destination.put(&key, bytes, PRIORITY).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_put_of_an_abandoned_commit_is_replaced_by_the_seal_in_its_slot() {
+    let (destination, mut app) = (Store::new_in_memory(), Owner::create(DAY).await);
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    run_round(&copy).await;
+    app.commit_small_writes(3).await;
+    let abandoned_records = read_records(&app).await;
+    let mut app = lose_last_records(&app, 2).await.start_successor().await;
+    app.commit_small_writes(2).await;
+    put_records_late(&destination, abandoned_records).await;
+    run_round(&copy).await;
+    app.read_from(&destination).check_every_state().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_277_copy_keeps_an_abandoned_commit_of_equal_length() {
+    let (destination, app) = (Store::new_in_memory(), Owner::create(DAY).await);
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    run_round(&copy).await;
+    let common_count = app.list_keys("log/").await.len();
+    // The source loses a seal and a commit until a commit has the length of a lost one.
+    let mut lost_commits = HashMap::new();
+    let (mut app, (lost_record, lost_pages)) = loop {
+        let lost_keys = app.list_keys("log/").await.split_off(common_count);
+        app.store.delete(&lost_keys, PRIORITY).await.unwrap();
+        let mut successor = app.start_successor().await;
+        let pages = successor.get_pages();
+        let write = pages.generate_write(1, pages.count_pages());
+        successor.commit(&write, 1).await;
+        let record = read_records(&successor).await.pop().unwrap();
+        let pages = successor.get_pages().clone();
+        if let Some(lost_commit) = lost_commits.insert(record.1.len(), (record, pages)) {
+            break (successor, lost_commit);
+        }
+    };
+    let target = pagefill_storage::RestoreTarget::Txid(app.get_txid());
+    app.commit_small_writes(1).await;
+    put_records_late(&destination, vec![lost_record]).await;
+    run_round(&copy).await;
+    let copied = app.read_from(&destination);
+    assert_eq!(&copied.restore(Latest).await.unwrap().1, app.get_pages());
+    let (_, pages) = copied.restore(target).await.unwrap();
+    assert_eq!(
+        pages, lost_pages,
+        "bug 277 has changed; require the source's pages if it is fixed"
     );
 }
