@@ -12,7 +12,7 @@ use futures::{
 use pagefill_format::NodeIdentity;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{
     TlsAcceptor, TlsConnector,
     rustls::{
@@ -42,6 +42,8 @@ const ED25519_KEY_PREFIX: &[u8] =
 /// A starting server tries its keys on this many members. It waits this long for more answers after the first.
 const KEY_CHECK_PEER_COUNT: usize = 8;
 const KEY_CHECK_DELAY: Duration = Duration::from_millis(200);
+/// A reload that removes a key waits this long for a listing of the members.
+const MEMBER_LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Names a key, and is not secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -293,6 +295,8 @@ impl Node {
         ring.check_not_retired(&keys).map_err(reject)?;
         let is_kept = |id: &KeyId| keys.iter().any(|key| key.id == *id);
         if !ring.list_ids().iter().all(is_kept) {
+            // This updates the cached members. A store outage must not prevent a key's removal.
+            _ = timeout(MEMBER_LISTING_TIMEOUT, self.peers.registry.read_members()).await;
             for (member, ids) in
                 (self.collect_key_ids(&self.get_members(), Message::ListKeys)).await
             {

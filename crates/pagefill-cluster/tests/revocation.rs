@@ -2,9 +2,15 @@
 
 mod support;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use pagefill_cluster::{ErrorKind, Grant, Node};
+use pagefill_cluster::{ClusterKey, ErrorKind, Grant, KeyId, KeySource, Node, NodeOptions};
 use pagefill_format::TenantName;
 use pagefill_hrana::{Access, PipelineRequest, StreamRequest};
 use pagefill_storage::MEMBER_RECORD_PREFIX;
@@ -197,4 +203,58 @@ async fn revocation_outlasts_the_manifest_of_a_reader_without_a_record() {
     read().await.unwrap();
     nodes[0].revoke_tokens(&tenant, None).await.unwrap();
     assert_eq!(read().await, Err(ErrorKind::TokenRejected));
+}
+
+/// Supplies one key, which is derived from this seed.
+struct SeededKey(AtomicU8);
+
+impl KeySource for SeededKey {
+    fn read_keys(&self) -> Result<Vec<ClusterKey>, String> {
+        let seed = self.0.load(Relaxed);
+        Ok(vec![ClusterKey {
+            id: KeyId(seed.into()),
+            peer_secret: [seed; 32],
+            token_public_key: Vec::new(),
+        }])
+    }
+
+    fn adopt_keys(&self, _: &[ClusterKey]) {}
+}
+
+/// Only servers that use TCP have keys, so time is real.
+#[tokio::test]
+async fn key_reload_keeps_the_only_key_of_a_server_that_the_cached_members_lack() {
+    #[derive(clap::Parser)]
+    struct Arguments {
+        #[command(flatten)]
+        options: NodeOptions,
+    }
+    let (directory, store) = (TempDir::new().unwrap(), Store::new_in_memory());
+    let key = Arc::new(SeededKey(1.into()));
+    let start_node = async |id: &str, advertise| {
+        let data_directory = directory.path().join(id);
+        let arguments = [
+            "test",
+            "--peer-listen=127.0.0.1:0",
+            "--node-id",
+            id,
+            "--data-dir",
+            data_directory.to_str().unwrap(),
+        ];
+        let Arguments { options } = clap::Parser::parse_from(arguments);
+        let options = NodeOptions {
+            advertise,
+            ..options
+        };
+        Node::start(store.clone(), options, key.clone()).await
+    };
+    // This socket refuses connections, so the first server misses the start of the second.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    let node = start_node("0", Some(address)).await.unwrap();
+    let _peer = start_node("1", None).await.unwrap();
+    key.0.store(2, Relaxed);
+    let error = node.reload_keys().await.unwrap_err();
+    assert!(error.message.contains("no key that server 1"), "{error}");
 }
