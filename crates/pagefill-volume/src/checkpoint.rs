@@ -51,6 +51,10 @@ impl Volume {
             Ok(())
         };
         let result = result.and_then(|()| pages.chunks(PAGES_PER_FLUSH).try_for_each(write_chunk));
+        if result.is_err() {
+            // A successful sync must not clear this error, even if a failed one had the same text.
+            *self.sync_error.lock() = None;
+        }
         self.record_disk_result(result)?;
         self.disk_error.lock().take_if(|_| !pages.is_empty());
         Ok(())

@@ -520,3 +520,23 @@ async fn idle_volume_keeps_the_error_of_a_page_write_only_until_the_disk_recover
     server.check_filled_file(&owner).await;
     assert_eq!(server.volume.get_status().disk_error, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn successful_sync_keeps_the_error_of_a_page_write_that_follows_a_failed_sync() {
+    let mut owner = create_owner(1000).await;
+    let server = Server::start_owner(&mut owner, &Disk::new()).await;
+    let write = (owner.get_pages()).generate_write(20, owner.get_pages().count_pages());
+    server.commit(&mut owner, &write).await;
+    server.volume.checkpoint_and_sync().await.unwrap();
+    let sync_fault = inject_fault(&server.directory, DiskFault::Sync(libc::ENOSPC));
+    assert!(server.volume.checkpoint_and_sync().await.is_err());
+    let expected = server.volume.get_status().disk_error;
+    // This fault replaces the first one.
+    let write_fault = inject_fault(&server.directory, DiskFault::Write(libc::ENOSPC));
+    assert!(server.volume.fill().await.is_err());
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    assert_eq!(server.volume.get_status().disk_error, expected);
+    drop((sync_fault, write_fault));
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert_eq!(server.volume.get_status().disk_error, None);
+}
