@@ -9,6 +9,10 @@
 - **Fix:** a successful sync clears an error that began with a sync. Any other error, as of a page write or an eviction,
   schedules a sync. If that succeeds and no page is staged, the volume reads one present page, verifies it and writes it
   back under the file lock. Success clears the error, and a failure repeats both after 5 s.
+- **A bug of the first fix:** a successful sync also cleared the error of a later page write that had the same text, as on
+  a full disk, so no probe followed. A failed page write now resets the sync's error.
+  `resources::successful_sync_keeps_the_error_of_a_page_write_that_follows_a_failed_sync` shows it. By reading, a write
+  that fails during the first failing sync is still cleared, until another write fails.
 - **Rejected, by reading:** clearing any error at a successful sync, which does not show that pages can be written.
 - **Tests:** `resources::successful_sync_of_an_incomplete_file_clears_the_error_of_a_failed_one` and
   `resources::idle_volume_keeps_the_error_of_a_page_write_only_until_the_disk_recovers` in `pagefill-volume`.

@@ -21,4 +21,10 @@ The two listings were the only way to find a name, and no recheck can exclude a 
 
 ## Cost
 
-Up to 257 more listings for each bucket in a round of `copy`, and in each sweep interval for the whole cluster. Each name whose tenant has expired costs a read in each sweep interval, and two in each round. `pagefill list` can lack a closed tenant until the next sweep.
+Up to 257 more listings for each bucket in a round of `copy`, and in each sweep interval for the whole cluster. Each name whose tenant has expired costs a read in each sweep interval, and two in each round.
+
+## Still open
+
+Until the next sweep, which starts at most 15 minutes after the last, `pagefill list` lacks the tenant while it is closed, and `pagefill usage` lacks it if it has no request in the report's range. `expected_failure_of_bug_28_list_and_usage_omit_a_tenant_after_a_late_delete` in `crates/pagefill-cluster/tests/usage.rs` shows both, that the listing of `copy` and `verify --all` has the tenant, and the repair.
+
+Using `list_all_names` for those two was considered and not built: each list, which the status page polls, would take 257 more listings, and a read for each expired name.

@@ -43,8 +43,8 @@ A model-run analysis of `2c31e40` grouped its bugs by cause, and named other cod
 
 ## What remains
 
-All three are by reading, and no fix was tried.
+Tests have since reproduced all three.
 
-- A DELETE of `tenants/NAME` that arrives after the name was created again hides that tenant from lists while it is closed, until the next sweep. [Bug 28](bug-28-late-delete-unlists-tenant.md) records this. Excluding it takes 257 listings for each list.
-- `copy` tells a record of an abandoned history by its modification time. That fails if the source loses the record and fills its slot again between the copy's GET and PUT of it. It takes a source that loses objects.
-- A server's check that its reloaded keys cut off no peer still asks the cached members. It can miss a server that has just started with only the removed key, and the two then cannot connect. The check also passes if a peer does not answer.
+- A DELETE of `tenants/NAME` that arrives after the name was created again hides that tenant from `list` and `usage` until the next sweep. This part of [bug 28](bug-28-late-delete-unlists-tenant.md#still-open) is open.
+- `copy` keeps a record if the source loses it and fills its slot again between the copy's GET and PUT. [Bug 277](bug-277-copy-keeps-abandoned-record.md) narrowed that to records of equal length.
+- A server's check that its reloaded keys cut off no peer asked the cached members. [Bug 278](bug-278-key-check-misses-new-server.md) fixed that. The check still passes if a peer does not answer.
