@@ -22,7 +22,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::{Node, StartError};
+use crate::{Node, StartError, owner::DURABILITY_TIMEOUT};
 
 const NOTICE_POLL_INTERVAL: Duration = Duration::from_millis(800);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -95,9 +95,10 @@ impl Node {
     }
 
     /// Ships the tenant's commits, and then deletes `key`, which tells the requester.
+    /// Each listing of `key` starts a call that waits for newer commits, so the timeout must exceed the requester's.
     async fn answer_shipping_request(self: Arc<Self>, tenant: TenantName, key: String) {
         if let Some((replica, owner)) = self.find_owner(&tenant)
-            && let Ok(Ok(())) = timeout(BUCKET_LEASE, owner.ship_commits(&replica)).await
+            && let Ok(Ok(())) = timeout(DURABILITY_TIMEOUT, owner.ship_commits(&replica)).await
         {
             _ = self.store.delete(&[key], Priority::Commit).await;
         }

@@ -257,19 +257,23 @@ impl Owner {
     ) -> Result<(), RequestError> {
         // A new owner may not have seen its predecessor's last compaction.
         replica.log.refresh_manifest(Priority::Commit).await?;
-        for goal in [CompactionGoal::Tail, goal] {
-            let job = loop {
-                let was_idle = self.compactor.is_idle();
-                match self.compactor.plan(goal) {
-                    None if !(was_idle && self.compactor.is_idle()) => {
-                        sleep(Duration::from_millis(20)).await
-                    }
-                    job => break job,
+        let position = replica.log.lock_head().state.position;
+        // The tail jobs of a busy tenant run back to back, and one of them passes `position`.
+        while replica.log.lock_head().manifest.state.position < position {
+            let was_idle = self.compactor.is_idle();
+            match self.compactor.plan(CompactionGoal::Tail) {
+                Some(job) => {
+                    self.run_job(node, replica, job).await?;
+                    break;
                 }
-            };
-            if let Some(job) = job {
-                self.run_job(node, replica, job).await?;
+                None if was_idle && self.compactor.is_idle() => break,
+                None => sleep(Duration::from_millis(20)).await,
             }
+        }
+        if goal != CompactionGoal::Tail
+            && let Some(job) = self.compactor.plan_after_running_jobs(goal).await
+        {
+            self.run_job(node, replica, job).await?;
         }
         Ok(())
     }
@@ -316,7 +320,14 @@ impl Owner {
                 sleep((interval - age).saturating_sub(retry_delay.mul_f64(1.5))).await;
                 continue;
             }
-            // The merges of a busy tenant leave only short gaps.
+            let plan = (self.compactor).plan_after_running_jobs(CompactionGoal::Snapshot);
+            let Some(job) = plan.await else { continue };
+            if self.can_start_job(node, replica, &job) {
+                _ = self.run_job(node, replica, job).await;
+                continue;
+            }
+            drop(job);
+            // Retries for lack of disk space reserve nothing, so that smaller merges continue.
             let deadline = Instant::now() + retry_delay;
             while Instant::now() < deadline {
                 if let Some(job) = self.plan_job(node, replica, CompactionGoal::Snapshot) {

@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use crashes::{Cluster, STALL_DURATION};
 use futures::future::join_all;
-use pagefill_cluster::{ErrorKind, NodeState};
-use pagefill_format::Durability;
+use pagefill_cluster::{ErrorKind, NodeState, Operation};
+use pagefill_format::{Durability, Txid};
+use pagefill_storage::{Log, TenantBucket};
+use pagefill_store::{Priority, Store};
 use support::{execute_sql, start_cluster};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -154,4 +156,90 @@ async fn refusing_owner_does_not_prolong_the_wait_for_a_silent_fallback() {
         result = cluster.execute(router, READ) => panic!("the read has ended: {result:?}"),
         () = check_fallbacks => {}
     }
+}
+
+fn open_bucket(cluster: &Cluster) -> TenantBucket {
+    let store = Store::from_object_store(cluster.network.bucket.clone(), Default::default());
+    TenantBucket::new(&store, &cluster.tenant)
+}
+
+/// Returns the last txid of the layer at `index` in the stored manifest.
+async fn read_layer_txid(cluster: &Cluster, index: usize) -> Txid {
+    let log = (Log::open(open_bucket(cluster), Priority::Commit).await).unwrap();
+    log.lock_head().manifest.layers[index].id.last_txid
+}
+
+/// Runs `check` while a client inserts a row every `write_interval`.
+async fn run_beside_writes(cluster: &Cluster, write_interval: Duration, check: impl AsyncFnOnce()) {
+    let send_writes = async {
+        loop {
+            cluster.insert_rows(0, 1).await;
+            sleep(write_interval).await;
+        }
+    };
+    let check = async {
+        sleep(5 * SECOND).await;
+        timeout(30 * SECOND, check()).await.unwrap();
+    };
+    tokio::select! {
+        biased;
+        () = check => {}
+        () = send_writes => {}
+    }
+}
+
+/// Starts a server whose manifest updates are so slow that a busy tenant's tail is due again before its compaction ends.
+async fn start_cluster_with_slow_gets(snapshot_interval: Option<Duration>) -> Cluster {
+    let mut cluster = Cluster {
+        network: Default::default(),
+        processes: Vec::new(),
+        tenant: "app".parse().unwrap(),
+        directory: tempfile::tempdir().unwrap(),
+    };
+    *cluster.network.snapshot_interval.lock() = snapshot_interval;
+    cluster.start_server(0, None).await;
+    cluster.create_tenant(Durability::Bucket).await;
+    cluster.network.stores.lock()[&cluster.processes[0].address]
+        .config_mut(|config| config.wait_get_per_call = SECOND * 6 / 5);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn continuous_writes_do_not_starve_requested_merges() {
+    for (operation, layer_index) in [(Operation::Snapshot, 0), (Operation::Compact, 1)] {
+        let cluster = start_cluster_with_slow_gets(None).await;
+        let check = async || {
+            let txid = cluster.get_status(0).await.txid;
+            let node = cluster.get_node(0);
+            (node.run_operation(&cluster.tenant, operation).await).unwrap();
+            assert!(read_layer_txid(&cluster, layer_index).await >= txid);
+        };
+        run_beside_writes(&cluster, SECOND / 50, check).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn continuous_writes_do_not_starve_periodic_snapshots() {
+    let cluster = start_cluster_with_slow_gets(Some(4 * SECOND)).await;
+    let check = async || {
+        let txid = cluster.get_status(0).await.txid;
+        while read_layer_txid(&cluster, 0).await < txid {
+            sleep(SECOND).await;
+        }
+    };
+    run_beside_writes(&cluster, SECOND / 50, check).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_owner_answers_a_shipping_request_despite_slow_puts() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let check = async || {
+        let txid = cluster.get_status(0).await.txid;
+        let log = (Log::open(open_bucket(&cluster), Priority::Commit).await).unwrap();
+        log.catch_up(2, Priority::Commit).await.unwrap();
+        assert!(log.request_shipping().await.unwrap());
+        assert!(log.lock_head().state.txid >= txid);
+    };
+    (0..3).for_each(|index| cluster.set_put_delay(index, 2 * SECOND));
+    run_beside_writes(&cluster, SECOND / 20, check).await;
 }

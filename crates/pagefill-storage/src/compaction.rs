@@ -35,6 +35,7 @@ const TIER_RATIO: u64 = 3;
 const MAX_LAYER_COUNT: usize = 20;
 /// A snapshot is due once change files hold this fraction of the database's pages.
 const SNAPSHOT_CHANGE_RATIO: f64 = 0.3;
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// When trailers in the manifest exceed this, they move to the boot pack.
 pub(crate) const MAX_MANIFEST_TRAILER_BYTES: usize = 128 << 10;
 pub(crate) const MIN_TAIL_LENGTH_HINT: u32 = SHORT_TAIL_RECORD_COUNT as u32 + 4;
@@ -65,8 +66,21 @@ pub struct Compactor {
     /// The output of each running job, and whether the job includes the tail. Jobs never overlap:
     /// a new one starts above all of them.
     pub(crate) running_jobs: Mutex<BTreeMap<LayerId, bool>>,
+    /// New jobs also start above this txid. It is zero without a `Reservation`.
+    reserved_txid: Mutex<Txid>,
+    /// Admits one `Reservation` at a time, in FIFO order.
+    reservation_lock: tokio::sync::Mutex<()>,
     /// Orders this owner's manifest changes, so that they do not fail each other's conditions.
     pub(crate) publish_lock: tokio::sync::Mutex<()>,
+}
+
+/// Resets `reserved_txid` when it is dropped.
+struct Reservation<'a>(&'a Compactor);
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        *self.0.reserved_txid.lock() = Txid::ZERO;
+    }
 }
 
 pub struct CompactionJob {
@@ -194,6 +208,8 @@ impl Compactor {
             scratch_directory,
             local_pages,
             running_jobs,
+            reserved_txid: Txid::ZERO.into(),
+            reservation_lock: Default::default(),
             publish_lock,
         })
     }
@@ -236,6 +252,36 @@ impl Compactor {
 
     /// Claims the input of a job. Returns `None` when there is nothing to do, or when running jobs hold it.
     pub fn plan(self: &Arc<Self>, goal: CompactionGoal) -> Option<CompactionJob> {
+        self.claim_job(goal, None)
+    }
+
+    /// Reserves the layers that are compacted or claimed now, waits for the jobs that hold them, and
+    /// plans `goal` over them. `goal` is `ChangeFiles` or `Snapshot`. Newer layers are compacted meanwhile.
+    pub async fn plan_after_running_jobs(
+        self: &Arc<Self>,
+        goal: CompactionGoal,
+    ) -> Option<CompactionJob> {
+        let _reserving = self.reservation_lock.lock().await;
+        let _reservation = Reservation(self);
+        let max_txid = {
+            let running_jobs = self.running_jobs.lock();
+            let compacted_txid = self.log.lock_head().manifest.state.txid;
+            let txid = (running_jobs.keys().map(|id| id.last_txid)).fold(compacted_txid, Txid::max);
+            *self.reserved_txid.lock() = txid;
+            txid
+        };
+        while (self.running_jobs.lock().keys()).any(|id| id.last_txid <= max_txid) {
+            tokio::time::sleep(RESERVATION_POLL_INTERVAL).await;
+        }
+        self.claim_job(goal, Some(max_txid))
+    }
+
+    /// With `max_txid`, the input ends there at the latest, and no running job may hold a part of it.
+    fn claim_job(
+        self: &Arc<Self>,
+        goal: CompactionGoal,
+        max_txid: Option<Txid>,
+    ) -> Option<CompactionJob> {
         let mut running_jobs = self.running_jobs.lock();
         let head = self.log.lock_head();
         let (stack, manifest, state) = (&head.stack, &head.manifest, &head.state);
@@ -244,16 +290,19 @@ impl Compactor {
             && state.ownership.is_none()
             && !state.is_deleted;
         if (state.position.epoch != self.get_epoch() && !is_released)
-            || running_jobs.values().any(|includes_tail| *includes_tail)
+            || (max_txid.is_none() && running_jobs.values().any(|includes_tail| *includes_tail))
         {
             return None;
         }
         let claimed_txid = running_jobs
             .keys()
             .map(|id| id.last_txid)
-            .max()
-            .unwrap_or(Txid::ZERO);
-        let first_free = stack.layers.len() - stack.get_layers_after(claimed_txid).len();
+            .fold(*self.reserved_txid.lock(), Txid::max);
+        let count_layers_through = |txid| stack.layers.len() - stack.get_layers_after(txid).len();
+        let first_free = match max_txid {
+            Some(_) => 0,
+            None => count_layers_through(claimed_txid),
+        };
         let (tail_start, tail_record_count) = (manifest.layers.len(), head.count_tail_records());
         let is_tail_full = tail_record_count >= get_due_record_count(manifest.tail_length_hint)
             || count_pages(&stack.layers[tail_start..]) >= MAX_TAIL_PAGE_COUNT;
@@ -286,6 +335,7 @@ impl Compactor {
             true => (stack.layers.len(), state.txid),
             false => (tail_start, manifest.state.txid),
         };
+        let end = max_txid.map_or(end, |txid| count_layers_through(txid).min(end).max(first));
         let layers = stack.layers[first..end].to_vec();
         if !includes_tail && layers.len() < 2 {
             return None;

@@ -57,6 +57,8 @@ pub struct Network {
     pub reset_links: watch::Sender<BTreeSet<[String; 2]>>,
     /// The `--page-memory` of the servers that start later, which may be below the flag's minimum.
     pub page_memory: Mutex<Option<ByteSize>>,
+    /// The `--snapshot-interval` of the servers that start later.
+    pub snapshot_interval: Mutex<Option<Duration>>,
     pub bucket: Arc<InMemory>,
     /// Each server's path to the shared store.
     pub stores: Mutex<BTreeMap<String, Arc<ThrottledStore<Arc<InMemory>>>>>,
@@ -162,6 +164,7 @@ impl Network {
         let options = NodeOptions {
             versions,
             page_memory: self.page_memory.lock().unwrap_or(options.page_memory),
+            snapshot_interval: (self.snapshot_interval.lock()).unwrap_or(options.snapshot_interval),
             ..options
         };
         let transport = Arc::new(NodeTransport {

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefill_storage::{CompactionGoal, Compactor};
 use pagefill_store::Store;
+use tokio::time::timeout;
 
 use crate::support::*;
 
@@ -121,4 +122,49 @@ async fn layers_merge_in_pairs_when_no_tier_fits_in_memory() {
     // The first 3 layers, 16 single commits, and 3 pairs once there are more than 20 layers.
     assert_eq!(owner.log.lock_head().stack.layers.len(), 22);
     owner.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_snapshot_neither_blocks_nor_waits_for_later_tail_jobs() {
+    // A dropped job leaves the reserved txid inside the next job's input.
+    for is_first_job_dropped in [false, true] {
+        let mut owner = Owner::create(Duration::ZERO).await;
+        let compactor = owner.compactor.clone();
+        owner.commit_small_writes(2).await;
+        owner.compact(CompactionGoal::Tail).await;
+        owner.commit_small_writes(2).await;
+        let mut expected_txid = owner.log.lock_head().manifest.state.txid;
+        let long_job = compactor.plan(CompactionGoal::Snapshot).unwrap();
+        let first_job = compactor.plan(CompactionGoal::Tail).unwrap();
+        let mut request = Box::pin(compactor.plan_after_running_jobs(CompactionGoal::Snapshot));
+        assert!(futures::poll!(&mut request).is_pending());
+        if is_first_job_dropped {
+            drop(first_job);
+        } else {
+            first_job.run().await.unwrap();
+            expected_txid = owner.get_txid();
+        }
+        owner.commit_small_writes(8).await;
+        (compactor.plan(CompactionGoal::Tail).unwrap().run().await).unwrap();
+        owner.commit_small_writes(8).await;
+        let last_job = compactor.plan(CompactionGoal::Tail).unwrap();
+        let wait_duration = Duration::from_secs(1);
+        assert!(timeout(wait_duration, &mut request).await.is_err());
+        drop(long_job);
+        let snapshot = timeout(wait_duration, request).await.unwrap().unwrap();
+        snapshot.run().await.unwrap();
+        owner.collect_garbage().await;
+        last_job.run().await.unwrap();
+        let snapshot_id = owner.log.lock_head().manifest.layers[0].id;
+        assert_eq!(snapshot_id.last_txid, expected_txid);
+        owner.check_backup().await;
+        assert_eq!(owner.verify().await.unwrap(), owner.get_txid());
+
+        // A cancelled request leaves no reservation.
+        let job = compactor.plan(CompactionGoal::Snapshot).unwrap();
+        let request = compactor.plan_after_running_jobs(CompactionGoal::Snapshot);
+        assert!(timeout(wait_duration, request).await.is_err());
+        drop(job);
+        assert!(compactor.plan(CompactionGoal::Snapshot).is_some());
+    }
 }
