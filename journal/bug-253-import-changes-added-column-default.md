@@ -29,3 +29,9 @@
   version-dependent, also without an index. All 149 sampled literals that 3.40.1 misrounds were refused, and none of 12 usual
   ones, such as 0.1, 9.99 and 1e308. The bound is that of x86-64; a source with a 64-bit `long double` was not tested.
   The first test above has the forms of both items.
+- **REALs of later versions:** a model-run check of that fix found that SQLite 3.45.1 and 3.46.1 read `DEFAULT 0.11657` as
+  0.11657000000000001 (`real_default_of_sqlite_3_45.py`). They multiply a `long double` repeatedly by an inexact power of ten, which the
+  import now reproduces with integers. SQLite 3.50.4 also misrounds many literals with 100 decimal places or more, or from 1e115, so
+  those count as version-dependent, except 1e308 and the largest REAL. Of 570,000 literals, every one that 3.40.1, 3.45.1, 3.46.1 or
+  3.50.4 misrounds on x86-64 was refused. None was refused with two decimals below 1,000, three below 100, or four below 2, and 24
+  of those with five below 2. Other versions and architectures were not measured. The first test above has these forms.

@@ -11,6 +11,12 @@ use crate::import_check::quote_identifier;
 /// The precision with which earlier versions print a REAL.
 const LEGACY_DIGIT_COUNT: usize = 15;
 const OPENING_QUOTES: [char; 4] = ['\'', '"', '`', '['];
+/// An exponent `n`, and the significands of 10^n and 10^-n as an x86-64 `long double`.
+const EXTENDED_POWERS: [(u64, u64, u64); 3] = [
+    (100, 0x924d_692c_a61b_e758, 0xdff9_7724_7029_7ebd),
+    (10, 0x9502_f900_0000_0000, 0xdbe6_fece_bded_d5bf),
+    (1, 0xa000_0000_0000_0000, 0xcccc_cccc_cccc_cccd),
+];
 
 /// `field_index` is the column's position in a record. `index_xinfo` describes a `WITHOUT ROWID` table.
 const DEFAULTS_QUERY: &str = "SELECT tables.name AS table_name, tables.rootpage, columns.name,
@@ -125,6 +131,45 @@ fn prints_computed_real(affinity: &str, default: &str) -> Result<bool> {
     Ok(Connection::open_in_memory()?.query_row(sql, [rest], |row| row.get(0))?)
 }
 
+/// Returns the significand of the `long double` product of two nonzero significands. A tie rounds to even.
+fn multiply_significands(left: u64, right: u64) -> u64 {
+    let product = u128::from(left) * u128::from(right);
+    let product = product << product.leading_zeros();
+    let (high, low) = ((product >> 64) as u64, product as u64);
+    let rounds_up = low > (1 << 63) - (high & 1);
+    high.checked_add(rounds_up.into()).unwrap_or(1 << 63)
+}
+
+/// Returns whether SQLite 3.45 and 3.46 parse `digits` * 10^`exponent` to another REAL than the normal
+/// number `value`. They multiply a 64-bit integer repeatedly by one of `EXTENDED_POWERS`.
+fn is_misrounded_by_repeated_scaling(digits: &str, mut exponent: i64, value: f64) -> bool {
+    let mut significand = 0;
+    for digit in digits.bytes() {
+        if significand < u64::MAX / 10 {
+            significand = significand * 10 + u64::from(digit - b'0');
+        } else {
+            exponent += 1;
+        }
+    }
+    while exponent > 0 && significand < u64::MAX / 10 {
+        (significand, exponent) = (significand * 10, exponent - 1);
+    }
+    while exponent < 0 && significand.is_multiple_of(10) {
+        (significand, exponent) = (significand / 10, exponent + 1);
+    }
+    let mut remaining_exponent = exponent.unsigned_abs();
+    for (step, power, reciprocal) in EXTENDED_POWERS {
+        let factor = if exponent < 0 { reciprocal } else { power };
+        for _ in 0..remaining_exponent / step {
+            significand = multiply_significands(significand, factor);
+        }
+        remaining_exponent %= step;
+    }
+    // The error is far below a factor of 2, so equal fractions imply equal binary exponents.
+    let fraction_mask = (1 << (f64::MANTISSA_DIGITS - 1)) - 1;
+    ((significand as f64).to_bits() ^ value.to_bits()) & fraction_mask != 0
+}
+
 /// Returns whether earlier versions may parse the number at the start of `text` to another REAL.
 /// They round it to the 64 bits of a `long double` first, which matters near a tie.
 fn may_round_twice(text: &str) -> Option<bool> {
@@ -141,7 +186,10 @@ fn may_round_twice(text: &str) -> Option<bool> {
     let exponent =
         i64::from(exponent.parse::<i32>().ok()?) + integer.len() as i64 - digits.len() as i64;
     let digits = digits.trim_start_matches('0');
-    // With an exact significand and power of ten, the only error is a false tie, which rounds to even.
+    if is_misrounded_by_repeated_scaling(digits, exponent, value) {
+        return Some(true);
+    }
+    // SQLite 3.40.1 scales once. With exact operands, its only error is a false tie, which rounds to even.
     let has_exact_operands = digits.len() <= 18 && exponent.abs() <= 27;
     if has_exact_operands && value.to_bits() & 1 == 0 {
         return Some(false);
@@ -150,8 +198,10 @@ fn may_round_twice(text: &str) -> Option<bool> {
     let max_error = significand >> if has_exact_operands { 64 } else { 59 };
     let [low, high] = [significand - max_error, significand + max_error]
         .map(|bound| format!("{bound}e{}", exponent + digits.len() as i64 - 38).parse::<f64>());
-    // Beyond this exponent, they scale by an inexact `double`.
-    Some(low != high || exponent < -307)
+    // SQLite 3.50.4 scales these by an inexact 1e100 or 1e-100. It rounds the two usual maxima correctly.
+    let is_usual_maximum = matches!((digits, exponent), ("1", 308) | ("17976931348623157", 292));
+    let has_inexact_scale = exponent <= -100 || (value >= 1e115 && !is_usual_maximum);
+    Some(low != high || has_inexact_scale)
 }
 
 /// Returns whether a read converts the number in `default` to a REAL that depends on the version.
