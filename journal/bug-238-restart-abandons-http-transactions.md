@@ -80,7 +80,7 @@ Cost: the concurrent `COMMIT` under "Not fixed".
 A model-run check of that change found that a write which queued for 2 s counted as idle, and released the held responses. With
 14 clients, about 20 of 48 other writes failed (`tests/cases/clients/queued_write_releases_held_commit.py`). A transaction with a
 request in flight is no longer idle, and one run then had no failure. Test:
-`request_that_queues_for_the_write_lock_does_not_release_a_held_response`. Cost: a slow query no longer ends a hold.
+`request_that_queues_for_the_write_lock_does_not_release_a_held_response`. Cost: a slow query extends a hold (see "Not fixed").
 
 ## Not fixed
 
@@ -92,6 +92,9 @@ request in flight is no longer idle, and one run then had no failure. Test:
   outer one's idle timeout. After a further pause of 3 s, that gets `STREAM_EXPIRED`. It is a regression of `287791b`, and
   `tests/cases/history/held_commit_expires_concurrent_transaction.py` is its expected failure. The server cannot distinguish this
   from another client's queued write. Not holding the response, as `65e9110` did, fails other clients' writes.
+  Since `26182e1` those 2 s count from the end of that request, so the hold can last the drain's 5 s. A model-run check of restarts
+  measured 4.3 s beside a query of 2.3 s, and the outer transaction expired after a pause of 3.4 s. On `287791b` the hold took 2.0 s,
+  and it committed. Counting as that commit did lets a queued write release the held responses, which fails other clients' writes.
 - By reading: a held response still delays a transaction that its client has open on another server or on a WebSocket.
 - Transactions that are open or queued after those 5 s are abandoned as before (`--slow`), unless their clients continue on
   another server.
