@@ -50,7 +50,7 @@ terms reads their entries of all rows, which for English text is most of the ind
   The first check keeps a fingerprint of each intact row's texts and `_docsize` record, and later checks skip those rows.
 - **Tests:** `repeated_check_with_a_late_row_reads_no_entries_of_other_rows` and `repeated_check_finds_rows_that_have_become_stale`.
 - **Cost:** a hash set with 8 bytes for each such row. By reading, a row is missed if it gets an earlier version's terms during the
-  import, while its content and number of terms stay the same. The first 2 KiB of skipped text are queried again, so such a
+  import, while its stored values, text and number of terms stay the same. The first 2 KiB of skipped text are queried again, so such a
   `rebuild` is detected if it changes one of those rows and the index has `detail=full` and `_docsize`.
 
 | Pause, on a loaded machine | Before (release build) | After (development build, one run) |
@@ -65,6 +65,18 @@ With `--price` the whole import still takes 58 s, against 5 s without `round`.
 Test: `each_column_without_offsets_is_compared_with_its_own_number_of_terms`.
 
 For 800 random small files of SQLite 3.40.1, the exit status and the number of repaired rows were the same before and after both changes.
+
+## A regression of the skipped rows
+
+A model-run check of `daf06d6` found that a cutover skipped a row that had become stale (`cutover_skips_updated_fts5_row.py`).
+During the upload, SQLite 3.40.1 changed a price from 2.67 to 2.675, and indexed `round(price, 2)` as 2.68. The servers' SQLite
+computes 2.67 for both, so the fingerprint was unchanged, and `MATCH '68'` still found the row after its next update.
+
+- **Fix:** the fingerprint also covers every stored column of the table's row. The query plan must show that the content is
+  one lookup of that rowid in one table. Otherwise no row of computed content is skipped.
+- **Test:** `repeated_check_refuses_an_updated_row_with_unchanged_current_text`.
+- **Cost:** one more lookup for each compared row, and an update of any column makes the pause check that row. With a join, a
+  subquery or another key, the pause repeats the first check, which took about 50 s for 100,000 rounded prices.
 
 ## Still open
 

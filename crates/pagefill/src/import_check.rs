@@ -10,7 +10,7 @@ use rusqlite::{Connection, Params, types::ValueRef};
 use serde_json::{Value, json};
 
 use crate::import_defaults::check_column_defaults;
-use crate::import_full_text::{StaleRows, find_stale_rows};
+use crate::import_full_text::{IntactRows, StaleRows, find_stale_rows_with_cache};
 
 const DATABASE_HEADER_BYTES: usize = 100;
 const INTERIOR_INDEX_PAGE_TYPE: u8 = 2;
@@ -374,11 +374,16 @@ pub fn find_max_payload_size(page_number: PageNumber, page: &[u8]) -> u64 {
     cell_pointers.map(read_payload_size).max().unwrap_or(0)
 }
 
-/// Returns the rows that the tenant's copy must index again.
-pub fn check_database(connection: &Connection, max_value_size: ByteSize) -> Result<Vec<StaleRows>> {
+/// Returns the rows that the tenant's copy must index again. Adds to `intact_rows` those that a later
+/// check can skip.
+pub fn check_database(
+    connection: &Connection,
+    max_value_size: ByteSize,
+    intact_rows: &mut IntactRows,
+) -> Result<Vec<StaleRows>> {
     check_schema(connection)?;
     check_pages(connection)?;
     check_row_sizes(connection, max_value_size)?;
     check_column_defaults(connection)?;
-    find_stale_rows(connection)
+    find_stale_rows_with_cache(connection, intact_rows)
 }

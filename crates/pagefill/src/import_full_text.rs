@@ -26,6 +26,8 @@ const PHRASE_BUDGET_BYTES: usize = 32 << 10;
 const RECHECK_BUDGET_BYTES: usize = 2 << 10;
 /// The functions whose digits for a REAL depend on the version, as `EXPLAIN` prints them.
 const FORMATTING_FUNCTIONS: [&str; 4] = ["round(", "printf(", "format(", "quote("];
+/// Precedes the column's name if FTS5 reads a column that its content lacks.
+const MISSING_COLUMN_PREFIX: &str = "no such column: T.";
 
 /// The text of each indexed column, which need not be valid UTF-8.
 type RowTexts = Vec<Vec<u8>>;
@@ -49,7 +51,7 @@ const CURRENT_VARIANT: usize = 0;
 type IndexedVariants = BTreeMap<i64, Option<Vec<usize>>>;
 
 /// Fingerprints of the rows in which an earlier check of the same source found no stale terms. Each
-/// covers the index's schema, and the row's rowid, texts and numbers of terms.
+/// covers the index's schema, and the row's rowid, texts, numbers of terms and stored values.
 pub type IntactRows = HashSet<u64>;
 
 #[derive(Hash)]
@@ -67,6 +69,8 @@ struct ExternalIndex {
     is_computed: bool,
     /// The indexed columns that call one of `FORMATTING_FUNCTIONS`. Their earlier text is unknown.
     formatted_columns: BTreeSet<Vec<u8>>,
+    /// The result of `build_stored_row_query`. Without it, no row of computed content is skipped.
+    stored_row_query: Option<String>,
 }
 
 pub struct StaleRows {
@@ -196,6 +200,48 @@ fn calls_formatting_function(
     Ok(false)
 }
 
+/// Returns a query by rowid for all stored values from which a row of `content` is computed, or `None`
+/// unless they are one table's row with that rowid. `sample` has only the FTS5 table `quoted_index`.
+fn build_stored_row_query(
+    connection: &Connection,
+    sample: &Connection,
+    quoted_index: &str,
+    content: &str,
+) -> Option<String> {
+    let content = quote_identifier(content);
+    // The first column that FTS5 reads is `content_rowid`.
+    let sql = format!("CREATE TABLE {content} (_pagefill_key PRIMARY KEY) WITHOUT ROWID");
+    sample.execute(&sql, []).ok()?;
+    let error = query_texts(sample, &format!("SELECT * FROM {quoted_index}"), []).err()?;
+    let key = quote_identifier(error.to_string().split_once(MISSING_COLUMN_PREFIX)?.1);
+    let scan = format!("SELECT * FROM {content}");
+    let lookup = format!("{scan} WHERE {content}.{key} = 1");
+    // A join, a subquery or an aggregate adds a step to the plan.
+    let is_rowid_lookup = |sql: &str| {
+        let sql = format!("EXPLAIN QUERY PLAN {sql}");
+        (connection.query_one(&sql, [], |row| row.get::<_, String>("detail")))
+            .is_ok_and(|step| step.ends_with(" USING INTEGER PRIMARY KEY (rowid=?)"))
+    };
+    if !is_rowid_lookup(&lookup) || is_rowid_lookup(&scan) {
+        return None;
+    }
+    let mut statement = connection.prepare(&format!("EXPLAIN {lookup}")).ok()?;
+    let operations = statement.query_map([], |row| Ok((row.get("opcode")?, row.get("p2")?)));
+    let (_, root_page): (String, u32) =
+        (operations.ok()?.flatten()).find(|(opcode, _)| opcode == "OpenRead")?;
+    let sql = "SELECT tbl_name FROM sqlite_schema WHERE rootpage = ?";
+    let table = query_texts(connection, sql, [root_page]).ok()?.pop()?;
+    let sql = "SELECT name FROM pragma_table_xinfo(?) WHERE hidden != 2";
+    let columns = query_texts(connection, sql, [&table]).ok()?;
+    let columns = Vec::from_iter(columns.iter().map(|name| quote_identifier(name))).join(", ");
+    let query = format!(
+        "SELECT {columns} FROM {} WHERE _rowid_ =",
+        quote_identifier(&table)
+    );
+    // A column can have the name `_rowid_`.
+    is_rowid_lookup(&format!("{query} 1")).then(|| format!("{query} ?"))
+}
+
 fn contains_decimal_fraction(text: &[u8]) -> bool {
     (text.windows(3)).any(|bytes| matches!(bytes, [b'0'..=b'9', b'.', b'0'..=b'9']))
 }
@@ -274,6 +320,7 @@ impl ExternalIndex {
             is_trigram,
             is_computed,
             formatted_columns,
+            stored_row_query: build_stored_row_query(connection, &sample, &table, content),
         }))
     }
 
@@ -458,6 +505,32 @@ impl ExternalIndex {
         Some(true)
     }
 
+    /// Adds the row's stored values to `hasher`. Two values with the same computed text in this version,
+    /// such as 2.67 and 2.675 in `round(price, 2)`, can have different texts in the application's.
+    fn hash_stored_values(
+        &self,
+        connection: &Connection,
+        rowid: i64,
+        hasher: &mut DefaultHasher,
+    ) -> rusqlite::Result<()> {
+        let Some(sql) = &self.stored_row_query else {
+            return Ok(());
+        };
+        connection.prepare_cached(sql)?.query_row([rowid], |row| {
+            for index in 0..row.as_ref().column_count() {
+                let value = row.get_ref(index)?;
+                std::mem::discriminant(&value).hash(hasher);
+                match value {
+                    ValueRef::Null => {}
+                    ValueRef::Integer(value) => value.hash(hasher),
+                    ValueRef::Real(value) => value.to_bits().hash(hasher),
+                    ValueRef::Text(bytes) | ValueRef::Blob(bytes) => bytes.hash(hasher),
+                }
+            }
+            Ok(())
+        })
+    }
+
     /// Adds to `variants` the rows that neither `intact_rows` nor a phrase query shows to be intact.
     /// Returns their fingerprints, and the number of all rows.
     fn index_unverified_rows(
@@ -469,6 +542,7 @@ impl ExternalIndex {
         let (sample, mut fingerprints) = (create_empty_index(&self.definition)?, BTreeMap::new());
         let (mut phrase_bytes, mut recheck_bytes) = (PHRASE_BUDGET_BYTES, RECHECK_BUDGET_BYTES);
         let (mut visited_rowids, mut is_rebuilt) = (BTreeSet::new(), false);
+        let may_skip_rows = !self.is_computed || self.stored_row_query.is_some();
         let row_count = self.scan_content(connection, |rowid, texts| {
             if !visited_rowids.insert(rowid) {
                 return Ok(());
@@ -476,12 +550,13 @@ impl ExternalIndex {
             let counts = read_term_counts(connection, &self.name, rowid)?;
             let mut hasher = DefaultHasher::new();
             (self, rowid, texts, &counts).hash(&mut hasher);
+            self.hash_stored_values(connection, rowid, &mut hasher)?;
             let fingerprint = hasher.finish();
             let match_phrases = |remaining_bytes| {
                 counts.as_ref()?;
                 self.match_current_phrases(connection, rowid, texts, remaining_bytes)
             };
-            if intact_rows.contains(&fingerprint) {
+            if may_skip_rows && intact_rows.contains(&fingerprint) {
                 is_rebuilt |= match_phrases(&mut recheck_bytes) == Some(false);
                 if !is_rebuilt {
                     return Ok(());
@@ -775,6 +850,59 @@ mod tests {
             (1..200 * ROW_COUNT).contains(&step_count),
             "{step_count} VDBE steps"
         );
+    }
+
+    #[test]
+    fn repeated_check_refuses_an_updated_row_with_unchanged_current_text() {
+        // The padding exceeds `MAX_PHRASE_BYTES`, so no phrase query checks the row again.
+        let label = "round(price, 2) || printf('%2000s', '')";
+        for (content, view) in [
+            ("products", "SELECT 1".to_owned()),
+            (
+                "documents",
+                format!("SELECT id, {label} FROM products AS other"),
+            ),
+            ("documents", format!("SELECT 3 - id, {label} FROM products")),
+            (
+                "documents",
+                format!("SELECT id, {label} FROM other CROSS JOIN products USING (id)"),
+            ),
+            (
+                "documents",
+                format!("SELECT id, (SELECT {label} FROM products WHERE id = other.id) FROM other"),
+            ),
+        ] {
+            let (connection, mut intact_rows) =
+                (Connection::open_in_memory().unwrap(), IntactRows::new());
+            let sql = format!(
+                "CREATE TABLE products (id INTEGER PRIMARY KEY, price REAL, label AS ({label}));
+                 CREATE TABLE other (id INTEGER PRIMARY KEY);
+                 INSERT INTO products VALUES (1, 2.67), (2, 2.67);
+                 INSERT INTO other VALUES (1), (2);
+                 CREATE VIEW documents (id, label) AS {view};
+                 CREATE VIRTUAL TABLE search USING fts5(label, content={content}, content_rowid=id);
+                 INSERT INTO search (search) VALUES ('rebuild')"
+            );
+            connection.execute_batch(&sql).unwrap();
+            assert!(
+                find_stale_rows_with_cache(&connection, &mut intact_rows)
+                    .unwrap()
+                    .is_empty()
+            );
+            // SQLite 3.40.1 rounds 2.675 to 2.68.
+            let rowid = if view.contains("3 - id") { 2 } else { 1 };
+            let sql = format!(
+                "INSERT INTO search (search, rowid, label) VALUES ('delete', {rowid}, '2.67');
+                 UPDATE products SET price = 2.675 WHERE id = 1;
+                 INSERT INTO search (rowid, label) VALUES ({rowid}, '2.68')"
+            );
+            connection.execute_batch(&sql).unwrap();
+            let result = find_stale_rows_with_cache(&connection, &mut intact_rows);
+            assert!(
+                result.is_err_and(|error| error.to_string().contains("original text is unknown")),
+                "no refusal for content {content} with view {view}"
+            );
+        }
     }
 
     #[test]

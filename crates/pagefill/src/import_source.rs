@@ -29,7 +29,7 @@ use rusqlite::backup::{Backup, StepResult};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use crate::import_check::check_database;
-use crate::import_full_text::reindex_stale_rows;
+use crate::import_full_text::{IntactRows, reindex_stale_rows};
 use crate::litestream::{WAL_WRITE_VERSION, WRITE_VERSION_OFFSET, fence::is_fenced};
 
 pub const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -103,10 +103,12 @@ impl StableImage {
     /// An image with stale full-text terms is replaced by a copy with current ones.
     pub fn check(&mut self, max_value_size: ByteSize) -> Result<()> {
         let stale_rows = match self {
-            Self::Original { connection, .. } => check_database(connection, max_value_size),
-            Self::Copy(copy) => {
-                copy.use_connection(|connection| check_database(&connection, max_value_size))
+            Self::Original { connection, .. } => {
+                check_database(connection, max_value_size, &mut IntactRows::new())
             }
+            Self::Copy(copy) => copy.use_connection(|connection| {
+                check_database(&connection, max_value_size, &mut IntactRows::new())
+            }),
         }?;
         if stale_rows.is_empty() {
             return Ok(());

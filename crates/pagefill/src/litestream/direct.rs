@@ -12,9 +12,7 @@ use super::fence::{add_activation, install_fence, is_fenced};
 use super::live_database::{LiveDatabase, check_no_page_checksums, open_database};
 use super::mirror::Mirror;
 use crate::import_activation::Activator;
-use crate::import_check::{check_pages, check_row_sizes, check_schema};
-use crate::import_defaults::check_column_defaults;
-use crate::import_full_text::find_stale_rows_with_cache;
+use crate::import_check::check_database;
 
 /// Uploads the database at `path` while it is in use, fences it, and uploads what has changed. After
 /// an unfinished import of `tenant`, only the pages that differ from that are uploaded.
@@ -44,11 +42,7 @@ pub async fn import_with_cutover(
     let source_path = path.clone();
     let read_file = move || {
         let database = LiveDatabase::read_file(&source_path, &mut mirror)?;
-        check_schema(&database.reader)?;
-        check_pages(&database.reader)?;
-        check_row_sizes(&database.reader, max_value_size)?;
-        check_column_defaults(&database.reader)?;
-        find_stale_rows_with_cache(&database.reader, &mut mirror.intact_rows)?;
+        check_database(&database.reader, max_value_size, &mut mirror.intact_rows)?;
         mirror.max_unchecked_row_bytes = 0;
         anyhow::Ok((database, mirror))
     };
