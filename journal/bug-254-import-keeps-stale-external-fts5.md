@@ -78,6 +78,11 @@ computes 2.67 for both, so the fingerprint was unchanged, and `MATCH '68'` still
 - **Cost:** one more lookup for each compared row, and an update of any column makes the pause check that row. With a join, a
   subquery or another key, the pause repeats the first check, which took about 50 s for 100,000 rounded prices.
 
+That check also found that one formatted value without terms, such as `'-'`, stopped writes for 37 s
+(`tokenless_value_pauses_cutover.py`). Its phrase query matched nothing, which counted as a rebuild, so all later rows were compared
+again. A column without terms is now verified only by its number of terms.
+Test: `repeated_check_with_a_value_without_terms_reads_no_entries_of_other_rows`.
+
 ## Still open
 
 The first three are expected failures of `import_keeps_stale_external_fts5.py`.

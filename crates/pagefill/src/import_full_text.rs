@@ -482,12 +482,15 @@ impl ExternalIndex {
         connection: &Connection,
         rowid: i64,
         variants: &RowVariants,
+        counts: Option<&[u8]>,
         remaining_bytes: &mut usize,
     ) -> Option<bool> {
         for (index, text) in variants[CURRENT_VARIANT].iter().enumerate() {
             let is_version_dependent = self.formatted_columns.contains(&self.column_names[index])
                 || variants.iter().any(|texts| texts[index] != *text);
-            if !is_version_dependent || text.is_empty() {
+            // No phrase matches a column without terms. The caller verifies `counts`.
+            let has_no_terms = get_term_count(counts, self.column_positions[index]) == Some(&[0]);
+            if !is_version_dependent || text.is_empty() || has_no_terms {
                 continue;
             }
             if text.len() > MAX_PHRASE_BYTES {
@@ -554,7 +557,13 @@ impl ExternalIndex {
             let fingerprint = hasher.finish();
             let match_phrases = |remaining_bytes| {
                 counts.as_ref()?;
-                self.match_current_phrases(connection, rowid, texts, remaining_bytes)
+                self.match_current_phrases(
+                    connection,
+                    rowid,
+                    texts,
+                    counts.as_deref(),
+                    remaining_bytes,
+                )
             };
             if may_skip_rows && intact_rows.contains(&fingerprint) {
                 is_rebuilt |= match_phrases(&mut recheck_bytes) == Some(false);
@@ -903,6 +912,30 @@ mod tests {
                 "no refusal for content {content} with view {view}"
             );
         }
+    }
+
+    #[test]
+    fn repeated_check_with_a_value_without_terms_reads_no_entries_of_other_rows() {
+        const ROW_COUNT: usize = 300;
+        // The labels together exceed `PHRASE_BUDGET_BYTES`. Row 1 is compared because of its body.
+        let mut connection =
+            create_indexed_view("iif(id = 1, '-', printf('%500.2f', price))", ROW_COUNT);
+        let sql = "UPDATE notes SET body = '2.5 inch' WHERE id = 1;
+            INSERT INTO search (search) VALUES ('rebuild')";
+        connection.execute_batch(sql).unwrap();
+        let mut intact_rows = IntactRows::new();
+        find_stale_rows_with_cache(&connection, &mut intact_rows).unwrap();
+        let step_count = Arc::new(AtomicUsize::new(0));
+        let counter = step_count.clone();
+        let count_step = move || {
+            counter.fetch_add(1, Relaxed);
+            false
+        };
+        connection.progress_handler(1, Some(count_step)).unwrap();
+        let stale_rows = find_stale_rows_with_cache(&connection, &mut intact_rows).unwrap();
+        assert!(stale_rows.is_empty());
+        let step_count = step_count.load(Relaxed);
+        assert!(step_count < 200 * ROW_COUNT, "{step_count} VDBE steps");
     }
 
     #[test]
