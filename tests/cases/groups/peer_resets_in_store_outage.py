@@ -11,7 +11,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import FIRST_GROUP_ID, BugFound, RequestError, run_case
+from harness import FIRST_GROUP_ID, BugFound, RequestError, run_case, wait_until
 
 
 def run_scenario(cluster, is_control):
@@ -49,6 +49,10 @@ def run_scenario(cluster, is_control):
         cluster.set_store_faults()
     results = [request.result() for request in requests]
     errors, max_seconds = Counter(code for _, code in results if code), max(seconds for seconds, _ in results)
+    acknowledged_count = sum(step % 3 != 0 and code is None for step, (_, code) in enumerate(results))
+    [(row_count,)] = wait_until(lambda: cluster.execute_sql("app", "SELECT count(*) FROM t"), "the final read")
+    if not 0 <= row_count - acknowledged_count <= errors["INSERT OUTCOME_UNKNOWN"]:
+        raise BugFound(f"expected {acknowledged_count} rows after {dict(errors)}; got {row_count}")
     summary = f"slowest request {max_seconds:.1f} s, errors {dict(errors)}"
     if errors or max_seconds > 6:
         raise BugFound(f"expected no error or long delay; got {summary}")
