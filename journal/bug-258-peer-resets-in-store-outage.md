@@ -27,6 +27,6 @@
 ## What remains
 
 - If the store answers with 403, the fallback fails at once. That check saw 7 or 8 requests fail during 1 s of resets.
-  In one run a write got `OUTCOME_UNKNOWN`; by reading, a reset met it in flight and its retry failed like the others. The
+  In 5 of 12 runs a write got `OUTCOME_UNKNOWN`; by reading, a reset met it in flight and its retry failed like the others. The
   expected failure accepts that code, and checks the row count against each write's result.
 - As a symmetric partition ends in a store outage, a server can wrongly log that others reach the store.
