@@ -3,26 +3,23 @@
 - **Found by:** a model-run check of related code, by reading. A storage test reproduced it; no case runs it on the programs.
 - **Symptom:** a round read a record, the source lost it and filled its slot again, and the round's PUT arrived over 4 s
   after that. The round stopped before its manifest, and the next one succeeded. A restore of the copy to that txid then
-  returned the lost commit's pages, without an error.
-- **Cause:** since [bug 25](bug-25-copy-overwritten-by-older-source.md), a record that an interrupted round has left counts as
-  copied if it is newer than the source's. The time of a PUT does not tell when its bytes were read.
-- **Fix, in part:** the record must also have the length of the source's. That detects a commit whose slot a successor
-  has sealed.
-- **Test:** `copy_faults::late_put_of_an_abandoned_commit_is_replaced_by_the_seal_in_its_slot` in `pagefill-storage`.
-- **Cost:** none; both listings have the lengths.
+  returned the lost commit's pages, without an error. So it did if the PUT arrived after the next round.
+- **Cause:** since [bug 25](bug-25-copy-overwritten-by-older-source.md), a record that an interrupted round has left counted as
+  copied if it was newer than the source's. The time of a PUT does not tell when its bytes were read. The PUT was also unconditional.
+- **Fix:** the record must also have the length and the checksum of the source's. Each record's PUT requires an empty slot,
+  or the version that the slot had before the source was read.
+- **Tests,** in `copy_faults` of `pagefill-storage`: `late_put_of_an_abandoned_commit_is_replaced_by_the_seal_in_its_slot`,
+  `late_put_of_an_abandoned_commit_of_equal_length_is_replaced` and `late_put_never_replaces_a_record_of_a_later_round`,
+  bounded by `records_of_an_interrupted_round_are_not_uploaded_again`.
+- **Cost:** no request in an uninterrupted round. A record that an earlier attempt has left costs a 4-byte read in each bucket,
+  128 records at a time. That is about 2,000 records per second at 60 ms, by calculation. A process keeps a hash for each match
+  until the tenant succeeds, so its retries do not compare it again; a new process does. Replacing a record costs one more GET.
+- **Limits:** two different records of equal length have the same CRC-32C with a probability of about 2^-31. The PUTs of a `copy`
+  of `2c31e40` are unconditional. By reading, a late replacement still applies if the source has regained the replaced record meanwhile.
 
-## Still open
+## Rejected by reading
 
-A lost record of equal length stays, as when the source loses a seal and the commits after it.
-`copy_faults::expected_failure_of_bug_277_copy_keeps_an_abandoned_commit_of_equal_length` shows the wrong restore, and
-that the copy's latest state is right: it is merged from the source's records.
-
-Three fixes were considered and not built:
-
-- **Copy or compare every such record again.** That is exact, but an interrupted or retried round would keep no progress,
-  so a tenant with a long log might never be copied.
+- **Compare only the seals, or the last record.** Records are not chained and are copied in any order, so a slot says nothing about another.
+- **Copy every such record again.** An interrupted round would keep no progress.
 - **Compare ETags.** Equal bytes need not have equal ETags in two buckets.
-- **Require a margin of minutes.** A paused process exceeds any margin, and a failing tenant would have its recent records
-  copied again in every round.
-
-An exact fix that keeps progress stores the source's version with each copied record.
+- **Require a margin of minutes.** A paused process exceeds any margin.

@@ -7,7 +7,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{FormatError, compute_checksum};
 
 const MAGIC_BYTES: usize = 4;
-const CHECKSUM_BYTES: usize = 4;
+/// The length of the checksum that ends an envelope.
+pub const CHECKSUM_BYTES: usize = 4;
 
 /// Serializes `value` into a buffer that has room for `spare_byte_count` more bytes.
 ///

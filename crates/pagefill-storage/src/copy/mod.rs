@@ -9,7 +9,10 @@ mod lineage;
 mod objects;
 mod tenant;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
 use pagefill_format::{
@@ -83,6 +86,9 @@ pub struct BucketCopy {
     copied_bytes: Mutex<u64>,
     /// The layers that this round has read back, which several forks may share.
     verified_layers: Mutex<BTreeSet<LayerId>>,
+    /// Hashes of the listing entries of records whose checksums matched, so that a retry does not
+    /// compare them again. A tenant's set is removed once its copy succeeds.
+    compared_records: Mutex<BTreeMap<TenantName, BTreeSet<u64>>>,
     cutover_merges: cutovers::CutoverMerges,
 }
 
@@ -164,6 +170,7 @@ impl BucketCopy {
             permits: Default::default(),
             copied_bytes: Mutex::default(),
             verified_layers: Mutex::default(),
+            compared_records: Mutex::default(),
             cutover_merges: Default::default(),
         })
     }
@@ -318,6 +325,7 @@ impl BucketCopy {
             report.tenant_count += 1;
             match outcome {
                 Ok(outcome) => {
+                    self.compared_records.lock().remove(&tenant);
                     report.changed_count += usize::from(outcome.is_changed);
                     collected.extend(outcome.has_pins.then_some(tenant));
                 }

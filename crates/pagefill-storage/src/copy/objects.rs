@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hash::{DefaultHasher, Hash, Hasher},
     ops::Range,
 };
 
@@ -9,7 +10,8 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use pagefill_format::{
     ForkPin, LayerDescriptor, LogRecord, LogState, Manifest, PageSize, Position, SEGMENT_BYTES,
-    Slot, TenantLifecycle, Timeline, envelope::Envelope,
+    Slot, TenantLifecycle, Timeline,
+    envelope::{CHECKSUM_BYTES, Envelope},
 };
 use pagefill_store::{ListEntry, Priority, Store, StoreError};
 use tokio::sync::Semaphore;
@@ -261,18 +263,55 @@ impl BucketCopy {
                 < compute_age_ms(&self.source, original)
     }
 
+    /// Returns whether `copy` ends in the checksum of `original`, which has its length. `is_copy_of`
+    /// does not imply that, since a PUT can arrive long after its bytes were read.
+    async fn has_same_checksum(
+        &self,
+        destination: &TenantBucket,
+        copy: &ListEntry,
+        original: &ListEntry,
+    ) -> Result<bool, StorageError> {
+        let (tenant, mut hasher) = (&destination.tenant, DefaultHasher::new());
+        (&copy.key, copy.size, copy.modified, original.modified).hash(&mut hasher);
+        let hash = hasher.finish();
+        if (self.compared_records.lock().get(tenant)).is_some_and(|hashes| hashes.contains(&hash)) {
+            return Ok(true);
+        }
+        let range = copy.size.saturating_sub(CHECKSUM_BYTES as u64)..copy.size;
+        let (actual, expected) = tokio::try_join!(
+            biased;
+            self.destination.get_range(&copy.key, range.clone(), Priority::Bulk),
+            self.source.get_range(&original.key, range, Priority::Bulk),
+        )?;
+        if actual == expected {
+            // By `is_copy_of`, `original` is seconds old, so a replacement has another `modified`.
+            let mut compared_records = self.compared_records.lock();
+            (compared_records.entry(tenant.clone()).or_default()).insert(hash);
+        }
+        Ok(actual == expected)
+    }
+
     /// The layers of its large commits must have been copied. They are verified first, so that a
     /// record in the copy implies intact layers.
+    ///
+    /// The PUT requires the version that the slot had before the source was read, so a late one cannot
+    /// replace the record of a later round. Returns `false` if the slot has another record by then.
     async fn copy_record(
         &self,
         destination: &TenantBucket,
         page_size: PageSize,
         position: Position,
         byte_count: u64,
-    ) -> Result<(), StorageError> {
+        is_present: bool,
+    ) -> Result<bool, StorageError> {
         let permit_count = byte_count.min(MAX_RECORD_BYTES_IN_FLIGHT.into()) as u32;
         let _permit = self.permits.record_bytes.acquire_many(permit_count).await;
         let source = TenantBucket::new(&self.source, &destination.tenant);
+        let (store, key) = (&self.destination, destination.format_record_key(position));
+        let version = match is_present {
+            true => (store.get(&key, Priority::Bulk).await?).map(|object| object.version),
+            false => None,
+        };
         let record = read_corrected_record(source, position).await?;
         for image in (record.get_commits().iter()).filter_map(|commit| commit.layer.clone()) {
             let layer = Layer::new(destination, page_size, image)?;
@@ -281,8 +320,10 @@ impl BucketCopy {
                     .await?;
             }
         }
-        self.write_object(&destination.format_record_key(position), record.encode())
-            .await
+        let bytes = record.encode();
+        *self.copied_bytes.lock() += bytes.len() as u64;
+        let write = store.replace(&key, bytes, version.as_ref(), Priority::Bulk);
+        Ok(write.await?.is_some())
     }
 
     /// Copies the records in `range` that an earlier attempt has not. Fails if the source lacks
@@ -306,23 +347,35 @@ impl BucketCopy {
         let mut expected = range.start;
         let mut pages = source.list_record_entries(range.clone(), Priority::Bulk);
         while let Some(records) = pages.try_next().await? {
-            let mut absent = Vec::new();
+            let mut required = Vec::new();
             for (position, entry) in records {
                 expected = check_log_gap(source, state, &range, expected, position).await?;
                 // Any other record follows the seal of its epoch.
                 if position == expected {
                     expected = find_next_position(state, position).unwrap_or(position.add_slots(1));
-                    if !present
-                        .get(&position)
-                        .is_some_and(|copy| self.is_copy_of(copy, &entry))
-                    {
-                        absent.push(Ok((position, entry.size)));
-                    }
+                    required.push(Ok::<_, StorageError>((position, entry)));
                 }
             }
-            let copy_record =
-                |(position, size)| self.copy_record(destination, page_size, position, size);
-            (stream::iter(absent).try_for_each_concurrent(RECORD_CONCURRENCY, copy_record)).await?;
+            let present = &present;
+            let copy_record = |(position, entry): (Position, ListEntry)| async move {
+                let copy = present.get(&position);
+                if let Some(copy) = copy
+                    && self.is_copy_of(copy, &entry)
+                    && self.has_same_checksum(destination, copy, &entry).await?
+                {
+                    return Ok(());
+                }
+                let mut is_present = copy.is_some();
+                while !(self.copy_record(destination, page_size, position, entry.size, is_present))
+                    .await?
+                {
+                    self.check_claim().await?;
+                    is_present = true;
+                }
+                Ok(())
+            };
+            (stream::iter(required).try_for_each_concurrent(RECORD_CONCURRENCY, copy_record))
+                .await?;
         }
         check_log_gap(source, state, &range, expected, range.end).await?;
         Ok(())

@@ -486,14 +486,14 @@ async fn late_put_of_an_abandoned_commit_is_replaced_by_the_seal_in_its_slot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_277_copy_keeps_an_abandoned_commit_of_equal_length() {
+async fn late_put_of_an_abandoned_commit_of_equal_length_is_replaced() {
     let (destination, app) = (Store::new_in_memory(), Owner::create(DAY).await);
     let copy = claim_copy(&app.store, &destination).await.unwrap();
     run_round(&copy).await;
     let common_count = app.list_keys("log/").await.len();
     // The source loses a seal and a commit until a commit has the length of a lost one.
     let mut lost_commits = HashMap::new();
-    let (mut app, (lost_record, lost_pages)) = loop {
+    let (mut app, lost_record) = loop {
         let lost_keys = app.list_keys("log/").await.split_off(common_count);
         app.store.delete(&lost_keys, PRIORITY).await.unwrap();
         let mut successor = app.start_successor().await;
@@ -501,20 +501,63 @@ async fn expected_failure_of_bug_277_copy_keeps_an_abandoned_commit_of_equal_len
         let write = pages.generate_write(1, pages.count_pages());
         successor.commit(&write, 1).await;
         let record = read_records(&successor).await.pop().unwrap();
-        let pages = successor.get_pages().clone();
-        if let Some(lost_commit) = lost_commits.insert(record.1.len(), (record, pages)) {
+        if let Some(lost_commit) = lost_commits.insert(record.1.len(), record) {
             break (successor, lost_commit);
         }
     };
     let target = pagefill_storage::RestoreTarget::Txid(app.get_txid());
+    let expected = app.get_pages().clone();
     app.commit_small_writes(1).await;
     put_records_late(&destination, vec![lost_record]).await;
     run_round(&copy).await;
     let copied = app.read_from(&destination);
     assert_eq!(&copied.restore(Latest).await.unwrap().1, app.get_pages());
-    let (_, pages) = copied.restore(target).await.unwrap();
-    assert_eq!(
-        pages, lost_pages,
-        "bug 277 has changed; require the source's pages if it is fixed"
-    );
+    assert_eq!(copied.restore(target).await.unwrap().1, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_put_never_replaces_a_record_of_a_later_round() {
+    for delay_ms in (5..300).step_by(10) {
+        let (source, destination) = (create_slow_store(LATENCY), create_slow_store(LATENCY));
+        let mut app = Owner::import(&source, "app", Pages::generate(512, 30), DAY).await;
+        let copy = claim_copy(&app.store, &destination).await.unwrap();
+        run_round(&copy).await;
+        app.commit_small_writes(3).await;
+        let mut paused_round = pin!(copy.run_round());
+        let is_paused = timeout(Duration::from_millis(delay_ms), &mut paused_round)
+            .await
+            .is_err();
+        sleep(LATENCY * 2).await;
+        let copied_state = app.read_from(&destination).restore(Latest).await.unwrap();
+        if !is_paused || &copied_state.1 == app.get_pages() {
+            break;
+        }
+        let mut app = lose_last_records(&app, 2).await.start_successor().await;
+        app.commit_small_writes(2).await;
+        run_round(&claim_copy(&app.store, &destination).await.unwrap()).await;
+        _ = paused_round.await;
+        app.read_from(&destination).check_every_state().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_of_an_interrupted_round_are_not_uploaded_again() {
+    let (destination, mut app) = (Store::new_in_memory(), Owner::create(DAY).await);
+    let copy = claim_copy(&app.store, &destination).await.unwrap();
+    run_round(&copy).await;
+    app.commit_small_writes(3).await;
+    let (key, bytes) = read_records(&app).await.pop().unwrap();
+    put_records_late(&destination, vec![(key.clone(), bytes)]).await;
+    let read_version = async || {
+        destination
+            .get(&key, PRIORITY)
+            .await
+            .unwrap()
+            .unwrap()
+            .version
+    };
+    let expected = read_version().await;
+    run_round(&copy).await;
+    assert_eq!(read_version().await, expected);
+    app.read_from(&destination).check_every_state().await;
 }
