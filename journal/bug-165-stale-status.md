@@ -33,6 +33,8 @@ Each has a test named `expected_failure_of_bug_165_*`.
 
 By reading, a closed tenant can still be `unconfirmed` in two cases, which have no test: if the list cannot read its log in time, and for 30 s after a list found it without a successor, if this server has not learned of its recovery since.
 
+A model-run check showed the first on a healthy store. After 400 `replicated` tenants were deleted, 7 of 8 servers restarted and the tenants undeleted, a list showed 113 to 133 as `unconfirmed`, and the third list was right. `refresh_unsealed_routes` starts reads for only 2 s, eight at a time: about 100 logs at 30 to 80 ms. No fix was attempted: a longer period would slow the lists of the status page after the loss of many groups.
+
 An owner that no server reaches, and that misses the 4 s probe of the bucket, counts as stopped. The list keeps that result until the owner answers a ping. The list settles no deletion.
 
 ## Cost
