@@ -1,6 +1,6 @@
 # Bug 266: Knex's second table rebuild deleted every child row
 
-- **Status:** fixed.
+- **Status:** fixed, with one open side effect.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/knex_rebuild_deletes_child_rows.py`, also with `--alter` and `--http`.
 - **Symptom:** after a migration with `transaction: false`, the `dropColumn()` of a default one emptied a child table with `ON DELETE CASCADE`, and succeeded.
@@ -8,4 +8,13 @@
 - **Fix:** a `CREATE TABLE _knex_temp_alter*` marks a rebuild. A `DROP TABLE` that is its transaction's next schema change has no implicit `DELETE`. If foreign keys were off, the next `ON` does not enable that either.
 - **Test:** `knex_rebuild_neither_uses_nor_enables_the_implicit_delete`.
 - **Rejected:** to ignore every `ON` that follows an `OFF`. The docs of `2c31e40` promise the implicit `DELETE` to such a program.
-- **Cost:** a Knex program that itself sends `OFF` and `ON` around a rebuild needs a second `ON` for the implicit `DELETE`. A transaction with Knex's option `enforceForeignCheck: false` and no rebuild still enables it, for any `DROP TABLE` other than a rebuild's.
+- **Cost:** a transaction with Knex's option `enforceForeignCheck: false` and no rebuild still enables it, for any `DROP TABLE` other than a rebuild's.
+
+## Whose `ON` it is
+
+- **Found by:** a model-run check of the fix.
+- **Cases:** `explicit_on_is_ignored.py`, a regression that left 3 orphans, and `failed_knex_rebuild_enables_delete.py`, which lost 3 child rows.
+- **Cause:** every `ON` after a rebuild counted as Knex's, but a rebuild whose `CREATE TABLE` failed was not tracked.
+- **Fix:** `Executor::run_statement` tracks failed statements too. Knex reads the pragma first, and checks the keys before `COMMIT` only if it will restore it. So a read of 0 outside a transaction, or a rebuild that commits without `PRAGMA foreign_key_check`, makes the next `ON` the program's.
+- **Tests:** the one above, which now sends Knex's read and check, and `only_the_programs_pragma_enables_the_implicit_delete_after_a_failed_rebuild`.
+- **Open:** a program's own `OFF` around a transaction that rebuilds, and then checks the keys (`--check`) or rolls back, needs a second `ON`. Only Knex's read before the `OFF` differs, and the baton would have to carry that. The CHANGELOG has the upgrade step.

@@ -9,3 +9,12 @@
 - **Test:** `refused_node_rollback_reports_an_unknown_outcome`.
 - **Rejected:** a suffix on the baton, as for bug 216. It would miss a `COMMIT` whose response is lost.
 - **Cost:** a refused `ROLLBACK` that follows no `COMMIT` gets that code too, as does Rust's `execute("ROLLBACK")`, whose request is the same.
+
+## Token errors and Kysely
+
+- **Found by:** a model-run check of the fix.
+- **Case:** `rollback_still_hides_unknown_outcome.py`, also with `--kysely`, which needs `kysely` 0.28.
+- **Cause:** an expired token was rejected before the conversion. Kysely prepares its `ROLLBACK`, so its refused request is a `describe`.
+- **Fix:** `serve_pipeline` converts the final error, for both forms. That includes status 401 if the request has a baton.
+- **Test:** `unauthorized_node_rollback_reports_an_unknown_outcome`.
+- **Cost:** a `libsql` package's body of up to 1 KiB is read before its token is checked. A transaction whose token expires before its `COMMIT` also reports `OUTCOME_UNKNOWN`. A body without `Content-Length`, which only a proxy would send, keeps its 401.

@@ -9,3 +9,10 @@
 - **Test:** `libsql_cannot_read_the_last_rowid_of_a_closed_stream`.
 - **Cost:** the same call fails on a new connection, where SQLite returns 0, and in a program that ignores its value.
 - **Open:** 0 is a meaningful result of `changes()` and `total_changes()`, and of `last_insert_rowid()` after an ignored `INSERT` in a transaction. Scripts, whose form Rust's `Connection::execute` shares, are not refused: Python's `Connection.executescript` would hide the error and lose the write. A call in a view or trigger is not seen.
+
+## An `INSERT`'s later rows
+
+- **Found by:** a model-run check of the fix.
+- **Case:** `multirow_insert_is_refused.py`, also with `--python`. This regression refused a row that reads the rowid of its statement's previous row.
+- **Fix:** a call after an `INSERT`'s first `VALUES` row or `UNION ALL` is not refused. The test above covers both.
+- **Open:** as in `2c31e40`, such a call reads 0 if no row has been inserted by then, as when a trigger makes SQLite evaluate all rows first (`--trigger`). A call in one `SELECT` that a `CASE` skips for the first row is still refused.

@@ -167,22 +167,45 @@ pub fn has_comma_limit(sql: &str) -> bool {
     false
 }
 
-/// Returns whether `batch` is a prepared statement of the `libsql` packages that calls
-/// `last_insert_rowid()` before any RETURNING. Their scripts, whose errors Python can hide, have no `want_rows`.
+/// Returns whether `batch` is a prepared statement of the `libsql` packages that reads an earlier
+/// statement's `last_insert_rowid()`. Their scripts, whose errors Python can hide, have no `want_rows`.
 pub fn reads_last_insert_rowid(batch: &Batch) -> bool {
     let [BatchStep { stmt, .. }] = &batch.steps[..] else {
         return false;
     };
     let sql = stmt.source.sql.as_deref().unwrap_or_default();
-    let tokens = split_tokens(sql).take_while(|token| !is_any_keyword(token, &["RETURNING"]));
     stmt.want_rows == Some(true)
         && matches!(
             classify_statement(sql),
             StatementKind::Read | StatementKind::RowWrite
         )
-        && (tokens.clone().zip(tokens.skip(1))).any(|(name, next_token)| {
-            next_token == "(" && is_any_keyword(name, &["last_insert_rowid"])
-        })
+        && reads_earlier_rowid(sql)
+}
+
+/// Returns whether `sql` calls `last_insert_rowid()` other than in RETURNING or in an INSERT's later
+/// rows, for which the statement itself sets the value.
+fn reads_earlier_rowid(sql: &str) -> bool {
+    let (mut is_insert, mut has_values, mut is_later_row) = (false, false, false);
+    let (mut depth, mut previous_token) = (0, "");
+    for token in split_tokens(sql) {
+        let is_keyword = |keyword| is_any_keyword(token, &[keyword]);
+        let follows_keyword = |keyword| is_any_keyword(previous_token, &[keyword]);
+        match token {
+            "(" if !is_later_row && follows_keyword("last_insert_rowid") => return true,
+            "(" => depth += 1,
+            ")" => depth -= 1,
+            _ if depth > 0 => {}
+            "," => is_later_row |= has_values,
+            _ if is_keyword("RETURNING") => break,
+            _ if is_keyword("INTO") => is_insert = true,
+            _ if is_keyword("VALUES") => has_values = is_insert,
+            _ if is_keyword("ALL") && follows_keyword("UNION") => is_later_row = is_insert,
+            _ if is_keyword("UPDATE") => (has_values, is_later_row) = (false, false),
+            _ => {}
+        }
+        previous_token = token;
+    }
+    false
 }
 
 /// A request of `@tursodatabase/serverless`. That driver drops its baton after any HTTP error, so

@@ -115,6 +115,18 @@ fn has_replace_keyword(sql: &str) -> bool {
         .any(|(token, next_token)| is_any_keyword(token, &["REPLACE"]) && next_token != "(")
 }
 
+/// Whether the next `PRAGMA foreign_keys = ON` is Knex's. Knex reads that pragma before a rebuild's
+/// transaction. Only if it is on does Knex turn it off, check the keys before COMMIT, and restore it.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum KnexRestore {
+    /// No rebuild has begun since foreign keys were turned off.
+    #[default]
+    Unknown,
+    Pending,
+    /// The program itself has turned foreign keys off.
+    Excluded,
+}
+
 /// Returns whether `sql` creates the table by which Knex replaces the one that it drops next.
 fn starts_knex_rebuild(sql: &str) -> bool {
     let is_knex_name = |name| unquote_name(name).starts_with("_knex_temp_alter");
@@ -129,27 +141,44 @@ impl Executor {
         self.counter_offsets.lock().has_set_foreign_keys() && !self.transaction.is_in_knex_rebuild
     }
 
-    /// Must follow every successful statement. `PRAGMA foreign_keys = ON` enables the implicit DELETE,
-    /// unless Knex sends it to restore the value from before a rebuild.
-    pub fn track_implicit_delete(&mut self, sql: &str, kind: StatementKind<'_>) {
+    /// Must follow every statement. `PRAGMA foreign_keys = ON` enables the implicit DELETE,
+    /// unless Knex sends it to restore the value from before a rebuild, even a failed one.
+    pub fn track_implicit_delete(&mut self, sql: &str, kind: StatementKind<'_>, is_ok: bool) {
         let has_foreign_keys =
             || self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY) == Ok(true);
+        let (transaction, restore) = (&mut self.transaction, &mut self.knex_restore);
         match kind {
             StatementKind::SchemaWrite => {
                 let is_rebuild = starts_knex_rebuild(sql);
-                self.transaction.is_in_knex_rebuild = is_rebuild;
-                self.is_knex_restore_pending |= is_rebuild && !has_foreign_keys();
+                if is_ok {
+                    transaction.is_in_knex_rebuild = is_rebuild;
+                }
+                if is_rebuild && !has_foreign_keys() && *restore != KnexRestore::Excluded {
+                    *restore = KnexRestore::Pending;
+                    transaction.has_unchecked_knex_rebuild = true;
+                }
             }
-            StatementKind::Pragma {
-                name,
-                kind: PragmaKind::Setting,
-            } if name.eq_ignore_ascii_case("foreign_keys")
-                && self.connection.is_autocommit()
-                && has_foreign_keys() =>
+            _ if !is_ok => {}
+            StatementKind::End
+                if transaction.has_unchecked_knex_rebuild && !is_full_rollback(sql) =>
             {
-                let is_restore = std::mem::take(&mut self.is_knex_restore_pending);
-                if !is_restore {
-                    self.counter_offsets.lock().record_foreign_keys_pragma();
+                *restore = KnexRestore::Excluded;
+            }
+            StatementKind::Pragma { name, .. }
+                if name.eq_ignore_ascii_case("foreign_key_check") =>
+            {
+                transaction.has_unchecked_knex_rebuild = false;
+            }
+            StatementKind::Pragma { name, kind }
+                if name.eq_ignore_ascii_case("foreign_keys") && self.connection.is_autocommit() =>
+            {
+                let is_setting = kind == PragmaKind::Setting;
+                if is_setting && has_foreign_keys() {
+                    if std::mem::take(restore) != KnexRestore::Pending {
+                        self.counter_offsets.lock().record_foreign_keys_pragma();
+                    }
+                } else if !is_setting && !has_foreign_keys() && *restore == KnexRestore::Unknown {
+                    *restore = KnexRestore::Excluded;
                 }
             }
             _ => {}

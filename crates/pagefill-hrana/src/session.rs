@@ -228,7 +228,7 @@ impl Session {
     pub fn reset(&mut self) -> bool {
         let is_rolled_back = self.close_stream().is_ok();
         self.is_closed = false;
-        self.executor.is_knex_restore_pending = false;
+        self.executor.knex_restore = Default::default();
         self.set_counters(Counters::default());
         let connection = &self.executor.connection;
         is_rolled_back
@@ -258,11 +258,9 @@ impl Session {
                 self.close_stream()?;
                 StreamResponse::Close
             }
-            StreamRequest::Execute { stmt } => {
-                let result = self.collect_result(stmt);
-                (self.executor).track_knex_transaction(stmt, result.as_ref().err());
-                StreamResponse::Execute { result: result? }
-            }
+            StreamRequest::Execute { stmt } => StreamResponse::Execute {
+                result: self.collect_result(stmt)?,
+            },
             StreamRequest::Batch { batch } => StreamResponse::Batch {
                 result: self.collect_batch_result(batch)?,
             },

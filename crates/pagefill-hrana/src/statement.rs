@@ -16,7 +16,7 @@ use crate::alter_column::{AlterColumn, list_tokens, unquote_name};
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
-use crate::foreign_keys::UncountedKeys;
+use crate::foreign_keys::{KnexRestore, UncountedKeys};
 use crate::lexer::{
     StatementKind, classify_statement, is_delete, is_full_rollback, may_free_memory,
     split_statements,
@@ -74,8 +74,7 @@ pub(crate) struct Executor {
     pub request: RequestState,
     /// Present once the transaction has made SQLite's count of foreign key violations inexact.
     pub uncounted_keys: Option<UncountedKeys>,
-    /// Whether Knex has rebuilt a table since foreign keys were turned off.
-    pub is_knex_restore_pending: bool,
+    pub knex_restore: KnexRestore,
     pub row_counts: Cell<RowCounts>,
     /// Whether every write statement of the transaction, the running one included, is a DELETE.
     pub has_only_deletes: Arc<AtomicBool>,
@@ -109,7 +108,7 @@ impl Executor {
             transaction: TransactionState::default(),
             request: RequestState::default(),
             uncounted_keys: None,
-            is_knex_restore_pending: false,
+            knex_restore: KnexRestore::default(),
             row_counts: Cell::default(),
             has_only_deletes: Arc::default(),
             is_snapshot_stale: Cell::new(false),
@@ -210,7 +209,6 @@ impl Executor {
         (self.finish_activity(result, kind.is_write())).map_err(|error| {
             (lost_violation.filter(|_| error.code == "SQLITE_CONSTRAINT")).unwrap_or(error)
         })?;
-        self.track_implicit_delete(sql, kind);
         // Clients keep their own last id across streams, unless a result replaces it.
         let rowid = self.connection.last_insert_rowid();
         let is_target = |table: &String| inserts_into(sql, table);

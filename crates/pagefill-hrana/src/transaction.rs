@@ -24,6 +24,8 @@ pub(crate) struct TransactionState {
     pub is_in_knex_rebuild: bool,
     /// Whether a request of Knex's form has opened the transaction.
     has_knex_begin: bool,
+    /// Whether no `PRAGMA foreign_key_check` has followed a rebuild by Knex with foreign keys off.
+    pub has_unchecked_knex_rebuild: bool,
     /// When the last statement outside a transaction began, and so when an open transaction did.
     pub started_at: Instant,
     /// The error of every statement, once the transaction was rolled back.
@@ -41,6 +43,7 @@ impl Default for TransactionState {
             has_begin: false,
             is_in_knex_rebuild: false,
             has_knex_begin: false,
+            has_unchecked_knex_rebuild: false,
             accepts_begin: false,
             started_at: Instant::now(),
             abort_error: None,
@@ -55,6 +58,8 @@ pub(crate) struct RequestState {
     begin_error: Option<Error>,
     /// Whether the request has tried to commit or roll back a transaction.
     pub has_tried_to_end: bool,
+    /// Whether a transaction of Knex's form was rolled back after a COMMIT whose error does not state that.
+    pub has_failed_knex_commit: bool,
 }
 
 impl Default for RequestState {
@@ -63,6 +68,7 @@ impl Default for RequestState {
             started_at: Instant::now(),
             begin_error: None,
             has_tried_to_end: false,
+            has_failed_knex_commit: false,
         }
     }
 }
@@ -144,6 +150,8 @@ impl Executor {
                     && has_rollback_clause(sql)
             }
         }
+        self.track_implicit_delete(sql, kind, result.is_ok());
+        self.track_knex_transaction(stmt, result.as_ref().err());
         result
     }
 
@@ -164,10 +172,10 @@ impl Executor {
         })
     }
 
-    /// Must follow the `execute` request `stmt`, with its `error`. Aborts a transaction of Knex whose
+    /// Must follow every `stmt`, with its `error`. Aborts a transaction of Knex whose
     /// COMMIT has failed: Knex sends no ROLLBACK, so its later writes would succeed and never commit.
-    /// Other drivers omit the semicolon or `want_rows`, or use another kind of request.
-    pub fn track_knex_transaction(&mut self, stmt: &Stmt, error: Option<&Error>) {
+    /// Other drivers omit the semicolon or `want_rows`, except for the `libsql` packages' prepared statements.
+    fn track_knex_transaction(&mut self, stmt: &Stmt, error: Option<&Error>) {
         if stmt.want_rows != Some(true) || self.connection.is_autocommit() {
             return;
         }
@@ -178,8 +186,10 @@ impl Executor {
                 let _ = self.roll_back_connection();
                 let message = format!(
                     "the transaction was rolled back after its \"COMMIT;\" failed, as Knex requires; \
-                     send ROLLBACK. \"COMMIT\" without a semicolon keeps it open. The cause: {error}"
+                     send ROLLBACK. \"COMMIT\" without a semicolon keeps it open, as do commit() and \
+                     exec() of the libsql packages. The cause: {error}"
                 );
+                self.request.has_failed_knex_commit = true;
                 self.transaction.abort_error = Some(Error::new("TRANSACTION_ABORTED", message));
             }
             _ => {}

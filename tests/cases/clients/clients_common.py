@@ -65,15 +65,23 @@ def start_nginx(cluster: Cluster, http_version: str = "1.1") -> str:
     return LOAD_BALANCER_ADDRESS
 
 
-def start_recording_proxy(server: Server) -> tuple[str, list[tuple[str, str, bytes]]]:
-    """Return the URL of a proxy to `server`, and a list that gets each request's first line, headers and body."""
+def start_recording_proxy(server: Server, refused_text: bytes = b"") -> tuple[str, list[tuple[str, str, bytes]]]:
+    """Return the URL of a proxy to `server`, and a list that gets each request's first line, headers and body.
+
+    The proxy answers a request whose body contains `refused_text` with status 503.
+    """
     requests, opener = [], urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
     class RecordingProxy(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             body = self.rfile.read(int(self.headers["Content-Length"]))
             requests.append((self.requestline, str(self.headers), body))
-            with opener.open(server.url + self.path, body) as response:
+            if refused_text and refused_text in body:
+                self.send_response_only(503)
+                self.end_headers()
+                return
+            headers = {name: value for name, value in self.headers.items() if name.lower() == "authorization"}
+            with opener.open(urllib.request.Request(server.url + self.path, body, headers)) as response:
                 self.send_response_only(response.status)
                 self.end_headers()
                 self.wfile.write(response.read())

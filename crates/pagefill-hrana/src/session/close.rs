@@ -22,7 +22,7 @@ fn report_discarded_transaction() -> Error {
     Error::new(
         "TRANSACTION_ABORTED",
         "the transaction was rolled back, because the client closes its stream after a SAVEPOINT \
-         outside BEGIN; execute ROLLBACK before the next write",
+         outside BEGIN or a failed prepared COMMIT; execute ROLLBACK before the next write",
     )
 }
 
@@ -75,7 +75,8 @@ impl Session {
                     results.resize(requests.len(), Err(error).into());
                     break;
                 }
-                self.has_discarded_transaction |= expected.is_continued();
+                self.has_discarded_transaction |= expected.is_continued()
+                    || (must_end_transaction && self.executor.request.has_failed_knex_commit);
                 _ = self.executor.roll_back();
             }
             if remainder == [GetAutocommit, Close] && self.has_discarded_transaction {

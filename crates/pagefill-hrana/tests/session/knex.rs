@@ -10,7 +10,9 @@ const REBUILD_SQL: &str = r#"CREATE TABLE `_knex_temp_alter123` (id INTEGER PRIM
 fn knex_rebuild_neither_uses_nor_enables_the_implicit_delete() {
     let (disable, enable) = ("PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON");
     let rebuild = format!("BEGIN; {REBUILD_SQL}; COMMIT");
-    let wrapped_rebuild = format!("{disable}; {rebuild}; {enable}");
+    let read = "PRAGMA foreign_keys";
+    let checked_rebuild = format!("BEGIN; {read}; {REBUILD_SQL}; PRAGMA foreign_key_check; COMMIT");
+    let wrapped_rebuild = format!("{read}; {disable}; {checked_rebuild}; {enable}");
     let other_rebuild = rebuild.replace("_knex_temp_alter", "new");
     for (script, expected_row_count) in [
         (format!("{wrapped_rebuild}; {rebuild}"), "1"),
@@ -19,6 +21,11 @@ fn knex_rebuild_neither_uses_nor_enables_the_implicit_delete() {
         (format!("{enable}; {other_rebuild}"), "0"),
         (format!("{disable}; {enable}; DROP TABLE t"), "0"),
         (format!("{rebuild}; {enable}; DROP TABLE t"), "0"),
+        (format!("{disable}; {rebuild}; {enable}; DROP TABLE t"), "0"),
+        (
+            format!("{disable}; {read}; {checked_rebuild}; {enable}; DROP TABLE t"),
+            "0",
+        ),
         (format!("{enable}; {wrapped_rebuild}; DROP TABLE t"), "0"),
         (format!("{wrapped_rebuild}; {enable}; DROP TABLE t"), "0"),
         (format!("{enable}; BEGIN; {REBUILD_SQL}; DROP TABLE t"), "0"),
@@ -41,7 +48,8 @@ fn failed_commit_aborts_only_a_knex_transaction() {
     };
     for (begin_sql, commit_sql, want_rows, is_batch, is_knex) in [
         ("BEGIN;", "COMMIT;", Some(true), false, true),
-        ("BEGIN;", "COMMIT;", Some(true), true, false),
+        ("BEGIN;", "COMMIT;", Some(true), true, true),
+        ("BEGIN;", "COMMIT;", Some(false), true, false),
         ("BEGIN;", "COMMIT;", Some(false), false, false),
         ("BEGIN;", "COMMIT;", None, false, false),
         ("BEGIN;", "COMMIT", Some(true), false, false),
@@ -79,5 +87,63 @@ fn failed_commit_aborts_only_a_knex_transaction() {
             assert_eq!(list_request_codes(&mut session, &requests), ["OK"; 3]);
         }
         assert_eq!(query_text(&mut session, "SELECT count(*) FROM child"), "1");
+    }
+}
+
+#[test]
+fn only_the_programs_pragma_enables_the_implicit_delete_after_a_failed_rebuild() {
+    let (read, disable) = ("PRAGMA foreign_keys", "PRAGMA foreign_keys = OFF");
+    for (pragmas, expected_row_count) in [([read, disable], "1"), ([disable, read], "0")] {
+        let database = Database::new();
+        let mut session = database.open_session();
+        let schema =
+            "CREATE TABLE child (id REFERENCES t ON DELETE CASCADE); INSERT INTO child VALUES (1)";
+        run_script(
+            &mut session,
+            &format!("{schema}; {}; BEGIN", pragmas.join(";")),
+        );
+        let create_sql = "CREATE TABLE _knex_temp_alter123 (id, CHECK (fax))";
+        assert_eq!(list_codes(&mut session, &[create_sql]), ["SQLITE_ERROR"]);
+        run_script(
+            &mut session,
+            "ROLLBACK; PRAGMA foreign_keys = ON; DROP TABLE t",
+        );
+        let row_count = query_text(&mut session, "SELECT count(*) FROM child");
+        assert_eq!(row_count, expected_row_count, "{pragmas:?}");
+    }
+}
+
+#[test]
+fn writes_fail_after_a_failed_commit_of_knex_on_libsql() {
+    use StreamRequest::{Close, GetAutocommit};
+    for is_cursor in [false, true] {
+        let database = Database::new();
+        let mut session = database.open_session();
+        let schema = "CREATE TABLE child (id REFERENCES t DEFERRABLE INITIALLY DEFERRED)";
+        run_script(&mut session, schema);
+        let [begin, commit] = ["BEGIN;", "COMMIT;"].map(|sql| {
+            let (mut stmt, condition) = (Stmt::new(sql, Vec::new()), None);
+            stmt.want_rows = Some(true);
+            let batch = Batch {
+                steps: vec![BatchStep { condition, stmt }],
+            };
+            match is_cursor {
+                true => StreamRequest::SpoolBatch { batch },
+                false => StreamRequest::Batch { batch },
+            }
+        });
+        let requests = [begin, create_request("INSERT INTO child VALUES (3)")];
+        assert_eq!(list_request_codes(&mut session, &requests), ["OK"; 2]);
+        if is_cursor {
+            session.execute(&[commit], Access::ReadWrite);
+        } else {
+            let codes = list_request_codes(&mut session, &[commit, GetAutocommit, Close]);
+            assert_eq!(codes, ["SQLITE_CONSTRAINT"; 3]);
+        }
+        let insert_sql = "INSERT INTO t (id) VALUES (3)";
+        let codes = list_codes(&mut session, &[insert_sql, "ROLLBACK", insert_sql]);
+        assert_eq!(codes, ["TRANSACTION_ABORTED", "OK", "OK"], "{is_cursor}");
+        assert!(!session.is_in_transaction());
+        assert_eq!(query_text(&mut session, "SELECT count(*) FROM child"), "0");
     }
 }

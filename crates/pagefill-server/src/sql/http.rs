@@ -2,7 +2,7 @@
 
 use std::io;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -34,6 +34,8 @@ const BODY_CHUNK_BYTES: usize = 64 << 10;
 const UNKNOWN_OUTCOME_SUFFIX: &str = ".unknown";
 /// The baton of a stream with zero counters and no other state, also from `2c31e40`.
 const INITIAL_BATON: &str = "AAAAAAA";
+/// Exceeds the size of a request that only has a baton and a ROLLBACK.
+const MAX_ROLLBACK_BYTES: usize = 1 << 10;
 
 /// A request whose token was checked before and after its body was read.
 pub(super) struct Authorized<T> {
@@ -78,9 +80,10 @@ fn is_libsql_package(headers: &HeaderMap) -> bool {
         .is_some_and(|version| version.as_bytes().starts_with(b"libsql-remote-"))
 }
 
-/// Returns whether `request` has the form of the ROLLBACK in `transaction()` of Node.js's `libsql`.
+/// Returns whether `request` has the form of the ROLLBACK in `transaction()` of Node.js's `libsql`,
+/// or prepares one, as Kysely does.
 fn is_node_rollback(headers: &HeaderMap, request: &PipelineRequest) -> bool {
-    use StreamRequest::{Batch, Close, GetAutocommit};
+    use StreamRequest::{Batch, Close, Describe, GetAutocommit};
     let is_python = (headers.get("x-libsql-client-version")).is_some_and(|version| {
         version
             .as_bytes()
@@ -88,14 +91,16 @@ fn is_node_rollback(headers: &HeaderMap, request: &PipelineRequest) -> bool {
     });
     is_libsql_package(headers)
         && !is_python
-        && matches!(&request.requests[..], [batch @ Batch { .. }, GetAutocommit, Close]
-            if answer_rollback(batch).is_some())
+        && matches!(&request.requests[..],
+            [rollback @ Batch { .. }, GetAutocommit, Close] | [rollback @ Describe(_)]
+            if answer_rollback(rollback).is_some())
 }
 
 /// That ROLLBACK also follows a COMMIT whose outcome is unknown, and `transaction()` throws only the
-/// ROLLBACK's `error`. So that must not advise a retry.
-fn convert_node_rollback_error(error: ApiError) -> ApiError {
-    if !matches!(error.code, "OVERLOADED" | "UNAVAILABLE") {
+/// ROLLBACK's `error`. So that must not advise a retry. `has_baton` means that the token was valid before.
+fn convert_node_rollback_error(error: ApiError, has_baton: bool) -> ApiError {
+    let has_lost_access = has_baton && error.status == StatusCode::UNAUTHORIZED;
+    if !has_lost_access && !matches!(error.code, "OVERLOADED" | "UNAVAILABLE") {
         return error;
     }
     ApiError::from(RequestError {
@@ -237,8 +242,39 @@ fn report_missing_transaction() -> PipelineResponse {
     }
 }
 
+/// Every error of a pipeline, including that of its authorization, passes through this function.
 pub(super) async fn serve_pipeline(
     State(state): State<AppState>,
+    headers: HeaderMap,
+    request: Request,
+) -> Result<impl IntoResponse, ApiError> {
+    let (parts, mut body) = request.into_parts();
+    // `Authorized` does not read the body of a request whose token it rejects.
+    let mut short_json = Bytes::new();
+    if is_libsql_package(&headers)
+        && (body.size_hint().exact()).is_some_and(|length| length <= MAX_ROLLBACK_BYTES as u64)
+    {
+        short_json = read_body(body, MAX_ROLLBACK_BYTES, |_| Ok(())).await?;
+        body = short_json.clone().into();
+    }
+    let request = Authorized::from_request(Request::from_parts(parts, body), &state).await;
+    let inspect_body =
+        |body: &PipelineRequest| (is_node_rollback(&headers, body), body.baton.is_some());
+    let (is_rollback, has_baton) = match &request {
+        Ok(request) => inspect_body(&request.body),
+        Err(_) => {
+            serde_json::from_slice(&short_json).map_or((false, false), |body| inspect_body(&body))
+        }
+    };
+    let result = async { execute_pipeline(state, headers, request?).await }.await;
+    result.map_err(|error| match is_rollback {
+        true => convert_node_rollback_error(error, has_baton),
+        false => error,
+    })
+}
+
+async fn execute_pipeline(
+    state: AppState,
     headers: HeaderMap,
     Authorized {
         tenant,
@@ -280,7 +316,6 @@ pub(super) async fn serve_pipeline(
         [requests @ .., StreamRequest::Close] => find_discarded_state(requests),
         _ => None,
     };
-    let may_hide_commit_error = is_node_rollback(&headers, &body);
     let expired_answer = answer_expired_stream(&body);
     let rollback_answer = answer_rollback_after_unknown_outcome(&body);
     body.baton = body.baton.as_deref().map(strip_baton_suffix);
@@ -297,10 +332,6 @@ pub(super) async fn serve_pipeline(
         true => (tag_response(json, state.baton_issuer), reservation),
         false => (json, reservation),
     });
-    let result = match may_hide_commit_error {
-        true => result.map_err(convert_node_rollback_error),
-        false => result,
-    };
     let json = match (result, discarded_state) {
         (Ok((json, reservation)), None) => attach_reservation(json, reservation),
         (Ok((json, reservation)), Some(state)) => {

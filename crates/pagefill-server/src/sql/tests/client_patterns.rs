@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::Server;
+use super::{RootKey, Server};
 use crate::{Authenticator, ErrorKind};
 
 const LIBSQL_HEADERS: &[(&str, &str)] = &[("x-libsql-client-version", "libsql-remote-0.10.0")];
@@ -251,8 +251,9 @@ async fn refused_node_rollback_reports_an_unknown_outcome() {
             LIBSQL_HEADERS,
             "ROLLBACK;",
             TokenRejected,
-            "AUTH_JWT_INVALID",
+            "OUTCOME_UNKNOWN",
         ),
+        (LIBSQL_HEADERS, "COMMIT;", TokenRejected, "AUTH_JWT_INVALID"),
         (LIBSQL_HEADERS, "COMMIT;", Unavailable, "UNAVAILABLE"),
         (&python_headers, "ROLLBACK;", Unavailable, "UNAVAILABLE"),
         (&[], "ROLLBACK;", Unavailable, "UNAVAILABLE"),
@@ -278,6 +279,31 @@ async fn libsql_cannot_read_the_last_rowid_of_a_closed_stream() {
             true,
             false,
         ),
+        (
+            "INSERT INTO t VALUES (NULL), (last_insert_rowid () + 1);",
+            true,
+            false,
+        ),
+        (
+            "INSERT INTO t SELECT NULL UNION ALL SELECT last_insert_rowid () + 1;",
+            true,
+            false,
+        ),
+        (
+            "SELECT 1 UNION ALL SELECT last_insert_rowid ();",
+            true,
+            true,
+        ),
+        (
+            "INSERT INTO t VALUES (max (1, last_insert_rowid ())), (2);",
+            true,
+            true,
+        ),
+        (
+            "INSERT INTO t VALUES (1), (2) ON CONFLICT DO UPDATE SET x = 1, x = last_insert_rowid ();",
+            true,
+            true,
+        ),
         ("CREATE VIEW v AS SELECT last_insert_rowid ();", true, false),
         (
             "SELECT 'last_insert_rowid()' AS last_insert_rowid;",
@@ -301,4 +327,24 @@ async fn libsql_cannot_read_the_last_rowid_of_a_closed_stream() {
     let baton = begin_transaction(&server).await;
     let request = json!({"baton": baton, "batch": {"steps": [{"stmt": stmt}]}});
     assert_eq!(server.post(CURSOR, LIBSQL_HEADERS, request).await.0, 200);
+}
+
+#[tokio::test]
+async fn unauthorized_node_rollback_reports_an_unknown_outcome() {
+    let server = Server::start(Authenticator::new(&RootKey::from_secret(b"test secret")));
+    for (baton, sql, expected_code) in [
+        (Some("1"), "rollback", "OUTCOME_UNKNOWN"),
+        (Some("1"), "commit", "AUTH_JWT_REQUIRED"),
+        (None, "rollback", "AUTH_JWT_REQUIRED"),
+    ] {
+        let batch = json!({"type": "batch", "batch": {"steps": [{"stmt": {"sql": sql}}]}});
+        for requests in [
+            json!([batch, {"type": "get_autocommit"}, {"type": "close"}]),
+            json!([{"type": "describe", "sql": sql}]),
+        ] {
+            let request = json!({"baton": baton, "requests": requests});
+            let (_, lines) = server.post(PIPELINE, LIBSQL_HEADERS, &request).await;
+            assert_eq!(lines[0]["code"], expected_code, "{request}");
+        }
+    }
 }
