@@ -31,7 +31,7 @@ const RETURN_PERIOD: Duration = Duration::from_secs(80);
 /// A tail that has not reached its threshold is compacted after this long without a commit.
 const IDLE_TAIL_TIMEOUT: Duration = Duration::from_secs(120);
 /// A larger merge needs one of the server's `large_compactions` permits, and any other that uses
-/// the disk one of its `small_compactions`.
+/// the disk or a large image in memory one of its `small_compactions`.
 const MAX_SMALL_JOB_BYTES: u64 = 64 << 20;
 /// A due merge is planned again within this time, if it is still due.
 const DEFERRED_MERGE_LIFETIME: Duration = IDLE_POLL_INTERVAL.saturating_mul(2);
@@ -232,8 +232,8 @@ impl Owner {
         job: CompactionJob,
     ) -> Result<(), RequestError> {
         let _permit = match job.get_scratch_bytes() {
-            0 => None,
-            1..=MAX_SMALL_JOB_BYTES => node.small_compactions.acquire().await.ok(),
+            0 if !job.has_large_memory_image() => None,
+            0..=MAX_SMALL_JOB_BYTES => node.small_compactions.acquire().await.ok(),
             _ => node.large_compactions.acquire().await.ok(),
         };
         self.check_scratch_space(node, replica, &job)?;

@@ -32,6 +32,8 @@ const MAX_ABSORBED_PAGE_COUNT: u64 = 2048;
 const MIN_MERGED_PAGE_COUNT: u64 = 1024;
 /// A layer is merged with all newer ones once they are this many times its size.
 const TIER_RATIO: u64 = 3;
+/// Twice the size of the largest commit that a server accepts in a store outage.
+const MAX_RESIDENT_IMAGE_BYTES: u64 = 256 << 20;
 const MAX_LAYER_COUNT: usize = 20;
 /// A snapshot is due once change files hold this fraction of the database's pages.
 const SNAPSHOT_CHANGE_RATIO: f64 = 0.3;
@@ -166,6 +168,14 @@ fn absorb_small_layers(layers: &[Arc<Layer>], mut first: usize, first_free: usiz
 fn count_scratch_bytes(input: &LayerStack) -> u64 {
     let page_count = count_pages(&input.layers).min(input.get_page_count().into());
     input.page_size.to_byte_count(page_count)
+}
+
+/// Returns whether `input` is one commit that exceeds `MAX_MEMORY_IMAGE_BYTES` and has its pages in
+/// its log record, as in a store outage. It can be neither divided nor reused, so it merges in memory.
+fn is_large_resident_commit(input: &LayerStack) -> bool {
+    matches!(&input.layers[..], [layer] if layer.get_resident_frames().is_some())
+        && (MAX_MEMORY_IMAGE_BYTES + 1..=MAX_RESIDENT_IMAGE_BYTES)
+            .contains(&count_scratch_bytes(input))
 }
 
 /// Divides `tail` into inputs that merge in memory, so that a failed disk cannot stop its compaction.
@@ -417,12 +427,19 @@ impl CompactionJob {
     /// Returns the most scratch disk space that the job needs. It is 0 for a job that runs in memory.
     pub fn get_scratch_bytes(&self) -> u64 {
         let inputs = self.merges.iter().map(|(_, input)| input);
-        let inputs = inputs.filter(|input| find_reusable_layer(input).is_none());
+        let inputs = inputs.filter(|input| {
+            find_reusable_layer(input).is_none() && !is_large_resident_commit(input)
+        });
         let byte_counts = inputs.map(count_scratch_bytes);
         (byte_counts
             .filter(|count| *count > MAX_MEMORY_IMAGE_BYTES)
             .max())
         .unwrap_or(0)
+    }
+
+    /// Returns whether the job holds more than `MAX_MEMORY_IMAGE_BYTES` of pages in memory.
+    pub fn has_large_memory_image(&self) -> bool {
+        (self.merges.iter()).any(|(_, input)| is_large_resident_commit(input))
     }
 
     async fn merge_layers(
@@ -440,12 +457,14 @@ impl CompactionJob {
         } else {
             Priority::Maintenance
         };
-        let mut image = Image::create_scratch(
-            &compactor.scratch_directory,
-            input.page_size,
-            count_scratch_bytes(input),
-        )
-        .await?;
+        let directory = &compactor.scratch_directory;
+        let mut image = match is_large_resident_commit(input) {
+            true => Image::create_in_memory(directory, input.page_size)?,
+            false => {
+                Image::create_scratch(directory, input.page_size, count_scratch_bytes(input))
+                    .await?
+            }
+        };
         image.layout_hint = Some(compactor.local_pages.clone());
         image.older_divisions = self.older_divisions.clone();
         // The tail is in memory, and its merge must not wait for the disk.

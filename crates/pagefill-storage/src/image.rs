@@ -274,17 +274,19 @@ impl Image {
         page_size: PageSize,
         byte_count: u64,
     ) -> Result<Self, StorageError> {
-        let file = match byte_count {
-            0..=MAX_MEMORY_IMAGE_BYTES => memfd_create("pagefill-merge", MemfdFlags::CLOEXEC)
-                .map_err(|error| StorageError::for_path(directory)(error.into()))?
-                .into(),
-            _ => create_unlinked_file(directory).await?,
-        };
-        Ok(Self::new(
-            VerifiedFile::new(file).into(),
-            directory,
-            page_size,
-        ))
+        if byte_count <= MAX_MEMORY_IMAGE_BYTES {
+            return Self::create_in_memory(directory, page_size);
+        }
+        let file = VerifiedFile::new(create_unlinked_file(directory).await?);
+        Ok(Self::new(file.into(), directory, page_size))
+    }
+
+    /// `path` names the image in errors.
+    pub fn create_in_memory(path: &Path, page_size: PageSize) -> Result<Self, StorageError> {
+        let descriptor = memfd_create("pagefill-merge", MemfdFlags::CLOEXEC)
+            .map_err(|error| StorageError::for_path(path)(error.into()))?;
+        let file = VerifiedFile::new(File::from(descriptor));
+        Ok(Self::new(file.into(), path, page_size))
     }
 
     /// Reserves disk space for `page_count` pages, which makes scattered writes cheaper and a full

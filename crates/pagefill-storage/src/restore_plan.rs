@@ -188,7 +188,17 @@ impl RestorePlan {
                 let layers = run.to_vec();
                 let run = LayerStack { page_size, layers };
                 if is_resident(&run.layers[0]) {
-                    let mut image = state.take_image().await?;
+                    // A later batch may add any number of pages to the same image.
+                    let byte_count = match self.replay {
+                        Some(_) => u64::MAX,
+                        None => page_size.to_byte_count(
+                            run.layers
+                                .iter()
+                                .map(|layer| layer.pages.len())
+                                .sum::<u64>(),
+                        ),
+                    };
+                    let mut image = state.take_image(byte_count).await?;
                     image.apply(&run, Priority::Bulk, &|_, _| {}).await?;
                     state.unmerged = Some(image);
                 } else {
@@ -212,12 +222,13 @@ pub(crate) struct MergedState {
 }
 
 impl MergedState {
-    async fn take_image(&mut self) -> Result<Image, StorageError> {
+    /// Returns the unmerged image, or a new one for up to `byte_count` bytes of pages.
+    async fn take_image(&mut self, byte_count: u64) -> Result<Image, StorageError> {
         if let Some(image) = self.unmerged.take() {
             return Ok(image);
         }
         let directory = std::env::temp_dir();
-        let mut image = Image::create_scratch(&directory, self.stack.page_size, u64::MAX).await?;
+        let mut image = Image::create_scratch(&directory, self.stack.page_size, byte_count).await?;
         image.page_count = self.stack.get_page_count();
         Ok(image)
     }
@@ -226,7 +237,7 @@ impl MergedState {
         let first_txid = self.stack.get_txid().next();
         if first_txid <= last_txid {
             let id = LayerId::generate(LayerKind::Merge, self.epoch, last_txid);
-            let image = self.take_image().await?;
+            let image = self.take_image(0).await?;
             let upload = image.upload(&self.bucket, id, first_txid, Priority::Bulk, &|_, _| {});
             let layer = Layer::new(&self.bucket, self.stack.page_size, upload.await?)?;
             self.stack.layers.push(layer);

@@ -1,6 +1,7 @@
 //! The commands that set a tenant's size quota, and report what tenants use.
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use pagefill_cluster::{TenantStatus, TenantUsage, UsageOrder, UsageReport};
 use pagefill_format::TenantName;
@@ -16,10 +17,20 @@ pub struct QuotaArgs {
     tenant: TenantName,
 
     /// New quota, such as 500MB or 1.5GiB, or `none`
+    #[arg(value_parser = validate_size_quota)]
     size: Option<String>,
 
     #[command(flatten)]
     admin: AdminOptions,
+}
+
+fn validate_size_quota(text: &str) -> Result<String> {
+    let text = text.trim();
+    anyhow::ensure!(
+        text.eq_ignore_ascii_case("none") || text.parse::<ByteSize>().is_ok(),
+        "invalid size quota {text:?}: expected a number of bytes, a size such as 500MB or 1.5GiB, or none"
+    );
+    Ok(text.to_owned())
 }
 
 impl QuotaArgs {

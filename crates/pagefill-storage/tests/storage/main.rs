@@ -8,6 +8,7 @@ mod import;
 mod log;
 mod missing_evidence;
 mod model;
+mod resident_commits;
 mod restore_points;
 mod settings;
 mod support;

@@ -240,6 +240,7 @@ pub struct Owner {
     pub position: Position,
     pub timestamp_ms: u64,
     pub states: BTreeMap<Txid, Pages>,
+    pub max_resident_page_count: usize,
 }
 
 impl Owner {
@@ -297,6 +298,7 @@ impl Owner {
             position: state.position,
             timestamp_ms: state.timestamp_ms,
             states,
+            max_resident_page_count: MAX_RESIDENT_PAGE_COUNT,
         }
     }
 
@@ -357,7 +359,7 @@ impl Owner {
             PageSize::try_from(pages.0[0].len() as u32).unwrap(),
             write.page_count,
         );
-        let layer = if write.pages.len() <= MAX_RESIDENT_PAGE_COUNT {
+        let layer = if write.pages.len() <= self.max_resident_page_count {
             encode_resident_layer(
                 id,
                 first_txid,

@@ -7,7 +7,7 @@ use std::path::Path;
 use pagefill_testkit::{HranaClient, Server, Value, build_http_client};
 use serde_json::json;
 
-use crate::fixture::{Fixture, TIMEOUT};
+use crate::fixture::{Fixture, TIMEOUT, build_admin_command, expect_success};
 
 /// 20 MB, which is more than SQLite caches and than the sockets buffer.
 const ROW_QUERY: &str =
@@ -125,4 +125,23 @@ async fn cursor_whose_file_is_zeroed_ends_in_an_error() {
         .await;
     assert!(server.zero_temporary_files(1 << 20) > 0);
     assert!(response.unwrap().bytes().await.is_err());
+}
+
+#[tokio::test]
+async fn restore_in_place_of_small_commits_needs_no_temporary_directory() {
+    let server = TestServer::start().await;
+    for sql in [
+        "CREATE TABLE t (x)",
+        "INSERT INTO t VALUES (1)",
+        "DELETE FROM t",
+    ] {
+        server.client.execute("acme", sql).await.unwrap();
+    }
+    fs::remove_dir(server.fixture.get_path("temporary")).unwrap();
+    for (txid, expected_row_count) in [("3", 1), ("4", 0)] {
+        let arguments = ["restore-in-place", "acme", "--txid", txid];
+        expect_success(build_admin_command(&server.server, &arguments)).await;
+        let result = server.client.execute("acme", "SELECT x FROM t").await;
+        assert_eq!(result.unwrap().rows.len(), expected_row_count);
+    }
 }

@@ -335,3 +335,14 @@ async fn usage_ranks_open_closed_and_deleted_tenants() {
     let metrics = admin.get_metrics().await.unwrap();
     assert!(!metrics.contains("acme"), "{metrics}");
 }
+
+#[tokio::test]
+async fn invalid_quota_is_an_argument_error() {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(1, &["--wal-size=16MiB"]).await;
+    let mut command = tokio::process::Command::from(build_command(&cluster, "quota acme abc"));
+    let output = command.output().await.unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(2), "{stderr}");
+    assert!(stderr.contains(r#"invalid size quota "abc""#), "{stderr}");
+}
