@@ -69,3 +69,14 @@
 - **Result:** the first write came after 15 s. With `--owner` it came after 12 to 13 s in three runs and 42 to 43 s in two,
   against 11 to 19 s before the regression. I have not found the cause of the slow runs. By reading, each slow listing makes
   a peer refuse test writes for 2 s, and `pass_on` needs three in a row.
+
+## A standby without GETs fails the writes that waited for it (open)
+
+- **Found by:** a model-run check of the fix of bug 260. `287791b` has it too.
+- **Case:** `tests/cases/groups/standby_without_gets_fails_writes.py`, an expected failure of 37 s.
+- **Symptom:** the standby's GETs fail below a `bucket` tenant's prefix, and the owner is killed. A successor takes writes
+  after 12 s, but the waiting writes that the standby routes get `OUTCOME_UNKNOWN` after 21 to 24 s (8 of 8 runs). With
+  `--many`, writes through other servers fail too (10 of 12 runs). `replicated` tenants did not show it.
+- **Likely cause, not confirmed:** a retry's lookup reaches the standby after its seal has ended and before it knows the
+  successor's route. `acquire_ownership` then waits 10 s in `probe_log`, and the router treats that error as final.
+- **No fix was tried.** It takes two faults, and later writes succeed.

@@ -54,7 +54,7 @@ The tests use virtual time. Each failed with its part disabled. The first four a
 | A handler that joined a running lookup joins the next too, unless this server has become the owner | `call_does_not_return_the_route_of_an_earlier_lookup`, `call_retries_after_the_error_or_panic_of_an_earlier_lookup` |
 | A handler that started no lookup leaves after 60 s | `only_the_creator_waits_past_the_routing_timeout` |
 
-A first version also limited repeated prefix checks, successor requests and prefetches. The cluster recovers without those
+A first version also limited repeated prefix checks, successor requests and prefetches. One run recovered without those
 limits, and by reading, the first two let stalled tenants delay the handover of others, so they were removed.
 
 ## Measurements
@@ -87,11 +87,47 @@ of 3.3 s before (load average 82), 10.7 s after (126, with 24 refusals), and 6.4
 **Cost:** past 32 concurrent opens, a server starts at most 500 to 1,000 more a second. While its timers are late, also
 because of other programs, it may start only one more a second.
 
+## Two regressions of the fix (fixed)
+
+A model-run check of the fix found both. Their cases are in `tests/cases/stress`. Each test failed with its part disabled.
+
+**Writes that waited for a takeover bypassed the request limit** (`lookups_bypass_request_limit.py`).
+
+- **Symptom:** 2,289 to 2,824 of a tenant's 3,000 writes were in progress, against 1,024 before.
+- **Cause:** only the shared lookup took a permit, while each handler held a parsed workload.
+- **Fix:** `limit_lookup_wait` bounds the handlers at 1,024 for a tenant and 8,192 for a server. The case has 1,024 in three of three runs.
+- **Tests:** `writes_that_wait_for_a_takeover_are_limited`, `oldest_waiter_is_evicted_only_by_live_waiters`. None reaches the server's bound.
+- **Cost:** the oldest waiter gets `OVERLOADED`, not the newest. Otherwise abandoned calls would lock out the others again.
+
+**A tenant with overlapping writes starved in the open queue** (`busy_tenant_starves_in_open_queue.py`).
+
+- **Symptom:** up to four of five such tenants got `OVERLOADED` for all 31 writes, while later tenants opened.
+- **Cause:** the queue entry belonged to one caller. After its timeout, the next began at the tail with the rest of its own 30 s.
+- **Fix:** the entry is a shared future, which lives while any caller waits. In one run, 151 of those 155 writes succeeded, and none was overtaken.
+- **Test:** `tenant_keeps_its_queue_position_after_its_first_lookup_times_out`.
+
+## Later overload runs did not recover reliably
+
+The overload ran seven more times, in debug builds on three cores, at load averages of 35 to 264. In each run, 5,347 to 6,343
+clients succeeded in about 90 s. Then they stopped, and 32 others began 45 s later.
+
+| Build | Runs | After the clients stopped |
+|---|---|---|
+| Without those two fixes | 3 | One recovered after about 75 s. In two, writes still failed when the run ended, after 120 s |
+| With them | 4 | Writes still failed when the runs ended, after 75, 120, 120 and 180 s |
+
+So the single runs under [Measurements](#measurements) overstate the fix. The cores stayed saturated without clients, and the cause
+was not found. These runs are too few to compare the builds.
+
 ## What is left
 
 - In the final build's overload run, 50 attempts got `UNAVAILABLE` and 68 got `OUTCOME_UNKNOWN`. The expected failure of bug 184 in `slow_open.rs` shows the takeover's timeout.
 - The queue is FIFO, and an open under a stalled prefix keeps its permit until it times out. While timers are late, over 32
   such tenants on a server delay other opens, and enough of them cause `OVERLOADED`. Open tenants are not queued.
+- Queries make timers late too. With a store delay of 1 s and one tenant's queries on a server's two cores, 274 of 800 first
+  writes got `OVERLOADED`, while `287791b` completed all within 44 s (one or two runs). The limit cannot tell what uses the CPU. No change was tried.
+- A failover to a witness is queued, as it opens the tenant. By reading, it holds its open permit during the lease wait. Releasing
+  the permit after `open_replica` would leave the takeovers' probes without a limit, so that was not tried.
 - Reads, standbys and handovers open tenants without the limit.
-- A handler does not learn that its caller has left. Only time limits the handlers that wait for a lookup.
+- A handler does not learn that its caller has left. Only time limits the handlers in the open queue.
 - `open_replica`, a started `probe_log` and the store client's queue have no deadline.

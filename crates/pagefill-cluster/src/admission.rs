@@ -3,11 +3,18 @@
 //! Invariant: requests that wait for the store hold only a part of each limit, so a request whose
 //! pages are local neither queues behind them nor is refused because of them.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use futures::FutureExt;
 use pagefill_sqlite::Workload;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{ErrorKind, Node, RequestError, replica::Replica, workload::has_write_statement};
 
@@ -16,7 +23,49 @@ const BYTES_PER_PERMIT: usize = 256 << 10;
 /// One permit of the tenant and one of the server.
 pub(crate) type Permits = [OwnedSemaphorePermit; 2];
 
+/// Bounds the handlers that wait for an owner lookup. A handler outlives its call, so the oldest one
+/// is evicted. Refusing the newest would let abandoned calls lock out the others.
+#[derive(Default)]
+struct WaiterLimit {
+    capacity: usize,
+    next_id: AtomicU64,
+    /// Dropping a sender evicts its waiter.
+    senders: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
+}
+
+struct WaiterGuard<'a>(&'a WaiterLimit, u64);
+
+impl Drop for WaiterGuard<'_> {
+    fn drop(&mut self) {
+        self.0.senders.lock().remove(&self.1);
+    }
+}
+
+impl WaiterLimit {
+    fn new(capacity: usize) -> Self {
+        Self {
+            capacity,
+            ..Self::default()
+        }
+    }
+
+    /// Counts as a waiter from its first poll. Returns once there are `capacity` later waiters.
+    async fn wait_for_eviction(&self) {
+        let guard = WaiterGuard(self, self.next_id.fetch_add(1, Relaxed));
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut senders = self.senders.lock();
+            senders.insert(guard.1, sender);
+            if senders.len() > self.capacity {
+                senders.pop_first();
+            }
+        }
+        _ = receiver.await;
+    }
+}
+
 pub(crate) struct RequestLimits {
+    lookup_waiters: WaiterLimit,
     requests: Arc<Semaphore>,
     /// The admitted requests that have missed a page.
     cold_requests: Arc<Semaphore>,
@@ -32,6 +81,7 @@ pub(crate) struct RequestLimits {
 impl RequestLimits {
     fn new(request_count: usize, thread_count: usize) -> Self {
         Self {
+            lookup_waiters: WaiterLimit::new(request_count),
             requests: Semaphore::new(request_count).into(),
             cold_requests: Semaphore::new(request_count * 3 / 4).into(),
             threads: Semaphore::new(thread_count).into(),
@@ -96,6 +146,23 @@ impl Node {
         self.try_acquire_permits(replica, |limits| &limits.requests, byte_count, "waiting")
     }
 
+    /// Runs `wait` until it ends, or too many later requests wait for a lookup in the tenant or on the server.
+    pub(crate) async fn limit_lookup_wait<T>(
+        &self,
+        replica: &Replica,
+        wait: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let scope = tokio::select! {
+            biased;
+            result = wait => return result,
+            () = replica.limits.lookup_waiters.wait_for_eviction() => "in this tenant",
+            () = self.limits.lookup_waiters.wait_for_eviction() => "on this server",
+        };
+        Err(ErrorKind::Overloaded.with_message(format!(
+            "too many requests are waiting for an owner {scope}"
+        )))
+    }
+
     /// Refuses an admitted request that has missed a page, when too many others have.
     pub(crate) fn admit_cold_request(
         &self,
@@ -139,5 +206,27 @@ impl Node {
             permits.await
         };
         tokio::select! { biased; permits = cold => permits, permits = reserve => permits }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_waiter_is_evicted_only_by_live_waiters() {
+        let limit = WaiterLimit::new(2);
+        let add_waiter = || {
+            let mut waiter = Box::pin(limit.wait_for_eviction());
+            assert!(waiter.as_mut().now_or_never().is_none());
+            waiter
+        };
+        let mut oldest = add_waiter();
+        drop(add_waiter());
+        let second = add_waiter();
+        assert!(oldest.as_mut().now_or_never().is_none());
+        let _third = add_waiter();
+        assert!(oldest.now_or_never().is_some());
+        assert!(second.now_or_never().is_none());
     }
 }

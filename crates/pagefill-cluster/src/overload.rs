@@ -9,10 +9,14 @@ use std::{
     time::Duration,
 };
 
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
 use pagefill_format::TenantName;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{OnceCell, OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, timeout},
 };
 
@@ -28,13 +32,14 @@ const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(4);
 const BACKOFF_FACTOR: u32 = 32;
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
-/// Shared by the lookups that wait for the same tenant to open. It is set once they are admitted.
-pub(crate) type OpenAdmission = OnceCell<Option<OwnedSemaphorePermit>>;
+/// Shared by the lookups that wait for the same tenant to open. It ends once they are admitted, and
+/// keeps its position in the queue while any of them waits.
+pub(crate) type OpenAdmission = Shared<BoxFuture<'static, Option<Arc<OwnedSemaphorePermit>>>>;
 
 pub(crate) struct OpenLimit {
     permits: Arc<Semaphore>,
     /// Its holder samples the scheduling delay.
-    sampler: tokio::sync::Mutex<()>,
+    sampler: Arc<tokio::sync::Mutex<()>>,
     admissions: Mutex<HashMap<TenantName, Weak<OpenAdmission>>>,
 }
 
@@ -49,33 +54,11 @@ impl Default for OpenLimit {
 }
 
 impl OpenLimit {
-    fn join_admission(&self, tenant: &TenantName) -> Arc<OpenAdmission> {
-        let mut admissions = self.admissions.lock();
-        // Often enough to bound the table, and rarely enough for a burst of opens.
-        if admissions.len().is_power_of_two() {
-            admissions.retain(|_, admission| admission.strong_count() > 0);
-        }
-        let entry = admissions.entry(tenant.clone()).or_default();
-        let admission = entry.upgrade().unwrap_or_default();
-        *entry = Arc::downgrade(&admission);
-        admission
-    }
-}
-
-impl Node {
-    /// Waits until a lookup may open `tenant`, for at most `OPEN_QUEUE_TIMEOUT`. Returns `None` if
-    /// `tenant` is open already.
-    pub(crate) async fn admit_open(
-        &self,
-        tenant: &TenantName,
-    ) -> Result<Option<Arc<OpenAdmission>>, RequestError> {
-        if self.find_replica(tenant).is_some() {
-            return Ok(None);
-        }
-        let limit = &self.open_limit;
-        let wait_for_spare_cpu = async {
-            let _sampler = limit.sampler.lock().await;
-            if self.find_replica(tenant).is_none() {
+    fn create_admission(&self, is_open: impl FnOnce() -> bool + Send + 'static) -> OpenAdmission {
+        let (permits, sampler) = (self.permits.clone(), self.sampler.clone());
+        let wait_for_spare_cpu = async move {
+            let _sampler = sampler.lock().await;
+            if !is_open() {
                 let due_at = Instant::now() + SAMPLE_INTERVAL;
                 sleep(SAMPLE_INTERVAL).await;
                 let delay = due_at.elapsed();
@@ -84,19 +67,94 @@ impl Node {
                 }
             }
         };
-        let admission = limit.join_admission(tenant);
-        let wait_in_queue = admission.get_or_init(|| async {
+        let wait_in_queue = async move {
             tokio::select! {
                 biased;
-                permit = limit.permits.clone().acquire_owned() => permit.ok(),
+                permit = permits.acquire_owned() => permit.ok().map(Arc::new),
                 () = wait_for_spare_cpu => None,
             }
-        });
+        };
+        wait_in_queue.boxed().shared()
+    }
+
+    fn join_admission(
+        &self,
+        tenant: &TenantName,
+        is_open: impl FnOnce() -> bool + Send + 'static,
+    ) -> Arc<OpenAdmission> {
+        let mut admissions = self.admissions.lock();
+        // Often enough to bound the table, and rarely enough for a burst of opens.
+        if admissions.len().is_power_of_two() {
+            admissions.retain(|_, admission| admission.strong_count() > 0);
+        }
+        let entry = admissions.entry(tenant.clone()).or_default();
+        let admission = (entry.upgrade()).unwrap_or_else(|| self.create_admission(is_open).into());
+        *entry = Arc::downgrade(&admission);
+        admission
+    }
+
+    async fn wait_for_admission(
+        &self,
+        tenant: &TenantName,
+        is_open: impl FnOnce() -> bool + Send + 'static,
+    ) -> Result<Arc<OpenAdmission>, RequestError> {
+        let admission = self.join_admission(tenant, is_open);
+        let wait_in_queue = OpenAdmission::clone(&admission);
         if timeout(OPEN_QUEUE_TIMEOUT, wait_in_queue).await.is_err() {
             return Err(ErrorKind::Overloaded.with_message(format!(
                 "too many tenants are opening on this server; tenant {tenant} was queued for {OPEN_QUEUE_TIMEOUT:?}"
             )));
         }
+        Ok(admission)
+    }
+}
+
+impl Node {
+    /// Waits until a lookup may open `tenant`, for at most `OPEN_QUEUE_TIMEOUT`. Returns `None` if
+    /// `tenant` is open already.
+    pub(crate) async fn admit_open(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+    ) -> Result<Option<Arc<OpenAdmission>>, RequestError> {
+        if self.find_replica(tenant).is_some() {
+            return Ok(None);
+        }
+        let (node, name) = (self.clone(), tenant.clone());
+        let is_open = move || node.find_replica(&name).is_some();
+        let admission = self.open_limit.wait_for_admission(tenant, is_open).await?;
         Ok(Some(admission))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn tenant_keeps_its_queue_position_after_its_first_lookup_times_out() {
+        let limit = OpenLimit::default();
+        let _sampler = limit.sampler.lock().await;
+        limit.permits.forget_permits(GUARANTEED_OPEN_COUNT);
+        let request_admission = async |tenant: &str, delay_seconds| {
+            sleep(Duration::from_secs(delay_seconds)).await;
+            let tenant = tenant.parse().unwrap();
+            limit.wait_for_admission(&tenant, || false).await
+        };
+        let add_permit = async {
+            sleep(OPEN_QUEUE_TIMEOUT + Duration::from_secs(1)).await;
+            limit.permits.add_permits(1);
+        };
+        let (first, second, later, ()) = tokio::join!(
+            request_admission("busy", 0),
+            request_admission("busy", 2),
+            request_admission("later", 4),
+            add_permit,
+        );
+        assert_eq!(
+            [first.is_ok(), second.is_ok(), later.is_ok()],
+            [false, true, false]
+        );
+        drop(second);
+        assert_eq!(limit.permits.available_permits(), 1);
     }
 }

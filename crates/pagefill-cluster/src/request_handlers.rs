@@ -249,7 +249,7 @@ impl Node {
         }
         let _open_admission = self.admit_open(tenant).await?;
         let open = || self.open_replica(tenant, Priority::Urgent);
-        let acquire = async |replica: Arc<Replica>| {
+        let find_route = async |replica: Arc<Replica>| {
             replica.follower.lock().last_use = Instant::now();
             let workload = match &prefetch {
                 Some(requests) => Some(parse_workload(requests, Default::default()).await?),
@@ -271,6 +271,10 @@ impl Node {
             let takeover = join_lookup(lookups, has_request, create_lookup, get_owned_route);
             self.overlap_prefetch(&replica, workload.as_ref(), takeover)
                 .await
+        };
+        let acquire = async |replica: Arc<Replica>| {
+            let wait = std::pin::pin!(find_route(replica.clone()));
+            self.limit_lookup_wait(&replica, wait).await
         };
         match acquire(open().await?).await {
             // The replica may have been that of a deleted tenant, whose name is in use again.

@@ -138,3 +138,18 @@ async fn writes_to_one_tenant_share_one_open_permit() {
         0
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_wait_for_a_takeover_are_limited() {
+    let cluster = restart_with_store_delay(Duration::ZERO).await;
+    cluster.set_put_delay(0, STALL_DURATION);
+    let results = join_all((0..1100).map(|_| {
+        let write = cluster.execute(0, "INSERT INTO item VALUES (1)");
+        timeout(Duration::from_secs(1), write)
+    }))
+    .await;
+    let error_kinds: Vec<_> = (results.into_iter().flatten())
+        .map(|result| result.unwrap_err().kind)
+        .collect();
+    assert_eq!(error_kinds, [ErrorKind::Overloaded; 1100 - 1024]);
+}
