@@ -12,3 +12,16 @@
 - **Test:** `owner_that_cannot_write_below_the_layers_prefix_is_replaced`.
 - **Cost:** a few test writes every 1.5 s while an upload is stalled. A server of `2c31e40` lacks the message, and so is
   no successor for this fault.
+
+## Still open
+
+- **Found by:** a model-run check of this fix.
+- **Case:** `tests/cases/groups/small_commits_keep_owner_without_layers.py`, an expected failure.
+- **Symptom:** if no commit exceeds 4 MiB, the owner keeps the tenant. With the default `--page-memory`, each write took
+  15 s after about 530 commits of 500 kB.
+- **Cause, by reading:** compaction fails, so the tail reaches a quarter of `--page-memory`, and `wait_for_page_memory`
+  runs to its timeout. At half, writes are refused. No commit is stalled and no upload is pending, so nothing tests `layers/`.
+- **Tried and reverted:** a separate task in `watch_owners` that calls `find_successor_with_layer_access` while
+  `is_tail_large`. In one test, the tenant kept its owner for 8 s with the fault on both servers, and moved once only the
+  owner had it. But the next write failed with `UNAVAILABLE` after 15 s, and the case did not end within 55 s. Both ran
+  in a debug build on an overloaded machine. The cause of these failures is unknown.
