@@ -10,3 +10,23 @@
   trigger. It refuses the database, with the object's name, if `rowid`, `oid` or `_rowid_` is missing.
 - **Test:** `import::schema_that_uses_the_rowid_of_a_view_is_refused`.
 - **Cost:** a view or trigger that already fails in the source for lack of a column of such a name is refused too.
+
+## Names that resolve differently
+
+- **Found by:** a model-run check of the fix.
+- **Case:** `tests/cases/migrate/import_rebinds_rowid_of_view.py`, also with `--quoted`.
+- **Symptom:** a trigger's `DELETE FROM items WHERE rowid IN (SELECT rowid FROM prices)` deleted no row in the source, and
+  every row in the tenant. `SELECT "rowid" FROM prices` changed from NULL to text. The import accepted both.
+- **Cause:** the check relied on "no such column". The servers' SQLite takes the name as the outer table's rowid, or as a string.
+- **Fix:** `find_view_rowid_references` replaces each view with a table in an empty database, and prepares each view and
+  trigger there by itself. The authorizer reports each read of such a table's rowid.
+- **Test:** the same, with six more refused schemas, and an accepted one with FTS5 triggers and views of a table's rowid.
+- **Cost:** a schema that was written for a newer SQLite is refused too if, in a query of a view, an unqualified `rowid`, `oid`
+  or `_rowid_` means an outer query's column, or an alias in an expression. Qualify the name, or rename the alias.
+
+## Still open
+
+- The rowid of a subquery in `FROM` can change its meaning in the same two ways. Replacing a subquery with a table takes
+  a SQL parser, and was not tried. The case with `--subquery` is the expected failure.
+- A subquery's rowid is also accepted, and then fails with "no such column", in a trigger on `UPDATE OF rowid`, or if
+  another trigger's error precedes it. So is FTS5 whose content is a view without a `rowid` column or `content_rowid`.

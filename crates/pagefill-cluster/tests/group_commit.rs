@@ -17,9 +17,9 @@ use serde_json::{Value, json};
 use streams::Stream;
 use support::{execute_sql, start_cluster};
 use tokio::{
-    sync::Notify,
-    task::JoinSet,
-    time::{Instant, sleep},
+    sync::{Notify, oneshot},
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, advance, sleep},
 };
 
 const PUT_LATENCY: Duration = Duration::from_millis(50);
@@ -134,4 +134,63 @@ async fn consecutive_slow_writes_release_the_write_lock_to_a_write_by_sql_id() {
         write_count.get() < 2 * MAX_WRITE_COUNT_PER_CLIENT,
         "the write by sql_id waited for every later write"
     );
+}
+
+/// Occupies the only blocking thread, after the work that is queued, until the result is dropped.
+/// `previous` is the previous result.
+async fn occupy_blocking_thread(previous: Option<oneshot::Sender<()>>) -> oneshot::Sender<()> {
+    let ((start_sender, started), (sender, released)) = (oneshot::channel(), oneshot::channel());
+    spawn_blocking(move || {
+        _ = start_sender.send(());
+        _ = released.blocking_recv();
+    });
+    drop(previous);
+    started.await.unwrap();
+    sender
+}
+
+/// Each batch of 64 writers holds the write lock for 3 s, while it waits for the blocking thread.
+#[test]
+fn expected_failure_of_bug_272_write_queue_of_over_8_seconds_fails_a_deletion() {
+    let delete_behind_writers = async |batch_count: usize| {
+        let directory = tempfile::tempdir().unwrap();
+        let (_network, nodes) = start_cluster(directory.path(), 1).await;
+        let (node, tenant) = (&nodes[0], &"app".parse::<TenantName>().unwrap());
+        node.create_tenant(tenant).await.unwrap();
+        let create_table = execute_sql(node, tenant, "CREATE TABLE item (value)");
+        create_table.await.unwrap();
+        let mut guard = occupy_blocking_thread(None).await;
+        let mut writes = JoinSet::new();
+        for _ in 0..64 * batch_count {
+            let (node, tenant) = (node.clone(), tenant.clone());
+            writes.spawn(async move {
+                execute_sql(&node, &tenant, "INSERT INTO item VALUES (1)").await
+            });
+        }
+        let run_batches = async move {
+            for _ in 0..batch_count {
+                for _ in 0..300 {
+                    advance(Duration::from_millis(10)).await;
+                }
+                guard = occupy_blocking_thread(Some(guard)).await;
+            }
+            drop(guard);
+        };
+        let deletion = async {
+            sleep(Duration::from_millis(500)).await;
+            node.delete_tenant(tenant).await
+        };
+        tokio::join!(deletion, run_batches, writes.join_all()).0
+    };
+    let [short_queue_result, long_queue_result] = [2, 3].map(|batch_count| {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder
+            .enable_all()
+            .start_paused(true)
+            .max_blocking_threads(1);
+        (builder.build().unwrap()).block_on(delete_behind_writers(batch_count))
+    });
+    short_queue_result.unwrap();
+    let error = long_queue_result.expect_err("bug 272 has changed; require success if it is fixed");
+    assert!(error.to_string().contains("write lock for 8s"), "{error}");
 }

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::import_defaults::check_column_defaults;
 use crate::import_full_text::{IntactRows, StaleRows, find_stale_rows_with_cache};
+use crate::import_view_rowids::find_view_rowid_references;
 
 const DATABASE_HEADER_BYTES: usize = 100;
 const INTERIOR_INDEX_PAGE_TYPE: u8 = 2;
@@ -80,7 +81,7 @@ pub fn quote_identifier(name: &str) -> String {
 }
 
 /// Returns statements that use every default and fire every trigger of `table`.
-fn list_writes(connection: &Connection, table: &str) -> [String; 3] {
+pub fn list_writes(connection: &Connection, table: &str) -> [String; 3] {
     // This fails for a virtual table of an unknown module, which has no triggers.
     let columns = query_texts(connection, "SELECT name FROM pragma_table_info(?)", [table]);
     let assignments: Vec<_> = (columns.unwrap_or_default().iter())
@@ -140,7 +141,8 @@ fn check_rowid_references(
     let writes = tables.iter().flat_map(|table| {
         list_writes(connection, table).map(|sql| (format!("a trigger of {table}"), sql))
     });
-    let mut problems = BTreeSet::new();
+    let references = find_view_rowid_references(connection)?;
+    let mut problems = BTreeSet::from_iter(references.iter().map(|text| format!("\n  {text}")));
     for (object, sql) in reads.chain(writes) {
         let message = execute_for_error_message(session, json!({"type": "describe", "sql": sql}))?;
         if is_missing_rowid_error(&message) {

@@ -15,6 +15,7 @@ mod import_discovery;
 mod import_full_text;
 mod import_reindex;
 mod import_source;
+mod import_view_rowids;
 mod litestream;
 mod local_cluster;
 mod log_queue;

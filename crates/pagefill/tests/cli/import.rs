@@ -375,6 +375,48 @@ async fn schema_that_uses_the_rowid_of_a_view_is_refused() {
             Some("a trigger of v"),
         ),
         (
+            "CREATE TRIGGER r AFTER INSERT ON t BEGIN
+                 DELETE FROM t WHERE rowid IN (SELECT rowid FROM v); END",
+            Some("a trigger of t"),
+        ),
+        (
+            "CREATE TRIGGER \"instead of\" Instead\n Of DELETE ON v BEGIN
+                 DELETE FROM t WHERE rowid IN (SELECT oid FROM v WHERE a = old.a); END",
+            Some("a trigger of v"),
+        ),
+        (
+            "CREATE VIEW w AS SELECT a FROM t WHERE rowid IN (SELECT rowid FROM V)",
+            Some("view w"),
+        ),
+        ("CREATE VIEW w AS SELECT \"rowid\" FROM v", Some("view w")),
+        (
+            "CREATE TRIGGER r AFTER UPDATE OF rowid ON t BEGIN SELECT rowid FROM v; END",
+            Some("a trigger of t"),
+        ),
+        (
+            "CREATE TRIGGER r AFTER UPDATE ON t BEGIN SELECT rowid FROM v; END;
+             CREATE TRIGGER s BEFORE UPDATE OF a ON t BEGIN SELECT centroid; END",
+            Some("a trigger of t"),
+        ),
+        (
+            "CREATE VIRTUAL TABLE f USING fts5(a, content=t);
+             CREATE TRIGGER r AFTER UPDATE ON t BEGIN
+                 INSERT INTO f (f, rowid, a) VALUES ('delete', old.rowid, old.a);
+                 INSERT INTO f (rowid, a) SELECT new.rowid, a FROM v; END;
+             CREATE VIEW w AS SELECT rowid AS ROWID, a FROM t;
+             CREATE VIEW joined AS SELECT t.rowid FROM t JOIN v USING (a);
+             CREATE VIEW unqualified AS SELECT rowid FROM t JOIN v USING (a);
+             CREATE VIEW sorted AS SELECT a AS oid FROM v ORDER BY oid;
+             CREATE VIEW found AS SELECT a FROM v WHERE a IN (SELECT rowid FROM f('term'));
+             CREATE TRIGGER s INSTEAD OF UPDATE ON w BEGIN
+                 UPDATE t SET a = new.a WHERE rowid = old.rowid;
+                 DELETE FROM t WHERE rowid IN (SELECT rowid FROM w); END;
+             CREATE TRIGGER u INSTEAD OF UPDATE ON v BEGIN SELECT last_insert_rowid(); END;
+             CREATE TRIGGER x AFTER INSERT ON t BEGIN
+                 UPDATE v SET a = t.a FROM t WHERE t.rowid = new.rowid; END",
+            None,
+        ),
+        (
             "CREATE VIEW numbered AS SELECT rowid, a FROM t;
              CREATE VIEW w AS SELECT rowid FROM numbered;
              CREATE VIEW missing_column AS SELECT centroid FROM t;
