@@ -283,3 +283,14 @@ Its 16,767 power failures took one to five hosts at once, and 13,941 restarts ha
 148 cases every member's log was lost, and the tenant said so. The longest recovery after the faults took
 10.3 s, against a bound of 20. The longest that three transactions took from the start of one server's loss
 of the store was 23.3 s, against 33. That is slow for a single cut-off server, and was not investigated.
+
+## A false report of seed 745
+
+At ce807c5, seed 745 reported an unexplained `UNAVAILABLE` 11.5 s after the last restart. All three members had lost
+their logs, at 0.1, 9.8 and 13.0 s, so the tenant must stay unavailable until `accept-data-loss`. The audit allowed for
+that, but the attribution of errors allowed only 11 s. At 287791b the seed gives another schedule, which recovers.
+
+A late error that names `accept-data-loss` is now deferred. It still fails the schedule, unless the audit finds that every
+member of that tenant had lost its log before the request, and that the tail is still missing. No limit changed.
+`loss_of_every_log_explains_errors_after_the_recovery_time` runs the seed, and `attribution.rs` tests the rejections.
+A restore or fork that gets `UnshippedTail` that late would still be reported falsely.

@@ -2,7 +2,9 @@
 
 use std::{cell::RefCell, collections::BTreeMap, fmt::Debug, time::Duration};
 
+use anyhow::{Result, bail};
 use pagefill_cluster::{ErrorKind, RequestError};
+use pagefill_format::TenantName;
 
 use crate::{process::get_time, trace::record_maximum};
 
@@ -29,7 +31,16 @@ struct Activity {
     last_end: Duration,
 }
 
+/// A request's error that names `accept-data-loss`, and that no recent fault explains. The loss of
+/// every member's log has no recovery time, and only the audit determines whether it occurred.
+struct DeferredError {
+    tenant: TenantName,
+    started_at: Duration,
+    report: String,
+}
+
 thread_local! {
+    static DEFERRED_ERRORS: RefCell<Vec<DeferredError>> = RefCell::default();
     static ACTIVITIES: RefCell<BTreeMap<Cause, Activity>> = RefCell::default();
 }
 
@@ -76,7 +87,29 @@ fn list_causes(code: &str) -> &'static [Cause] {
     }
 }
 
+/// Returns the tenant for which `message` suggests `accept-data-loss`.
+fn parse_missing_tail_tenant(message: &str) -> Option<TenantName> {
+    let (_, suffix) = message.split_once("`pagefill accept-data-loss ")?;
+    suffix.split_once('`')?.0.parse().ok()
+}
+
+/// Accepts the deferred errors of the requests to `tenant` that were sent from `all_logs_lost_at` on.
+pub fn attribute_to_lost_tail(tenant: &TenantName, all_logs_lost_at: Duration) {
+    DEFERRED_ERRORS.with_borrow_mut(|errors| {
+        errors.retain(|error| error.tenant != *tenant || error.started_at < all_logs_lost_at)
+    });
+}
+
+/// Fails if a deferred error remains that `attribute_to_lost_tail` has not accepted.
+pub fn check_deferred_errors() -> Result<()> {
+    match DEFERRED_ERRORS.take().first() {
+        Some(error) => bail!("{}", error.report),
+        None => Ok(()),
+    }
+}
+
 /// Panics unless a fault explains the error `code` of a request that was sent at `started_at`.
+/// A `DeferredError` fails in `check_deferred_errors` instead.
 pub fn check_error(code: &str, started_at: Duration, error: &dyn Debug) {
     ACTIVITIES.with_borrow(|activities| {
         let compute_delay = |cause| {
@@ -86,10 +119,15 @@ pub fn check_error(code: &str, started_at: Duration, error: &dyn Debug) {
         };
         let delay = list_causes(code).iter().filter_map(compute_delay).min();
         let Some(delay) = delay.filter(|delay| *delay <= MAX_RECOVERY_TIME) else {
-            panic!(
+            let report = format!(
                 "unexplained error: {error:?}; sent at {started_at:?}, failed at {:?}, faults {activities:?}",
                 get_time()
             );
+            let ("UNAVAILABLE", Some(tenant)) = (code, parse_missing_tail_tenant(&report)) else {
+                panic!("{report}");
+            };
+            let error = DeferredError { tenant, started_at, report };
+            return DEFERRED_ERRORS.with_borrow_mut(|errors| errors.push(error));
         };
         record_maximum(&format!("ms from a fault to {code}"), delay.as_millis() as u64);
     });
@@ -104,4 +142,41 @@ pub fn check_command_error(command: &dyn Debug, started_at: Duration, error: &Re
         _ => "",
     };
     check_error(code, started_at, &(command, error));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MESSAGE: &str = "`pagefill accept-data-loss app` opens the tenant";
+    const STARTED_AT: Duration = Duration::from_secs(30);
+
+    #[test]
+    fn missing_tail_error_requires_an_earlier_loss_of_its_tenants_logs() {
+        for (loss, is_explained) in [
+            (None, false),
+            (Some(("other", 29)), false),
+            (Some(("app", 31)), false),
+            (Some(("app", 29)), true),
+        ] {
+            check_error("UNAVAILABLE", STARTED_AT, &MESSAGE);
+            if let Some((tenant, seconds)) = loss {
+                attribute_to_lost_tail(&tenant.parse().unwrap(), Duration::from_secs(seconds));
+            }
+            assert_eq!(check_deferred_errors().is_ok(), is_explained, "{loss:?}");
+        }
+    }
+
+    #[test]
+    fn missing_tail_error_after_the_accepted_loss_is_unexplained() {
+        attribute_to_lost_tail(&"app".parse().unwrap(), Duration::ZERO);
+        check_error("UNAVAILABLE", STARTED_AT, &MESSAGE);
+        assert!(check_deferred_errors().is_err());
+    }
+
+    #[test]
+    #[should_panic(expected = "unexplained error")]
+    fn other_errors_are_not_deferred() {
+        check_error("UNAVAILABLE", STARTED_AT, &"cannot take over tenant app");
+    }
 }

@@ -67,8 +67,8 @@ pub struct Host {
     server: Mutex<Option<Server>>,
     /// It outlasts a restart.
     pub wall_clock_offset_ms: AtomicI64,
-    /// When it last started with a wiped or damaged write-ahead log.
-    pub log_lost_at: Mutex<Option<Duration>>,
+    /// The ascending times at which it started with a wiped or damaged write-ahead log.
+    pub log_loss_times: Mutex<Vec<Duration>>,
     /// Earlier states of the disk, oldest first.
     pub images: Mutex<Vec<Image>>,
     /// Held from the decision to stop the server until its successor has joined.

@@ -11,6 +11,7 @@ use pagefill_store::Priority;
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    attribution::attribute_to_lost_tail,
     checker::{Outcome, check_history},
     cluster::Cluster,
     faults::draw_fault_duration,
@@ -50,12 +51,11 @@ impl Cluster {
         join_all(host_indexes.into_iter().map(restart)).await;
     }
 
-    /// Returns whether the disk of `member` was wiped or damaged after that process started.
-    fn has_lost_log(&self, member: &NodeIdentity) -> bool {
-        let start = self.bucket.find_process_start(member.incarnation);
-        start.is_some_and(|(host_index, time)| {
-            *self.hosts[host_index].log_lost_at.lock() > Some(time)
-        })
+    /// Returns when the log of `member` was first wiped or damaged after that process started.
+    fn find_log_loss_time(&self, member: &NodeIdentity) -> Option<Duration> {
+        let (host_index, started_at) = self.bucket.find_process_start(member.incarnation)?;
+        let loss_times = self.hosts[host_index].log_loss_times.lock();
+        loss_times.iter().copied().find(|time| *time > started_at)
     }
 
     /// If every member of a replicated epoch has lost its log, accepts the loss as an operator
@@ -66,20 +66,21 @@ impl Cluster {
         let bucket = TenantBucket::new(&self.connect_reliable_store(), &tenant.name);
         let log = Log::open_current(bucket, Priority::Commit).await?;
         let ownership = log.lock_head().state.ownership.clone();
-        if !ownership.is_some_and(|ownership| {
-            ownership.is_replicated
-                && ownership
-                    .iter_members()
-                    .all(|member| self.has_lost_log(member))
-        }) {
+        let ownership = ownership.filter(|ownership| ownership.is_replicated);
+        let Some(all_logs_lost_at) = ownership.and_then(|ownership| {
+            (ownership.iter_members()).try_fold(Duration::ZERO, |latest_time, member| {
+                Some(latest_time.max(self.find_log_loss_time(member)?))
+            })
+        }) else {
             return Ok(tenant);
-        }
+        };
         let server = choose(&self.list_servers());
         // Damage may have missed what matters, in which case the tenant recovers by itself.
         if !tenant.is_tail_missing(&server).await {
             return Ok(tenant);
         }
         record_event("tail lost", format_args!("{}", tenant.name));
+        attribute_to_lost_tail(&tenant.name, all_logs_lost_at);
         let name = tenant.name.clone();
         let result = server.run(|node| async move { node.accept_data_loss(&name, None).await });
         let result = result.await.context("the server was killed")?;

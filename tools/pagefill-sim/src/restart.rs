@@ -77,7 +77,7 @@ impl Cluster {
         let log: Image = image.into_iter().filter(|(path, _)| is_log(path)).collect();
         let damaged_log: Image = damaged.extract_if(.., |path, _| is_log(path)).collect();
         let other_loss_count = (self.hosts.iter().enumerate())
-            .filter(|(index, host)| *index != host_index && host.log_lost_at.lock().is_some())
+            .filter(|(index, host)| *index != host_index && !host.log_loss_times.lock().is_empty())
             .count();
         let is_allowed = (is_marked || damaged_log.is_empty())
             && (self.may_lose_all_logs || other_loss_count < 2);
@@ -88,7 +88,10 @@ impl Cluster {
                 "log damaged"
             };
             record_event(kind, format_args!("host {host_index}"));
-            *self.hosts[host_index].log_lost_at.lock() = Some(get_time());
+            self.hosts[host_index]
+                .log_loss_times
+                .lock()
+                .push(get_time());
         }
         damaged.extend(if is_allowed { damaged_log } else { log });
         damaged

@@ -16,6 +16,7 @@ use tokio::{
 };
 
 use crate::{
+    attribution::check_deferred_errors,
     audit::audit_cluster,
     blocking::CoroutineExecutor,
     checker::Outcome,
@@ -168,7 +169,8 @@ async fn run_scenario(directory: PathBuf, profile: Profile, has_thread_delays: b
     }
     record_event("audit", format_args!("faults have ended"));
     let checks_resources = profile == Profile::OpenBurst || draw_chance(RESOURCE_CHECK_PROBABILITY);
-    audit_cluster(&cluster, checks_resources).await
+    audit_cluster(&cluster, checks_resources).await?;
+    check_deferred_errors()
 }
 
 /// Runs the schedule of `seed` with its files in `directory`. An operating system process can run only one.

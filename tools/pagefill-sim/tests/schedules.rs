@@ -57,6 +57,12 @@ fn disk_losses_during_and_after_a_rebuild_lose_no_commit() {
     run_simulator(&["run", "--profile=group-rebuild", "--count=16"]);
 }
 
+/// The clients of seed 745 continue for over `MAX_RECOVERY_TIME` after the last restart.
+#[test]
+fn loss_of_every_log_explains_errors_after_the_recovery_time() {
+    run_simulator(&["run", "--first-seed=745", "--count=1"]);
+}
+
 #[test]
 fn burst_of_opens_causes_no_retry_storm() {
     run_simulator(&["run", "--profile=open-burst", "--count=1"]);
