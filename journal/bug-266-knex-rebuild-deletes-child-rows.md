@@ -15,6 +15,7 @@
 - **Found by:** a model-run check of the fix.
 - **Cases:** `explicit_on_is_ignored.py`, a regression that left 3 orphans, and `failed_knex_rebuild_enables_delete.py`, which lost 3 child rows.
 - **Cause:** every `ON` after a rebuild counted as Knex's, but a rebuild whose `CREATE TABLE` failed was not tracked.
-- **Fix:** `Executor::run_statement` tracks failed statements too. Knex reads the pragma first, and checks the keys before `COMMIT` only if it will restore it. So a read of 0 outside a transaction, or a rebuild that commits without `PRAGMA foreign_key_check`, makes the next `ON` the program's.
-- **Tests:** the one above, which now sends Knex's read and check, and `only_the_programs_pragma_enables_the_implicit_delete_after_a_failed_rebuild`.
-- **Open:** a program's own `OFF` around a transaction that rebuilds, and then checks the keys (`--check`) or rolls back, needs a second `ON`. Only Knex's read before the `OFF` differs, and the baton would have to carry that. The CHANGELOG has the upgrade step.
+- **Fix:** `Executor::run_statement` tracks failed statements too. Knex reads the pragma first, and restores it only if it was on. So a read of 0 outside a transaction makes the next `ON` the program's.
+- **Tests:** the one above, with and without Knex's read and check, and `only_the_programs_pragma_enables_the_implicit_delete_after_a_failed_rebuild`.
+- **Reverted:** `70948a5` also counted the `ON` as the program's if the rebuild committed without `PRAGMA foreign_key_check`. But Knex sends that check after the `COMMIT` if the program calls `commit()` itself, so `knex_explicit_commit_enables_delete.py` lost 3 of 3 child rows. Deleted rows are worse than orphans.
+- **Open:** a program's own `OFF` around a transaction that rebuilds (`--transaction`, `--check`) needs a second `ON`, or a later `DROP TABLE` leaves orphans. Only Knex's read before the `OFF` differs, and the baton would have to carry that. The CHANGELOG has the upgrade step.

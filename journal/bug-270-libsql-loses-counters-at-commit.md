@@ -15,4 +15,4 @@
 - **Found by:** a model-run check of the fix.
 - **Case:** `multirow_insert_is_refused.py`, also with `--python`. This regression refused a row that reads the rowid of its statement's previous row.
 - **Fix:** a call after an `INSERT`'s first `VALUES` row or `UNION ALL` is not refused. The test above covers both.
-- **Open:** as in `2c31e40`, such a call reads 0 if no row has been inserted by then, as when a trigger makes SQLite evaluate all rows first (`--trigger`). A call in one `SELECT` that a `CASE` skips for the first row is still refused.
+- **Open:** as in `2c31e40`, such a call silently stores 0 if the statement has set no rowid by then. `RETURNING`, a trigger (`--trigger`) or a `SELECT` from the target makes SQLite evaluate all rows first. A `WITHOUT ROWID` target or an upserted first row sets no rowid. A call in one `SELECT` that a `CASE` skips for the first row is still refused.

@@ -116,7 +116,7 @@ fn has_replace_keyword(sql: &str) -> bool {
 }
 
 /// Whether the next `PRAGMA foreign_keys = ON` is Knex's. Knex reads that pragma before a rebuild's
-/// transaction. Only if it is on does Knex turn it off, check the keys before COMMIT, and restore it.
+/// transaction. Only if it is on does Knex turn it off and restore it.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum KnexRestore {
     /// No rebuild has begun since foreign keys were turned off.
@@ -155,20 +155,9 @@ impl Executor {
                 }
                 if is_rebuild && !has_foreign_keys() && *restore != KnexRestore::Excluded {
                     *restore = KnexRestore::Pending;
-                    transaction.has_unchecked_knex_rebuild = true;
                 }
             }
             _ if !is_ok => {}
-            StatementKind::End
-                if transaction.has_unchecked_knex_rebuild && !is_full_rollback(sql) =>
-            {
-                *restore = KnexRestore::Excluded;
-            }
-            StatementKind::Pragma { name, .. }
-                if name.eq_ignore_ascii_case("foreign_key_check") =>
-            {
-                transaction.has_unchecked_knex_rebuild = false;
-            }
             StatementKind::Pragma { name, kind }
                 if name.eq_ignore_ascii_case("foreign_keys") && self.connection.is_autocommit() =>
             {

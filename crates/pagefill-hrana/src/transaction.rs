@@ -24,8 +24,6 @@ pub(crate) struct TransactionState {
     pub is_in_knex_rebuild: bool,
     /// Whether a request of Knex's form has opened the transaction.
     has_knex_begin: bool,
-    /// Whether no `PRAGMA foreign_key_check` has followed a rebuild by Knex with foreign keys off.
-    pub has_unchecked_knex_rebuild: bool,
     /// When the last statement outside a transaction began, and so when an open transaction did.
     pub started_at: Instant,
     /// The error of every statement, once the transaction was rolled back.
@@ -43,7 +41,6 @@ impl Default for TransactionState {
             has_begin: false,
             is_in_knex_rebuild: false,
             has_knex_begin: false,
-            has_unchecked_knex_rebuild: false,
             accepts_begin: false,
             started_at: Instant::now(),
             abort_error: None,

@@ -13,6 +13,10 @@ fn knex_rebuild_neither_uses_nor_enables_the_implicit_delete() {
     let read = "PRAGMA foreign_keys";
     let checked_rebuild = format!("BEGIN; {read}; {REBUILD_SQL}; PRAGMA foreign_key_check; COMMIT");
     let wrapped_rebuild = format!("{read}; {disable}; {checked_rebuild}; {enable}");
+    let unchecked_rebuild = format!("{disable}; {rebuild}; {enable}");
+    // Knex checks the keys after the COMMIT if the program calls `commit()` itself.
+    let explicit_commit =
+        format!("{read}; {disable}; {rebuild}; PRAGMA foreign_key_check; {enable}");
     let other_rebuild = rebuild.replace("_knex_temp_alter", "new");
     for (script, expected_row_count) in [
         (format!("{wrapped_rebuild}; {rebuild}"), "1"),
@@ -21,7 +25,11 @@ fn knex_rebuild_neither_uses_nor_enables_the_implicit_delete() {
         (format!("{enable}; {other_rebuild}"), "0"),
         (format!("{disable}; {enable}; DROP TABLE t"), "0"),
         (format!("{rebuild}; {enable}; DROP TABLE t"), "0"),
-        (format!("{disable}; {rebuild}; {enable}; DROP TABLE t"), "0"),
+        (format!("{unchecked_rebuild}; {rebuild}"), "1"),
+        (format!("{unchecked_rebuild}; {other_rebuild}"), "1"),
+        (format!("{enable}; {unchecked_rebuild}; DROP TABLE t"), "0"),
+        (format!("{unchecked_rebuild}; {enable}; DROP TABLE t"), "0"),
+        (format!("{explicit_commit}; {other_rebuild}"), "1"),
         (
             format!("{disable}; {read}; {checked_rebuild}; {enable}; DROP TABLE t"),
             "0",
