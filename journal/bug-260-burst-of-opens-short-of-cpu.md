@@ -106,6 +106,16 @@ A model-run check of the fix found both. Their cases are in `tests/cases/stress`
 - **Fix:** the entry is a shared future, which lives while any caller waits. In one run, 151 of those 155 writes succeeded, and none was overtaken.
 - **Test:** `tenant_keeps_its_queue_position_after_its_first_lookup_times_out`.
 
+## The waiter limit failed a failover's retries (fixed)
+
+A model-run check of that limit found this regression (`stress/evicted_retry_has_unknown_outcome.py --abandon`).
+
+- **Symptom:** while 150 clients abandoned writes during a takeover, all 20 writes that the dead owner had applied got `OUTCOME_UNKNOWN`.
+- **Cause:** their retries were the oldest waiters, so they were evicted first. Any error of a lookup ended `send_attempts`.
+- **Fix:** a retry whose lookup gets `OVERLOADED` starts its next round, with the same backoff and deadline. At the deadline it still gets `OUTCOME_UNKNOWN`.
+- **Test:** `evicted_retry_repeats_its_lookup_until_the_routing_timeout`, which failed without the fix. The case passed two of two runs.
+- **Cost:** each repeated lookup can evict another waiter. Under a lasting overload, such a write fails after 15 s or more, not at its first eviction.
+
 ## Later overload runs did not recover reliably
 
 The overload ran seven more times, in debug builds on three cores, at load averages of 35 to 264. In each run, 5,347 to 6,343

@@ -451,6 +451,10 @@ impl Node {
                 let get_epoch = || self.get_route(tenant).map(|route| route.position.epoch);
                 let (known_epoch, sent_at) = (get_epoch(), Instant::now());
                 if let Err(error) = self.request_owner(tenant, prefetch, false).await {
+                    // Only an owner can tell whether an earlier attempt was applied.
+                    if retry.is_some() && error.kind == ErrorKind::Overloaded {
+                        continue;
+                    }
                     break error;
                 }
                 if get_epoch() > known_epoch {

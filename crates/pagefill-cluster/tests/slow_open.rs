@@ -153,3 +153,42 @@ async fn writes_that_wait_for_a_takeover_are_limited() {
         .collect();
     assert_eq!(error_kinds, [ErrorKind::Overloaded; 1100 - 1024]);
 }
+
+/// Returns the result of a write whose owner applies it and crashes before the reply. Later writes
+/// keep evicting the retry's lookup, while each PUT of the successor takes `put_delay`.
+async fn execute_evicted_retry(put_delay: Duration) -> Result<(), RequestError> {
+    let cluster = Cluster::start(2, Durability::Bucket).await;
+    let owner: usize = cluster.get_status(0).await.owner.unwrap().parse().unwrap();
+    let (router, network) = (1 - owner, &cluster.network);
+    let get_address = |index: usize| cluster.processes[index].address.clone();
+    cluster.insert_rows(router, 1).await;
+    (network.held_reply_ids).send_replace([get_address(router)].into());
+    let evict_lookups = async {
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(cluster.count_rows(owner).await.unwrap(), 2);
+        cluster.set_put_delay(router, put_delay);
+        cluster.crash_servers(&[owner]);
+        network.nodes.lock().remove(&get_address(owner));
+        network.held_reply_ids.send_replace([].into());
+        sleep(Duration::from_millis(100)).await;
+        for _ in 0..40 {
+            let writes = (0..1100).map(|_| cluster.execute(router, "DELETE FROM item WHERE 0"));
+            _ = timeout(Duration::from_millis(200), join_all(writes)).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = cluster.execute(router, "INSERT INTO item VALUES (1)") => result?,
+        () = evict_lookups => panic!("the retry outlasted its routing timeout"),
+    };
+    assert_eq!(cluster.count_rows(router).await.unwrap(), 2);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn evicted_retry_repeats_its_lookup_until_the_routing_timeout() {
+    execute_evicted_retry(Duration::from_secs(1)).await.unwrap();
+    let error = execute_evicted_retry(STALL_DURATION).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::OutcomeUnknown, "{error}");
+}
