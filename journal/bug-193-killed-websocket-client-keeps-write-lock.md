@@ -12,3 +12,7 @@
   `transaction_continues_after_a_retry_has_replayed_its_reply` in `crates/pagefill-cluster/tests/late_requests.rs`.
 - **Cost:** the owner checks its streams every 250 ms; over 60 kills the longest write took 0.27 s. An owner of
   `2c31e40` has no leases, and keeps the lock until the idle timeout.
+
+## Still open
+
+On a busy machine, a write waited 5 s in 3 of 48 runs of the case on `7935bbd`, each of up to 60 kills. It did in none of 95 runs on `287791b`, and in none of 28 each on `ce807c5` and `23d16f2`, so it may be a regression. The cause is not known, and no fix was tried. The case is an expected failure.
