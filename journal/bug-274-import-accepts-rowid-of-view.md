@@ -24,9 +24,23 @@
 - **Cost:** a schema that was written for a newer SQLite is refused too if, in a query of a view, an unqualified `rowid`, `oid`
   or `_rowid_` means an outer query's column, or an alias in an expression. Qualify the name, or rename the alias.
 
+## Triggers that need an index or FTS4
+
+- **Found by:** a model-run check of the fix.
+- **Case and test:** `tests/cases/migrate/import_misses_view_rowid_after_upsert.py`, also with `--indexed` and `--fts4`.
+- **Symptom:** the same `DELETE` was accepted after an upsert on a unique index, `INDEXED BY`, or a write to `fts4(content=t)`.
+- **Cause:** the empty database lacked the indexes, and FTS4 tables that take their columns from their content table.
+  Preparing the trigger failed before it reached the view's rowid.
+- **Fix:** the check creates the indexes, and retries failed virtual tables after the tables and views.
+- **Cost:** the false refusals above and below now apply to such views and triggers too.
+
 ## Still open
 
 - The rowid of a subquery in `FROM` can change its meaning in the same two ways. Replacing a subquery with a table takes
   a SQL parser, and was not tried. The case with `--subquery` is the expected failure.
 - A subquery's rowid is also accepted, and then fails with "no such column", in a trigger on `UPDATE OF rowid`, or if
   another trigger's error precedes it. So is FTS5 whose content is a view without a `rowid` column or `content_rowid`.
+- A view's rowid is missed in a trigger with a comment between `INSTEAD` and `OF`, which the check cannot create on a table.
+- `SELECT price FROM prices UNION SELECT oid FROM orders ORDER BY oid` is refused although `oid` is a declared column, if
+  `prices` is a view. `find_view_rowid_references` introduced this. By reading, SQLite tries the term against each `SELECT`, and
+  the authorizer reports the discarded attempt. Use `ORDER BY 1`. No fix was tried. The case with `--union` is the expected failure.

@@ -54,8 +54,11 @@ pub fn find_view_rowid_references(connection: &Connection) -> Result<Vec<String>
     register_math_functions(&database)?;
     // Listing a view's columns resolves its functions.
     register_math_functions(connection)?;
-    for [_, _, sql] in list_objects(connection, "table")? {
-        _ = database.execute(&sql, []);
+    let mut failed_virtual_tables = Vec::new();
+    for [name, _, sql] in list_objects(connection, "table")? {
+        if database.execute(&sql, []).is_err() && sql.starts_with("CREATE VIRTUAL TABLE") {
+            failed_virtual_tables.push((name, sql));
+        }
     }
     for [name, ..] in &views {
         // In lower case, a column named `rowid` differs from the authorizer's `ROWID`.
@@ -64,6 +67,19 @@ pub fn find_view_rowid_references(connection: &Connection) -> Result<Vec<String>
             let (name, columns) = (quote_identifier(name), columns.join(", "));
             _ = database.execute(&format!("CREATE TABLE {name} ({columns})"), []);
         }
+    }
+    // FTS4 can take its columns from its content table, which exists only now.
+    // Its creation fails if one of these shadow tables exists.
+    for (name, sql) in failed_virtual_tables {
+        for suffix in ["segments", "segdir", "docsize"] {
+            let shadow_table = quote_identifier(&format!("{name}_{suffix}"));
+            _ = database.execute(&format!("DROP TABLE {shadow_table}"), []);
+        }
+        _ = database.execute(&sql, []);
+    }
+    // `ON CONFLICT` and `INDEXED BY` fail to prepare without their index.
+    for [_, _, sql] in list_objects(connection, "index")? {
+        _ = database.execute(&sql, []);
     }
     let view_names = BTreeSet::from_iter(views.iter().map(|[name, ..]| name.clone()));
     let (sender, receiver) = mpsc::channel();
