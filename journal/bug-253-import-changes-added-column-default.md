@@ -35,3 +35,7 @@
   those count as version-dependent, except 1e308 and the largest REAL. Of 570,000 literals, every one that 3.40.1, 3.45.1, 3.46.1 or
   3.50.4 misrounds on x86-64 was refused. None was refused with two decimals below 1,000, three below 100, or four below 2, and 24
   of those with five below 2. Other versions and architectures were not measured. The first test above has these forms.
+- **Numbers in text, and digit separators:** a model-run check of that fix found a false refusal of `JSON DEFAULT '{"color":"#1e293b"}'`,
+  in which the import parsed 1e293 (`import_refuses_text_default.py`). Without a `CAST` or a minus, quoted text is now checked only if
+  all of it is a number. The import also ended `0.116_57` at its separator, and so accepted a literal that 3.46.1 misrounds
+  (`real_default_with_separator.py`). It now removes the separators of an unquoted literal. The first test above has these forms.

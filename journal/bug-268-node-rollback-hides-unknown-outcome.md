@@ -18,3 +18,12 @@
 - **Fix:** `serve_pipeline` converts the final error, for both forms. That includes status 401 if the request has a baton.
 - **Test:** `unauthorized_node_rollback_reports_an_unknown_outcome`.
 - **Cost:** a `libsql` package's body of up to 1 KiB is read before its token is checked. A transaction whose token expires before its `COMMIT` also reports `OUTCOME_UNKNOWN`. A body without `Content-Length`, which only a proxy would send, keeps its 401.
+
+## A stalled body without a token
+
+- **Found by:** a model-run check of that fix.
+- **Case:** `tokenless_request_delays_shutdown.py`. In this regression, one such request delayed a shutdown by 60 s, which then exited with status 1.
+- **Cause:** the read that precedes the token check had the 620 s timeout of any body, and a shutdown waits for every request.
+- **Fix:** if the body is incomplete after 1 s, the read continues only with a valid token.
+- **Test:** `stalled_libsql_body_is_awaited_only_with_a_valid_token`.
+- **Cost:** such a request can delay a shutdown by 1 s. A `ROLLBACK` with an expired token keeps its 401 if its body arrives over 1 s after its headers.

@@ -1,6 +1,7 @@
 # Bug 277: `copy` kept a record of a history that its source had lost
 
-- **Found by:** a model-run check of related code, by reading. A storage test reproduced it; no case runs it on the programs.
+- **Found by:** a model-run check of related code, by reading. A storage test reproduced it.
+- **Case:** `tests/cases/backup/copy_keeps_late_put_of_lost_record.py`, also with `--after`, from a model-run check of the fix.
 - **Symptom:** a round read a record, the source lost it and filled its slot again, and the round's PUT arrived over 4 s
   after that. The round stopped before its manifest, and the next one succeeded. A restore of the copy to that txid then
   returned the lost commit's pages, without an error. So it did if the PUT arrived after the next round.

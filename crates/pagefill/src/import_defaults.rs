@@ -208,14 +208,26 @@ fn may_round_twice(text: &str) -> Option<bool> {
 fn parses_inexact_real(affinity: &str, default: &str) -> bool {
     let operators = default.split(OPENING_QUOTES).next().unwrap_or_default();
     let is_quoted = operators.len() < default.len();
-    let is_converted = operators.to_ascii_uppercase().contains("CAST")
+    let is_cast = operators.to_ascii_uppercase().contains("CAST");
+    let is_converted = is_cast
         || match affinity {
             "TEXT" => false,
             "BLOB" => !is_quoted || operators.contains('-'),
             _ => true,
         };
     let start = default.find(|character: char| character.is_ascii_digit() || character == '.');
-    is_converted && start.and_then(|start| may_round_twice(&default[start..])) == Some(true)
+    let Some(start) = start.filter(|_| is_converted) else {
+        return false;
+    };
+    // Only an unquoted literal can have digit separators.
+    if start < operators.len() {
+        return may_round_twice(&default[start..].replace('_', "")) == Some(true);
+    }
+    // A CAST or a minus converts a numeric prefix. An affinity requires the whole text to be a number.
+    let text = default.split(['\'', '"', '`', '[', ']']).nth(1);
+    let is_number = text.is_some_and(|text| text.trim().parse::<f64>().is_ok());
+    (is_cast || operators.contains('-') || is_number)
+        && may_round_twice(&default[start..]) == Some(true)
 }
 
 /// Returns `sql` with a space for each comment.

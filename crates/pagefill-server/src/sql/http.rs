@@ -1,6 +1,8 @@
 //! Hrana over HTTP.
 
 use std::io;
+use std::pin::pin;
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
@@ -36,6 +38,8 @@ const UNKNOWN_OUTCOME_SUFFIX: &str = ".unknown";
 const INITIAL_BATON: &str = "AAAAAAA";
 /// Exceeds the size of a request that only has a baton and a ROLLBACK.
 const MAX_ROLLBACK_BYTES: usize = 1 << 10;
+/// Bounds the wait for such a body without a valid token, because a shutdown waits for every request.
+const UNAUTHORIZED_BODY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A request whose token was checked before and after its body was read.
 pub(super) struct Authorized<T> {
@@ -248,13 +252,21 @@ pub(super) async fn serve_pipeline(
     headers: HeaderMap,
     request: Request,
 ) -> Result<impl IntoResponse, ApiError> {
-    let (parts, mut body) = request.into_parts();
+    let (mut parts, mut body) = request.into_parts();
     // `Authorized` does not read the body of a request whose token it rejects.
     let mut short_json = Bytes::new();
     if is_libsql_package(&headers)
         && (body.size_hint().exact()).is_some_and(|length| length <= MAX_ROLLBACK_BYTES as u64)
     {
-        short_json = read_body(body, MAX_ROLLBACK_BYTES, |_| Ok(())).await?;
+        let mut body_read = pin!(read_body(body, MAX_ROLLBACK_BYTES, |_| Ok(())));
+        short_json = match tokio::time::timeout(UNAUTHORIZED_BODY_TIMEOUT, &mut body_read).await {
+            Ok(result) => result?,
+            Err(_) => {
+                let Tenant(tenant) = Tenant::from_request_parts(&mut parts, &state).await?;
+                (state.authenticator).authorize_tenant(get_bearer_token(&headers), &tenant)?;
+                body_read.await?
+            }
+        };
         body = short_json.clone().into();
     }
     let request = Authorized::from_request(Request::from_parts(parts, body), &state).await;

@@ -552,6 +552,14 @@ async fn added_column_is_refused_only_if_versions_read_its_default_differently()
         ("REAL DEFAULT 0.0", false),
         ("DECIMAL(10, 2) DEFAULT 0.00", false),
         ("BOOLEAN DEFAULT FALSE", false),
+        (r##"JSON DEFAULT '{"color":"#1e293b"}'"##, false),
+        ("UUID DEFAULT '1e293b'", false),
+        ("JSON DEFAULT ' +1e293 '", true),
+        ("REAL DEFAULT (-'0.11657 each')", true),
+        ("REAL DEFAULT (CAST('0.11657_1' AS REAL))", true),
+        ("REAL DEFAULT 0.116_57", true),
+        ("REAL DEFAULT 0.116_58", false),
+        ("REAL DEFAULT '0.116_57'", false),
     ];
     for (index, (column, is_refused)) in columns.into_iter().enumerate() {
         let name = format!("tenant-{index}");
