@@ -21,3 +21,12 @@
 - **Rejected:** to obey the `close` again. `libsql` normalizes the text, so a program that prepares `BEGIN` and `COMMIT`, and repairs the violation, sends Knex's requests.
 - **Cost:** both programs get errors. The CHANGELOG has their upgrade steps.
 - **Open:** if the `COMMIT` never reaches the owner (`--refused`), the driver keeps its baton, and later writes join the transaction and are lost. The owner sees the requests of one long transaction, as in bug 247.
+
+## Python's prepared `COMMIT`
+
+- **Found by:** a model-run check of the fix.
+- **Case:** `python_commit_succeeds_after_discard.py`, a regression of `70948a5`. After a failed `execute("COMMIT")`, a repair by `Connection.executescript()` and `commit()` succeeded and stored nothing.
+- **Cause:** Python's prepared `BEGIN` and `COMMIT` have Knex's form, so the transaction was rolled back. `executescript()` hides the resulting error, and `commit()` then sends nothing.
+- **Fix:** the server that receives a request with Python's version header removes the semicolon of its `COMMIT;`, so the transaction stays open, as in SQLite.
+- **Test:** `failed_commit_keeps_a_python_transaction_open`.
+- **Cost:** the exemption requires that a proxy forwards `x-libsql-client-version`.

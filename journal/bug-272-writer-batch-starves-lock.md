@@ -20,3 +20,7 @@
 - **Cause:** `Owner::quiesce` waits behind the earlier writers, with their timeout of 8 s.
 - **Not tried:** a longer timeout for that wait. The earlier waiters leave the queue within 8 s.
 - **Expected failure:** `group_commit::expected_failure_of_bug_272_write_queue_of_over_8_seconds_fails_a_deletion`.
+
+## Throughput
+
+In three alternating runs of `pagefill-bench commit --durability replicated --tenants 1 --aging-writes 100 --rates 100 --duration 6s`, 256 clients reached 4,190 to 4,330 commits a second on `680f6f9`, and 4,120 to 4,310 on `7935bbd`.

@@ -208,6 +208,16 @@ fn reads_earlier_rowid(sql: &str) -> bool {
     false
 }
 
+/// Removes the semicolon of each `COMMIT;` in `batch`, whose client is known not to be Knex.
+/// The transaction then stays open if that statement fails.
+pub fn strip_commit_semicolon(batch: &mut Batch) {
+    for BatchStep { stmt, .. } in &mut batch.steps {
+        if stmt.source.sql.as_deref() == Some("COMMIT;") {
+            stmt.source.sql = Some("COMMIT".into());
+        }
+    }
+}
+
 /// A request of `@tursodatabase/serverless`. That driver drops its baton after any HTTP error, so
 /// its later statements would run without their transaction and settings.
 #[derive(Clone, Copy)]

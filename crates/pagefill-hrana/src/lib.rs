@@ -44,7 +44,7 @@ pub use client_patterns::{
     DiscardedState, ServerlessRequestKind, answer_expired_stream, answer_rollback,
     classify_serverless_cursor, classify_serverless_pipeline, find_discarded_state,
     find_lone_auto_vacuum, has_comma_limit, make_transaction_atomic, reads_last_insert_rowid,
-    restrict_lone_setting,
+    restrict_lone_setting, strip_commit_semicolon,
 };
 pub use counters::Counters;
 pub use error::{CommitState, Error, FileFailure, LostResult, OverdueCause};

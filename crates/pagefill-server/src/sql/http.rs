@@ -16,6 +16,7 @@ use pagefill_hrana::{
     ServerlessRequestKind, StreamRequest, StreamResponse, StreamResult, answer_expired_stream,
     answer_rollback, classify_serverless_cursor, classify_serverless_pipeline,
     find_discarded_state, has_comma_limit, reads_last_insert_rowid, restrict_lone_setting,
+    strip_commit_semicolon,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -84,17 +85,20 @@ fn is_libsql_package(headers: &HeaderMap) -> bool {
         .is_some_and(|version| version.as_bytes().starts_with(b"libsql-remote-"))
 }
 
+fn is_python_package(headers: &HeaderMap) -> bool {
+    (headers.get("x-libsql-client-version")).is_some_and(|version| {
+        version
+            .as_bytes()
+            .starts_with(b"libsql-remote-libsql-python")
+    })
+}
+
 /// Returns whether `request` has the form of the ROLLBACK in `transaction()` of Node.js's `libsql`,
 /// or prepares one, as Kysely does.
 fn is_node_rollback(headers: &HeaderMap, request: &PipelineRequest) -> bool {
     use StreamRequest::{Batch, Close, Describe, GetAutocommit};
-    let is_python = (headers.get("x-libsql-client-version")).is_some_and(|version| {
-        version
-            .as_bytes()
-            .starts_with(b"libsql-remote-libsql-python")
-    });
     is_libsql_package(headers)
-        && !is_python
+        && !is_python_package(headers)
         && matches!(&request.requests[..],
             [rollback @ Batch { .. }, GetAutocommit, Close] | [rollback @ Describe(_)]
             if answer_rollback(rollback).is_some())
@@ -331,6 +335,11 @@ async fn execute_pipeline(
     let expired_answer = answer_expired_stream(&body);
     let rollback_answer = answer_rollback_after_unknown_outcome(&body);
     body.baton = body.baton.as_deref().map(strip_baton_suffix);
+    if is_python_package(&headers)
+        && let [StreamRequest::Batch { batch }, ..] = &mut body.requests[..]
+    {
+        strip_commit_semicolon(batch);
+    }
     let issuer_check = check_baton_issuer(&state, &tenant, &mut body.baton, grant).await;
     let closes_stream = matches!(body.requests.last(), Some(StreamRequest::Close));
     let tracked_request = (state.http_drain).track_request(body.baton.as_deref(), closes_stream);
@@ -416,6 +425,9 @@ pub(super) async fn serve_cursor(
         true => restrict_lone_setting(&mut body.batch),
         false => None,
     };
+    if is_python_package(&headers) {
+        strip_commit_semicolon(&mut body.batch);
+    }
     let request = StreamRequest::SpoolBatch { batch: body.batch };
     let tracked_request = (state.http_drain).track_request(stream.baton.as_deref(), false);
     let result = stream.open_cursor(request, grant).await;

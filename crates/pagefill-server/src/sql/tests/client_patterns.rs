@@ -47,6 +47,35 @@ async fn libsql_cannot_prepare_a_limit_whose_operands_it_would_swap() {
 }
 
 #[tokio::test]
+async fn failed_commit_keeps_a_python_transaction_open() {
+    let setup_sql = "PRAGMA foreign_keys = ON; CREATE TABLE parent (id INTEGER PRIMARY KEY);
+        CREATE TABLE child (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)";
+    for (version, expected_code) in [
+        ("libsql-remote-libsql-python-rpc-0.1.11", None),
+        ("libsql-remote-0.10.0", Some("TRANSACTION_ABORTED")),
+    ] {
+        for path in [PIPELINE, CURSOR] {
+            let server = Server::start(Authenticator::disabled());
+            let headers = [("x-libsql-client-version", version)];
+            let request = create_script_request(&Value::Null, setup_sql);
+            let mut baton = server.post(PIPELINE, &[], request).await.1[0]["baton"].take();
+            for sql in ["BEGIN;", "INSERT INTO child VALUES (1);", "COMMIT;"] {
+                let batch = json!({"steps": [{"stmt": {"sql": sql, "want_rows": true}}]});
+                let request = match path {
+                    CURSOR => json!({"baton": baton, "batch": batch}),
+                    _ => json!({"baton": baton, "requests": [{"type": "batch", "batch": batch}]}),
+                };
+                baton = server.post(path, &headers, request).await.1[0]["baton"].take();
+            }
+            let request = create_script_request(&baton, "INSERT INTO parent VALUES (1); COMMIT");
+            let (status, lines) = server.post(PIPELINE, &headers, request).await;
+            let code = lines[0]["results"][0]["error"]["code"].as_str();
+            assert_eq!((status, code), (200, expected_code), "{version} {path}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn libsql_cursor_changes_a_setting_only_inside_a_transaction() {
     let server = Server::start(Authenticator::disabled());
     for (headers, baton, expected_code, expected_value) in [
