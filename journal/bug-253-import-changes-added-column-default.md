@@ -39,3 +39,7 @@
   in which the import parsed 1e293 (`import_refuses_text_default.py`). Without a `CAST` or a minus, quoted text is now checked only if
   all of it is a number. The import also ended `0.116_57` at its separator, and so accepted a literal that 3.46.1 misrounds
   (`real_default_with_separator.py`). It now removes the separators of an unquoted literal. The first test above has these forms.
+
+## A cast of text with a trailing `.` (open)
+
+A model-run check of `f0ac245` imported `REAL DEFAULT (CAST('0.002877.' AS REAL))`, whose value changed from 0.0028770000000000002 to 0.002877. By reading, `may_round_twice` includes a trailing `.` or `-` in the literal, and takes the parse error for safe. No fix was tried, and it has no expected failure.

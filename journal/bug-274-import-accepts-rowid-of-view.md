@@ -44,3 +44,7 @@
 - `SELECT price FROM prices UNION SELECT oid FROM orders ORDER BY oid` is refused although `oid` is a declared column, if
   `prices` is a view. `find_view_rowid_references` introduced this. By reading, SQLite tries the term against each `SELECT`, and
   the authorizer reports the discarded attempt. Use `ORDER BY 1`. No fix was tried. The case with `--union` is the expected failure.
+
+## A trigger that uses `sqlite_stat1` (open)
+
+A model-run check of `f0ac245` imported a trigger that uses `sqlite_stat1` before a view's `rowid`. It deleted no row in the source, and every row in the tenant. By reading, the check's empty database lacks that table, and the error is ignored. No fix was tried, and it has no expected failure.
