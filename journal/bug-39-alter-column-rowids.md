@@ -8,5 +8,5 @@
 - **Fix:** the rowid is always saved. A column becomes its alias only if it equals the rowid in every row. The
   violations of each foreign key on either side of the column are counted before and after, and may not rise.
 - **Tests:** `rowids_stay_when_their_alias_changes_type`, `key_does_not_become_an_alias_of_other_rowids` and
-  `conversion_does_not_orphan_child_rows` in `crates/pagefill-hrana/tests/session/alter_column.rs`.
+  `conversion_does_not_orphan_child_rows` in `crates/pagefill-sql/tests/session/alter_column.rs`.
 - **Cost:** two scans of each child table. Changes that would renumber or orphan rows now fail.

@@ -8,5 +8,5 @@
 - **Fix:** `quoted_names.rs` puts such a name in backticks where it is a whole result column of the outermost SELECT
   with a FROM clause, or of RETURNING. Clearing `SQLITE_DBCONFIG_DQS_DML` was rejected: it applies to stored views and
   triggers when they run, and to `name = "ann"`, which released programs may use. Elsewhere SQLite's rule stays.
-- **Tests:** `missing_result_column_is_not_a_string` in `crates/pagefill-hrana/tests/session/dialect.rs`.
+- **Tests:** `missing_result_column_is_not_a_string` in `crates/pagefill-sql/tests/session/dialect.rs`.
 - **Cost:** `SELECT "text" FROM t` fails; a statement with a double quote is tokenized once more.

@@ -12,5 +12,5 @@
   rejected, because the manual lets `DROP TABLE` leave orphans. The first
   version failed valid commits: it checked after drops that can orphan nothing, and passed on a `foreign key mismatch`.
 - **Tests:** `dropped_table_does_not_hide_a_deferred_violation` and `dropped_table_does_not_fail_a_valid_commit` in
-  `crates/pagefill-hrana/tests/session/foreign_keys.rs`.
+  `crates/pagefill-sql/tests/session/foreign_keys.rs`.
 - **Cost:** that scan, and a transaction that needs it fails for an older orphan too.

@@ -7,5 +7,5 @@
   that of an earlier stream. Triggers set and restore it, so no guess is right.
 - **Fix:** `changes()` aborts a write that began with unequal counts. The server then replaces a temporary row that
   many times, which makes them equal, and runs the write again. A nonzero sentinel would stay wrong after a trigger ends.
-- **Tests:** `changes_in_a_trigger_does_not_depend_on_the_connection` in `crates/pagefill-hrana/tests/session/dialect.rs`.
+- **Tests:** `changes_in_a_trigger_does_not_depend_on_the_connection` in `crates/pagefill-sql/tests/session/dialect.rs`.
 - **Cost:** only for such a write: its work up to the first `changes()` twice, and time in proportion to the count.

@@ -8,5 +8,5 @@
   and an index is then rebuilt. A name with CRLF fails the dump. A line of only `/` or `go`, which the shell takes for
   a semicolon, gets an empty comment. Fractions have 18 digits: SQLite 3.40.1 misread 38 of 200,000 ordinary values in
   their shortest form and none in this one. With random exponents it still misread 319 of 100,000; 3.55.0 misread none.
-- **Tests:** `dump_keeps_schema_text_that_the_shell_would_change` in `crates/pagefill-hrana/tests/session/dump.rs`.
+- **Tests:** `dump_keeps_schema_text_that_the_shell_would_change` in `crates/pagefill-sql/tests/session/dump.rs`.
 - **Cost:** a fraction takes about 22 bytes.

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::{RequestId, Txid};
-use pagefill_hrana::{Access, Intent, StreamRequest};
+use pagefill_hrana::StreamRequest;
+use pagefill_sql::{Access, Intent};
 use pagefill_sqlite::{MissStatistics, Workload};
 use pagefill_storage::run_blocking;
 use tokio::time::{Instant, timeout};

@@ -6,7 +6,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use pagefill_format::TenantName;
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use pagefill_storage::TenantBucket;
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
-use pagefill_hrana::Limits;
+use pagefill_sql::Limits;
 use pagefill_sqlite::DatabaseOptions;
 use pagefill_store::Tuning;
 

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use pagefill_format::{RequestId, TenantName, Txid};
-use pagefill_hrana::Intent;
+use pagefill_sql::Intent;
 use pagefill_storage::{ReceiptLookup, StorageError};
 use pagefill_store::Priority;
 use tokio::time::{Instant, timeout};

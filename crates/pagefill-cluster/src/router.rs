@@ -15,7 +15,8 @@ use futures::{
     stream::FuturesUnordered,
 };
 use pagefill_format::{Epoch, NodeIdentity, Ownership, TenantName};
-use pagefill_hrana::{Intent, PipelineRequest};
+use pagefill_hrana::PipelineRequest;
+use pagefill_sql::Intent;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{

@@ -9,7 +9,7 @@ use std::{
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
 use pagefill_format::{Epoch, RequestId};
-use pagefill_hrana::Counters;
+use pagefill_sql::Counters;
 use pagefill_sqlite::Connection;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefill_hrana::{Intent, PipelineRequest, StoredSql, StreamRequest, classify_requests};
+use pagefill_hrana::{PipelineRequest, StreamRequest};
+use pagefill_sql::{Intent, StoredSql, classify_requests};
 use pagefill_sqlite::Workload;
 use pagefill_storage::run_blocking;
 
@@ -81,13 +82,13 @@ pub(crate) async fn may_commit(baton: Option<String>, json: &Bytes) -> Result<bo
     let requests = workload.requests.clone();
     let sql_bytes = StoredSql::default().count_sql_bytes(&requests);
     let request = PipelineRequest { baton, requests };
-    Ok(run_parser(sql_bytes, move || request.may_commit()).await)
+    Ok(run_parser(sql_bytes, move || pagefill_sql::may_commit(&request)).await)
 }
 
 pub(crate) async fn may_read_after_commit(workload: &Arc<Workload>) -> bool {
     let sql_bytes = workload.stored_sql.count_sql_bytes(&workload.requests);
     let workload = workload.clone();
-    let predict = move || pagefill_hrana::may_read_after_commit(&workload.requests);
+    let predict = move || pagefill_sql::may_read_after_commit(&workload.requests);
     run_parser(sql_bytes, predict).await
 }
 
@@ -96,7 +97,7 @@ pub(crate) async fn has_write_statement(workload: &Arc<Workload>) -> bool {
     let sql_bytes = workload.stored_sql.count_sql_bytes(&workload.requests);
     let workload = workload.clone();
     let classify =
-        move || pagefill_hrana::has_write_statement(&workload.requests, &workload.stored_sql);
+        move || pagefill_sql::has_write_statement(&workload.requests, &workload.stored_sql);
     run_parser(sql_bytes, classify).await
 }
 

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefill_cluster::{ErrorKind, Node, Operation};
 use pagefill_format::TenantName;
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use pagefill_storage::import_database;
 use pagefill_store::Store;
 use serde_json::{Value, json};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crashes::Cluster;
 use pagefill_format::Durability;
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use serde_json::{Value, json};
 
 #[tokio::test(start_paused = true)]

@@ -22,7 +22,7 @@ const REPLACE_ROW: &str = "UPDATE item SET body = randomblob(3000000)";
 
 /// The tenant's one row is larger than SQLite's cache, and than half of the page memory.
 async fn start_server_without_temporary_space() -> (Arc<Node>, TenantName, TempDir) {
-    pagefill_hrana::set_temporary_size_limit(ByteSize::b(0));
+    pagefill_sql::set_temporary_size_limit(ByteSize::b(0));
     let (node, tenant, directory) = start_small_server().await;
     let insert = ["INSERT INTO item VALUES (zeroblob(3000000))"];
     Stream::new(&node, &tenant).execute(&insert).await.unwrap();

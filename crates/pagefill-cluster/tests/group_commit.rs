@@ -12,7 +12,7 @@ use std::{cell::Cell, time::Duration};
 use crashes::Cluster;
 use pagefill_cluster::Operation;
 use pagefill_format::{Durability, TenantName};
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use serde_json::{Value, json};
 use streams::Stream;
 use support::{execute_sql, start_cluster};

@@ -8,7 +8,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use pagefill_cluster::{ErrorKind, Grant, Node, Operation, TenantStatus};
 use pagefill_format::Durability;
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use pagefill_storage::verify_tenant;
 use pagefill_store::Store;
 use serde_json::json;

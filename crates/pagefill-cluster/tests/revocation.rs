@@ -12,7 +12,8 @@ use std::{
 
 use pagefill_cluster::{ClusterKey, ErrorKind, Grant, KeyId, KeySource, Node, NodeOptions};
 use pagefill_format::TenantName;
-use pagefill_hrana::{Access, PipelineRequest, StreamRequest};
+use pagefill_hrana::{PipelineRequest, StreamRequest};
+use pagefill_sql::Access;
 use pagefill_storage::MEMBER_RECORD_PREFIX;
 use pagefill_store::{Priority, Store};
 use support::{Network, execute_sql, start_cluster};

@@ -10,7 +10,7 @@ use fixture::Fixture;
 use futures::future::try_join_all;
 use pagefill_cluster::{ErrorKind, Node, Operation};
 use pagefill_format::{Durability, TenantName};
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use serde_json::{Value, json};
 use support::{execute_sql, start_cluster};
 use tokio::{

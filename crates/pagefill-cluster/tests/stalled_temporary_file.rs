@@ -11,7 +11,7 @@ use std::time::Duration;
 use faulty_disk::{DiskFault, inject_fault};
 use futures::future::join_all;
 use pagefill_format::TenantName;
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use serde_json::{Value, json};
 use support::{execute_sql, start_cluster};
 use tokio::time::timeout;

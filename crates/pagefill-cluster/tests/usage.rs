@@ -5,7 +5,8 @@ mod support;
 use std::time::Duration;
 
 use pagefill_cluster::{ErrorKind, UsageOrder, UsageQuery};
-use pagefill_hrana::{Access, CursorChunk, PipelineRequest, StreamRequest};
+use pagefill_hrana::{CursorChunk, PipelineRequest, StreamRequest};
+use pagefill_sql::Access;
 use pagefill_storage::list_all_names;
 use pagefill_store::{Priority, Store};
 use serde_json::{Value, json};

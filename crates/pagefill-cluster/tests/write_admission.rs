@@ -9,7 +9,7 @@ use std::time::Duration;
 use fixture::Fixture;
 use pagefill_cluster::{ErrorKind, Node, Operation, RequestError};
 use pagefill_format::Durability;
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 

@@ -2,11 +2,8 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
-use rusqlite::types::ValueRef;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use crate::Error;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -39,7 +36,7 @@ pub enum Value {
 
 impl Value {
     /// Estimates the length of the JSON encoding. A control character takes up to 6 bytes.
-    pub(crate) fn estimate_bytes(&self) -> u64 {
+    pub fn estimate_bytes(&self) -> u64 {
         let payload_bytes = match self {
             Self::Text { value } => {
                 value.len() + 5 * value.bytes().filter(|byte| *byte < b' ').count()
@@ -48,38 +45,6 @@ impl Value {
             _ => 0,
         };
         32 + payload_bytes as u64
-    }
-
-    pub(crate) fn as_sqlite_value(&self) -> ValueRef<'_> {
-        match self {
-            Self::Null => ValueRef::Null,
-            Self::Integer { value } => ValueRef::Integer(*value),
-            Self::Float { value } => ValueRef::Real(*value),
-            Self::Text { value } => ValueRef::Text(value.as_bytes()),
-            Self::Blob { value } => ValueRef::Blob(value),
-        }
-    }
-}
-
-impl TryFrom<ValueRef<'_>> for Value {
-    type Error = Error;
-
-    fn try_from(value: ValueRef<'_>) -> Result<Self, Error> {
-        Ok(match value {
-            ValueRef::Null => Self::Null,
-            ValueRef::Integer(value) => Self::Integer { value },
-            ValueRef::Real(value) if value.is_finite() => Self::Float { value },
-            ValueRef::Real(value) => {
-                let message = format!("JSON cannot represent the float {value}; cast it to TEXT");
-                return Err(Error::new("VALUE_NOT_REPRESENTABLE", message));
-            }
-            ValueRef::Text(bytes) => Self::Text {
-                value: String::from_utf8_lossy(bytes).into_owned(),
-            },
-            ValueRef::Blob(bytes) => Self::Blob {
-                value: bytes.to_vec(),
-            },
-        })
     }
 }
 

@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use pagefill_cluster::{ClusterKey, Grant, KeyId};
 use pagefill_format::TenantName;
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 

@@ -6,8 +6,8 @@ use std::os::unix::fs::PermissionsExt;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
-use pagefill_hrana::Access;
 use pagefill_server::{Authenticator, Claims, KeyFile, Permission, RootKey};
+use pagefill_sql::Access;
 
 fn create_tenant_claims(permission: Option<Permission>) -> Claims {
     Claims {

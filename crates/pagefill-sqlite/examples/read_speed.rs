@@ -4,7 +4,8 @@
 
 use std::{error::Error, path::PathBuf, sync::Arc, time::Instant};
 
-use pagefill_hrana::{Access, Intent, Limits, Session, Stmt, StreamRequest, Value};
+use pagefill_hrana::{Stmt, StreamRequest, Value};
+use pagefill_sql::{Access, Intent, Limits, Session};
 use pagefill_sqlite::{Database, DatabaseOptions, Workload};
 use pagefill_storage::{Log, TenantBucket, import_database};
 use pagefill_store::{Priority, Store};

@@ -6,9 +6,8 @@ use std::sync::{
 };
 
 use pagefill_format::Txid;
-use pagefill_hrana::{
-    Access, HeapReserveScope, Limits, Session, StreamResult, set_temporary_file_tenant,
-};
+use pagefill_hrana::StreamResult;
+use pagefill_sql::{Access, HeapReserveScope, Limits, Session, set_temporary_file_tenant};
 use pagefill_storage::run_blocking;
 use pagefill_volume::{Change, Snapshot, Volume};
 use parking_lot::Mutex;

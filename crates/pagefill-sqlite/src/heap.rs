@@ -20,7 +20,7 @@ use std::{
 };
 
 use pagefill_format::TenantName;
-use pagefill_hrana::{admit_allocation, may_use_heap_reserve};
+use pagefill_sql::{admit_allocation, may_use_heap_reserve};
 use rusqlite::ffi;
 
 /// The start of each allocation.

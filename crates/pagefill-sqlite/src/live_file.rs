@@ -9,7 +9,7 @@ use std::{
 };
 
 use pagefill_format::{PageNumber, Txid, btree::is_interior_page};
-use pagefill_hrana::{FileFailure, OverdueCause, SchemaSource};
+use pagefill_sql::{FileFailure, OverdueCause, SchemaSource};
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Snapshot, TransactionMemory, Volume, VolumeError};
 use parking_lot::Mutex;

@@ -6,9 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pagefill_format::{PageNumber, hint::Fingerprint};
-use pagefill_hrana::{
-    Access, Intent, Session, Stmt, StreamRequest, StreamResponse, StreamResult, Value,
-};
+use pagefill_hrana::{Stmt, StreamRequest, StreamResponse, StreamResult, Value};
+use pagefill_sql::{Access, Intent, Session};
 use pagefill_volume::Volume;
 
 use crate::{run_ahead::Workload, trace::PredictedMisses};

@@ -10,7 +10,7 @@ use std::{
 };
 
 use pagefill_format::{PageNumber, PageSource, btree::BtreePage};
-use pagefill_hrana::Intent;
+use pagefill_sql::Intent;
 use pagefill_storage::block_on;
 use pagefill_volume::{FetchOptions, Scan, Volume, VolumeError};
 

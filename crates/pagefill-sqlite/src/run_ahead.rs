@@ -5,7 +5,8 @@
 
 use std::{sync::Arc, time::Instant};
 
-use pagefill_hrana::{Intent, Session, Stmt, StoredSql, StreamRequest};
+use pagefill_hrana::{Stmt, StreamRequest};
+use pagefill_sql::{Intent, Session, StoredSql};
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use pagefill_hrana::TemporaryFile;
+use pagefill_sql::TemporaryFile;
 
 use crate::vfs::{DatabaseFile, FileError};
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use pagefill_format::{PageNumber, btree::DatabaseHeader};
-use pagefill_hrana::Intent;
+use pagefill_sql::Intent;
 use pagefill_volume::{Edge, FetchOptions, ScanDirection, Snapshot, Volume};
 
 use crate::{

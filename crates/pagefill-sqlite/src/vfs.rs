@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use pagefill_hrana::TemporaryFile;
+use pagefill_sql::TemporaryFile;
 use pagefill_volume::VolumeError;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags, ffi};

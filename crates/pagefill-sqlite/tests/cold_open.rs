@@ -7,7 +7,8 @@ mod support;
 use std::{sync::Arc, time::Duration};
 
 use metrics_util::debugging::{DebugValue, DebuggingRecorder};
-use pagefill_hrana::{Access, Limits, Session, Stmt, StreamRequest, classify_requests};
+use pagefill_hrana::{Stmt, StreamRequest};
+use pagefill_sql::{Access, Limits, Session, classify_requests};
 use pagefill_sqlite::{Database, DatabaseOptions, Workload};
 use pagefill_storage::{CompactionGoal, Log, TenantBucket, run_blocking};
 use pagefill_store::Priority;

@@ -3,7 +3,8 @@
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
-use pagefill_hrana::{Access, Limits, Stmt, StreamRequest, classify_requests};
+use pagefill_hrana::{Stmt, StreamRequest};
+use pagefill_sql::{Access, Limits, classify_requests};
 use pagefill_sqlite::{
     Connection, Database, DatabaseOptions, FileError, Workload, WriteAccess, WriteAdmission,
     WriteStage,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use pagefill_format::PageNumber;
-use pagefill_hrana::{Access, Limits, Session, register_math_functions};
+use pagefill_sql::{Access, Limits, Session, register_math_functions};
 use rusqlite::{Connection, Params, types::ValueRef};
 use serde_json::{Value, json};
 

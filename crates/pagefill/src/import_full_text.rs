@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use anyhow::{Result, ensure};
-use pagefill_hrana::register_math_functions;
+use pagefill_sql::register_math_functions;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OptionalExtension, ffi, params_from_iter};
 

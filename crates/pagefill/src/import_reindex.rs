@@ -4,7 +4,7 @@
 //! The source refuses writes meanwhile, so only the tables that can have such entries are read.
 
 use anyhow::{Context, Result};
-use pagefill_hrana::register_math_functions;
+use pagefill_sql::register_math_functions;
 use rusqlite::Connection;
 
 use crate::import_check::{COMPUTED_INDEXES_QUERY, quote_identifier};

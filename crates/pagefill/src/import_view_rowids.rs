@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::mpsc};
 
 use anyhow::Result;
-use pagefill_hrana::register_math_functions;
+use pagefill_sql::register_math_functions;
 use rusqlite::{
     Connection,
     hooks::{AuthAction, AuthContext, Authorization},

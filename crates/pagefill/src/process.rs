@@ -93,7 +93,7 @@ impl ProcessOptions {
             .min(MAX_DEFAULT_WORKER_COUNT);
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         if may_run_sql {
-            builder.thread_stack_size(pagefill_hrana::SQL_THREAD_STACK_BYTES);
+            builder.thread_stack_size(pagefill_sql::SQL_THREAD_STACK_BYTES);
         }
         let runtime = builder
             .worker_threads(

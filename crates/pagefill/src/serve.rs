@@ -150,7 +150,7 @@ impl ServeArgs {
             .security
             .load_credentials(self.listen, self.node.peer_listen)?;
         let listener = self.security.bind_listener(self.listen)?;
-        pagefill_hrana::set_temporary_size_limit(self.node.limits.max_temporary_size);
+        pagefill_sql::set_temporary_size_limit(self.node.limits.max_temporary_size);
         pagefill_sqlite::set_heap_limit(self.node.limits.max_sqlite_heap_size.as_u64());
         let metrics = install_metrics_recorder()?;
         let store = Store::connect(&self.store, self.node.get_store_tuning())?;

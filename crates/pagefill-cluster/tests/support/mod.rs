@@ -16,7 +16,7 @@ use pagefill_cluster::{
     CallError, Lane, Node, NodeOptions, RequestError, StartError, Transport, VersionRange,
 };
 use pagefill_format::TenantName;
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use pagefill_store::Store;
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};

@@ -2,7 +2,7 @@
 
 use pagefill_cluster::{Node, RequestError};
 use pagefill_format::TenantName;
-use pagefill_hrana::Access;
+use pagefill_sql::Access;
 use serde_json::{Value, json};
 
 pub struct Stream<'a> {

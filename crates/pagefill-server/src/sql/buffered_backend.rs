@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
-use pagefill_hrana::{Access, PipelineRequest, StreamRequest};
+use pagefill_hrana::{PipelineRequest, StreamRequest};
+use pagefill_sql::Access;
 use pagefill_storage::run_blocking;
 use serde::Deserialize;
 
@@ -39,7 +40,8 @@ impl BufferedBackend {
         };
         let (baton, may_have_committed) = run_blocking(move || {
             let response = serde_json::from_slice::<ResponseBaton>(&json).ok();
-            let may_have_committed = grant.access == Access::ReadWrite && request.may_commit();
+            let may_have_committed =
+                grant.access == Access::ReadWrite && pagefill_sql::may_commit(&request);
             (
                 response.and_then(|response| response.baton),
                 may_have_committed,

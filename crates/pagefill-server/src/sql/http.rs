@@ -12,11 +12,13 @@ use bytes::Bytes;
 use pagefill_cluster::{BatonIssuer, Grant, create_expired_baton, has_autocommit_flag};
 use pagefill_format::TenantName;
 use pagefill_hrana::{
-    Batch, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse,
-    ServerlessRequestKind, StreamRequest, StreamResponse, StreamResult, answer_expired_stream,
-    answer_rollback, classify_serverless_cursor, classify_serverless_pipeline,
-    find_discarded_state, has_comma_limit, reads_last_insert_rowid, restrict_lone_setting,
-    strip_commit_semicolon,
+    Batch, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse, StreamRequest,
+    StreamResponse, StreamResult,
+};
+use pagefill_sql::{
+    ServerlessRequestKind, answer_expired_stream, answer_rollback, classify_serverless_cursor,
+    classify_serverless_pipeline, find_discarded_state, has_comma_limit, reads_last_insert_rowid,
+    restrict_lone_setting, strip_commit_semicolon,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;

@@ -4,10 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use pagefill_hrana::{
-    Batch, BufferedWrites, Error, Stmt, StreamRequest, find_discarded_state,
-    make_transaction_atomic,
-};
+use pagefill_hrana::{Batch, Error, Stmt, StreamRequest};
+use pagefill_sql::{BufferedWrites, find_discarded_state, make_transaction_atomic};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};

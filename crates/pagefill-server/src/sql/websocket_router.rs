@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use pagefill_hrana::{Batch, Error, SqlSource, Stmt, StoredSql, StreamRequest};
+use pagefill_hrana::{Batch, Error, SqlSource, Stmt, StreamRequest};
+use pagefill_sql::StoredSql;
 use serde::Deserialize;
 use tokio::sync::mpsc;
 

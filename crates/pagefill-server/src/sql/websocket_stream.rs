@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefill_cluster::Grant;
-use pagefill_hrana::{
-    Access, Boundary, Error, ExpectedTransaction, LostResult, PipelineRequest, StreamEffects,
-    StreamRequest, StreamResponse, answer_rollback, find_discarded_state, find_lone_auto_vacuum,
+use pagefill_hrana::{Error, PipelineRequest, StreamRequest, StreamResponse};
+use pagefill_sql::{
+    Access, Boundary, ExpectedTransaction, LostResult, StreamEffects, answer_rollback,
+    find_discarded_state, find_lone_auto_vacuum,
 };
 use tokio::io::AsyncBufReadExt;
 use tokio::sync::mpsc;

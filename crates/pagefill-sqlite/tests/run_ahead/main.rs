@@ -8,7 +8,8 @@ mod writers;
 use std::{path::Path, sync::Arc};
 
 use gated_store::GatedStore;
-use pagefill_hrana::{Access, Limits, Session, Stmt, StreamRequest, Value, classify_requests};
+use pagefill_hrana::{Stmt, StreamRequest, Value};
+use pagefill_sql::{Access, Limits, Session, classify_requests};
 use pagefill_sqlite::{Database, DatabaseOptions, Execution, Workload, WriteAccess};
 use pagefill_storage::{Log, TenantBucket, block_on, import_database, run_blocking};
 use pagefill_store::{Priority, Store, Tuning};

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
+use pagefill_hrana::{Changes, Col, DescribeParam, DescribeResult, Error, Stmt, Value};
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_DEFENSIVE, SQLITE_DBCONFIG_ENABLE_FKEY};
 use rusqlite::{Connection, Row, Statement, StatementStatus};
@@ -27,9 +28,7 @@ use crate::sandbox::{Activity, Sandbox};
 use crate::schema_cache::{SchemaSource, has_integrity_check};
 use crate::temporary_file::take_temporary_file_error;
 use crate::transaction::{RequestState, TransactionState};
-use crate::{
-    Access, Changes, Col, DescribeParam, DescribeResult, Error, FileFailure, Limits, Stmt, Value,
-};
+use crate::{Access, FileFailure, Limits};
 
 /// The progress handler gets this long to end a statement, which spares a read's transaction.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);

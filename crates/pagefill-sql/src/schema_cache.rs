@@ -7,9 +7,9 @@
 //! table takes the newest state as its snapshot or, if that has another schema, the state of its last
 //! such statement before the change.
 
+use pagefill_hrana::Error;
 use rusqlite::{StatementStatus, TransactionState};
 
-use crate::Error;
 use crate::lexer::{is_any_keyword, split_tokens};
 use crate::statement::Executor;
 use crate::table::quote_name;

@@ -4,12 +4,12 @@
 //! no transaction to remain. They remember that answer for their next stream, and keep their baton
 //! only if a request of the pipeline fails.
 
+use pagefill_hrana::{Error, StreamRequest, StreamResponse, StreamResult};
+
 use super::Session;
 use crate::expected_transaction::list_boundaries;
 use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_statements};
-use crate::{
-    Error, ExpectedTransaction, StreamRequest, StreamResponse, StreamResult, find_lone_auto_vacuum,
-};
+use crate::{ExpectedTransaction, find_lone_auto_vacuum};
 
 /// The index of a request, and for a batch that of the step.
 pub(super) type Position = (usize, Option<usize>);

@@ -4,9 +4,8 @@ use std::borrow::Cow;
 use std::ffi::{CStr, c_char};
 use std::ptr;
 
+use pagefill_hrana::Col;
 use rusqlite::{Connection, Statement, ffi};
-
-use crate::Col;
 
 /// Returns an empty text for null, and replaces bytes that are not UTF-8.
 ///

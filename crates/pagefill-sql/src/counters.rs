@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use pagefill_hrana::Error;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::functions::FunctionFlags;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::lexer::{StatementKind, classify_statement, starts_with_keywords};
 use crate::statement::Executor;
 

@@ -7,6 +7,10 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
+use pagefill_hrana::{
+    Batch, BatchCond, BatchResult, Changes, Col, CommitState, CursorEntry, Error, SqlSource, Stmt,
+    StmtResult, StreamRequest, StreamResponse, StreamResult, Value,
+};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
@@ -17,11 +21,7 @@ use crate::cursor::{SpoolReader, SpoolWriter};
 use crate::expected_transaction::evaluate_condition;
 use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_statements};
 use crate::statement::{Executor, RowCounts, RowSink, get_single_statement};
-use crate::{
-    Access, Batch, BatchCond, BatchResult, Changes, Col, CommitState, Counters, CursorEntry, Error,
-    FileFailure, Limits, OverdueCause, SchemaSource, SqlSource, Stmt, StmtResult, StoredSql,
-    StreamRequest, StreamResponse, StreamResult, Value,
-};
+use crate::{Access, Counters, FileFailure, Limits, OverdueCause, SchemaSource, StoredSql};
 
 /// What remains of each error message once the response has reached its limit.
 const SHORT_MESSAGE_BYTES: usize = 128;

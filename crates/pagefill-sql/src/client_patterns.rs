@@ -1,15 +1,17 @@
 //! Requests by which libSQL clients would lose state or errors, or try to leave a lost stream.
 
+use pagefill_hrana::{
+    Batch, BatchCond, BatchResult, BatchStep, DescribeResult, Error, PipelineRequest,
+    PipelineResponse, StmtResult, StreamRequest, StreamResponse, StreamResult,
+};
+
+use crate::StoredSql;
 use crate::lexer::{
     StatementKind, classify_statement, is_any_keyword, is_full_rollback, split_statements,
     split_tokens, starts_with_keywords,
 };
 use crate::pragma::PragmaKind;
 use crate::stream_effects::creates_temporary_object;
-use crate::{
-    Batch, BatchCond, BatchResult, BatchStep, DescribeResult, Error, PipelineRequest,
-    PipelineResponse, StmtResult, StoredSql, StreamRequest, StreamResponse, StreamResult,
-};
 
 /// Settings whose loss changes results or data without an error, with their defaults.
 const SILENT_SETTINGS: [(&str, bool); 6] = [

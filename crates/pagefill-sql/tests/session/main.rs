@@ -14,6 +14,7 @@ mod speculation;
 mod transaction;
 
 use pagefill_hrana::*;
+use pagefill_sql::*;
 use rusqlite::Connection;
 use tempfile::TempDir;
 

@@ -6,6 +6,7 @@
 
 use std::time::Instant;
 
+use pagefill_hrana::{Changes, Error, Stmt};
 use rusqlite::TransactionState as LockState;
 
 use crate::lexer::{
@@ -14,7 +15,7 @@ use crate::lexer::{
 use crate::pragma::PragmaKind;
 use crate::read_log::{ReadLog, ResultHasher};
 use crate::statement::{Executor, RowSink};
-use crate::{Access, Changes, Error, HeapReserveScope, Stmt};
+use crate::{Access, HeapReserveScope};
 
 pub(crate) struct TransactionState {
     pub is_read_only: bool,

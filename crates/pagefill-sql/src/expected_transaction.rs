@@ -8,8 +8,10 @@
 
 use std::hash::{DefaultHasher, Hasher};
 
+use pagefill_hrana::{BatchCond, SqlSource, StreamRequest};
+
+use crate::StoredSql;
 use crate::lexer::{StatementKind, classify_statement, split_statements, split_tokens};
-use crate::{BatchCond, SqlSource, StoredSql, StreamRequest};
 
 /// Deeper savepoints are not tracked, which bounds the search for a name.
 const MAX_SAVEPOINT_DEPTH: usize = 256;

@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
-use crate::{Error, SqlSource, Stmt, StreamRequest};
+use pagefill_hrana::{Error, SqlSource, Stmt, StreamRequest};
 
 const MAX_TEXT_COUNT: usize = 1000;
 const MAX_TOTAL_BYTES: usize = 32 << 20;

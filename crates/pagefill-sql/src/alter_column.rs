@@ -7,13 +7,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use pagefill_hrana::{Error, Stmt};
 use rusqlite::OptionalExtension;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 
 use crate::lexer::{classify_statement, is_any_keyword, split_tokens, starts_with_keywords};
 use crate::statement::Executor;
 use crate::table::{TableColumns, is_autoincrement, quote_name};
-use crate::{Error, Stmt};
 
 /// The keywords that can continue a column's PRIMARY KEY or UNIQUE clause.
 const KEY_CLAUSE_KEYWORDS: &[&str] = &[

@@ -3,8 +3,9 @@
 //! That driver has already told the application that each write succeeded and changed one row.
 //! A batch fails where the application may have relied on that and it is not true.
 
+use pagefill_hrana::{Batch, BatchStep, Error, Stmt};
+
 use crate::lexer::{is_any_keyword, is_delete, split_tokens, starts_with_keywords};
-use crate::{Batch, BatchStep, Error, Stmt};
 
 /// Fails with an integer overflow if the preceding statement changed no row.
 const GUARD_SQL: &str = "SELECT abs(-9223372036854775807 - (changes() = 0))";

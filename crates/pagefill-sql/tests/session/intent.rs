@@ -55,7 +55,7 @@ fn only_a_statement_after_a_committed_write_may_read_after_a_commit() {
     ] {
         let requests = [StreamRequest::Sequence(sql.into())];
         assert_eq!(
-            pagefill_hrana::may_read_after_commit(&requests),
+            pagefill_sql::may_read_after_commit(&requests),
             expected,
             "{sql}"
         );

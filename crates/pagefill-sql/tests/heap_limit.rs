@@ -1,7 +1,8 @@
 //! SQLite's heap limit applies to the whole process, so this test has a binary of its own.
 
 use bytesize::ByteSize;
-use pagefill_hrana::{Access, Limits, Session, Stmt, StreamRequest, StreamResult};
+use pagefill_hrana::{Stmt, StreamRequest, StreamResult};
+use pagefill_sql::{Access, Limits, Session};
 use rusqlite::Connection;
 
 #[test]

@@ -1,12 +1,14 @@
 //! Predicts from a request's text how it affects the later requests of its stream.
 
+use pagefill_hrana::StreamRequest;
+
 use crate::expected_transaction::list_boundaries;
 use crate::lexer::{
     StatementKind, classify_statement, is_any_keyword, split_statements, split_tokens,
     starts_with_keywords,
 };
 use crate::pragma::PragmaKind;
-use crate::{Boundary, StoredSql, StreamRequest};
+use crate::{Boundary, StoredSql};
 
 /// The length of `CREATE VIRTUAL TABLE IF NOT EXISTS temp .`
 const MAX_PREFIX_TOKEN_COUNT: usize = 8;

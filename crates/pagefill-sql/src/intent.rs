@@ -1,15 +1,17 @@
 //! Predicts the effect of a pipeline from its text, for routing.
 
+use pagefill_hrana::{Batch, BatchCond, PipelineRequest, SqlSource, StreamRequest};
+
+use crate::StoredSql;
 use crate::lexer::{StatementKind, classify_statement, split_statements};
 use crate::pragma::PragmaKind;
-use crate::{Batch, BatchCond, PipelineRequest, SqlSource, StoredSql, StreamRequest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Intent {
     /// Does not write and, on a new stream, leaves no stream state. The one exception is a
     /// [`StreamRequest::SpoolBatch`] whose result turns out to exceed one chunk, so check
     /// [`Session::has_stream_state`](crate::Session::has_stream_state) after executing.
-    /// It can still commit the earlier writes of an open transaction: see [`PipelineRequest::may_commit`].
+    /// It can still commit the earlier writes of an open transaction: see [`may_commit`].
     ReadOnly,
     /// Contains a statement that writes or takes the write lock.
     Write,
@@ -54,22 +56,20 @@ pub fn classify_requests(requests: &[StreamRequest]) -> Intent {
     }
 }
 
-impl PipelineRequest {
-    /// Returns whether the request may commit a write, its own or one of its stream's transaction.
-    pub fn may_commit(&self) -> bool {
-        match classify_requests(&self.requests) {
-            Intent::Write => true,
-            _ if self.baton.is_none() => false,
-            Intent::Stateful => self.requests != [StreamRequest::ReadSpool],
-            // Inside a transaction, a COMMIT after the request's own BEGIN or SAVEPOINT ends the outer one.
-            Intent::ReadOnly => {
-                let mut has_end = false;
-                StoredSql::default().visit_statements(&self.requests, |sql, _| {
-                    has_end |= (split_statements(sql).map(classify_statement))
-                        .any(|kind| matches!(kind, StatementKind::End | StatementKind::Release));
-                });
-                has_end
-            }
+/// Returns whether `request` may commit a write, its own or one of its stream's transaction.
+pub fn may_commit(request: &PipelineRequest) -> bool {
+    match classify_requests(&request.requests) {
+        Intent::Write => true,
+        _ if request.baton.is_none() => false,
+        Intent::Stateful => request.requests != [StreamRequest::ReadSpool],
+        // Inside a transaction, a COMMIT after the request's own BEGIN or SAVEPOINT ends the outer one.
+        Intent::ReadOnly => {
+            let mut has_end = false;
+            StoredSql::default().visit_statements(&request.requests, |sql, _| {
+                has_end |= (split_statements(sql).map(classify_statement))
+                    .any(|kind| matches!(kind, StatementKind::End | StatementKind::Release));
+            });
+            has_end
         }
     }
 }

@@ -5,10 +5,11 @@ use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
 use bytesize::ByteSize;
+use pagefill_hrana::{Col, CommitState, CursorChunk, CursorEntry, Error, Value};
 use pagefill_scratch::{SpooledFile, TemporarySpace};
 
+use crate::LostResult;
 use crate::statement::RowSink;
-use crate::{Col, CommitState, CursorChunk, CursorEntry, Error, LostResult, Value};
 
 /// A chunk ends with the line that contains this offset. A result that fits uses no file.
 const CHUNK_BYTES: usize = 1 << 20;

@@ -2,9 +2,8 @@
 
 use std::collections::HashMap;
 
+use pagefill_hrana::{Error, Stmt};
 use rusqlite::Statement;
-
-use crate::{Error, Stmt};
 
 pub(crate) fn bind_arguments(statement: &mut Statement<'_>, stmt: &Stmt) -> Result<(), Error> {
     let create_error = |message: String| Err(Error::new("ARGS_INVALID", message));

@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::fmt::Write;
 
+use pagefill_hrana::Error;
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
-use crate::Error;
 use crate::cursor::SpoolWriter;
 use crate::lexer::{is_any_keyword, split_tokens};
 use crate::statement::{Executor, RowCounts, catch_allocation_failure};

@@ -11,10 +11,10 @@
 use std::collections::BTreeSet;
 use std::ffi::c_int;
 
+use pagefill_hrana::Error;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ffi};
 
-use crate::Error;
 use crate::alter_column::{list_tokens, unquote_name};
 use crate::lexer::{
     StatementKind, is_any_keyword, is_full_rollback, split_tokens, starts_with_keywords,

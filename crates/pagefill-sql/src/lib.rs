@@ -1,0 +1,62 @@
+//! A sandboxed SQLite session that executes Hrana requests.
+//!
+//! The crate is synchronous and knows nothing about transports, batons or storage: a [`Session`]
+//! wraps any [`rusqlite::Connection`].
+
+mod allocation_guard;
+mod alter_column;
+mod arguments;
+mod buffered_writes;
+mod client_patterns;
+mod columns;
+mod counters;
+mod cursor;
+mod dump;
+mod expected_transaction;
+mod failure;
+mod foreign_keys;
+mod intent;
+mod lexer;
+mod limits;
+mod math;
+mod pacing;
+mod pragma;
+mod quoted_names;
+mod read_log;
+mod sandbox;
+mod schema_cache;
+mod session;
+mod statement;
+mod stored_sql;
+mod stream_effects;
+mod string_functions;
+mod table;
+mod temporary_file;
+mod transaction;
+
+pub use allocation_guard::{
+    HeapReserveScope, SQL_THREAD_STACK_BYTES, admit_allocation, may_use_heap_reserve,
+};
+pub use buffered_writes::BufferedWrites;
+pub use client_patterns::{
+    DiscardedState, ServerlessRequestKind, answer_expired_stream, answer_rollback,
+    classify_serverless_cursor, classify_serverless_pipeline, find_discarded_state,
+    find_lone_auto_vacuum, has_comma_limit, make_transaction_atomic, reads_last_insert_rowid,
+    restrict_lone_setting, strip_commit_semicolon,
+};
+pub use counters::Counters;
+pub use expected_transaction::{Boundary, ExpectedTransaction};
+pub use failure::{FileFailure, LostResult, OverdueCause};
+pub use intent::{
+    Intent, classify_requests, has_write_statement, may_commit, may_read_after_commit,
+};
+pub use limits::Limits;
+pub use math::register_math_functions;
+pub use pagefill_scratch::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
+pub use sandbox::Access;
+pub use schema_cache::SchemaSource;
+pub use session::Session;
+pub use statement::RowCounts;
+pub use stored_sql::StoredSql;
+pub use stream_effects::StreamEffects;
+pub use temporary_file::TemporaryFile;
