@@ -1,8 +1,8 @@
 # Bug 1: a COMMIT succeeded and wrote nothing, or half
 
 - **Found by:** model-run checks of the page layer and of related data paths.
-- **Cases:** `tests/cases/pages/commit_after_busy_commit_is_lost.py` (also `--large` and `--retry-commit`),
-  `tests/cases/siblings_data/busy_commit_pools_uncommitted_schema.py`.
+- **Cases:** `tests/cases/sql/commit_after_busy_commit_is_lost.py` (also `--large` and `--retry-commit`),
+  `tests/cases/sql/busy_commit_pools_uncommitted_schema.py`.
 - **Symptom:** on a filling tenant a COMMIT failed with `SQLITE_BUSY`. The next COMMIT succeeded with no
   write, or with only the spilled pages, and the pooled connection kept the uncommitted schema.
 - **Cause:** a request that has yielded the write lock takes it again in `SQLITE_FCNTL_COMMIT_PHASETWO`.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of pages and disks, and one of the same mistake in other places.
 
-**Cases:** `tests/cases/pages/failed_scratch_write_uploads_zeroed_snapshot.py`, `tests/cases/siblings_data/failed_temporary_write_corrupts_sql.py`, `tests/cases/siblings_data/failed_temporary_write_uploads_zeroed_layer.py`.
+**Cases:** `tests/cases/local_disk/failed_scratch_write_uploads_zeroed_snapshot.py`, `tests/cases/local_disk/failed_temporary_write_corrupts_sql.py`, `tests/cases/local_disk/failed_temporary_write_uploads_zeroed_layer.py`.
 
 **Symptom.** On a disk whose writeback fails, a snapshot, `VACUUM`, an index, a fork, a restore in place, `copy` or an import stored zeroed pages and reported success, and `verify` passed. A cursor or dump sent zeros, and a sort ended in SIGSEGV.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of pages and disks.
 
-**Cases:** `tests/cases/pages/failed_writeback_serves_stale_page.py`.
+**Cases:** `tests/cases/local_disk/failed_writeback_serves_stale_page.py`.
 
 **Symptom.** After a failed writeback the owner served the previous version of a page, and the next commit overwrote an acknowledged write.
 

@@ -1,7 +1,7 @@
 # Bug 4: the collection of closed tenants deleted a running snapshot
 
 - **Found by:** a model-run check of collection.
-- **Cases:** `tests/cases/leads/closed_tenant_collection_deletes_running_snapshot.py`.
+- **Cases:** `tests/cases/backup/closed_tenant_collection_deletes_running_snapshot.py`.
 
 ## Symptom
 

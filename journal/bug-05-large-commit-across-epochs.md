@@ -1,7 +1,7 @@
 # Bug 5: a retained large commit that spans a group change was deleted or not copied
 
 - **Found by:** a model-run check of backup and restore.
-- **Cases:** `tests/cases/backup/undelete_loses_large_commit.py`, `tests/cases/leads/undeleted_tenant_loses_restore_points.py`, `tests/cases/siblings_data/copy_omits_large_commit_of_deleted_tenant.py`.
+- **Cases:** `tests/cases/backup/undelete_loses_large_commit.py`, `tests/cases/backup/undeleted_tenant_loses_restore_points.py`, `tests/cases/backup/copy_omits_large_commit_of_deleted_tenant.py`.
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the known issues and of the cluster.
 
-**Cases:** `tests/cases/known/damaged_wal_hides_acknowledged_commits.py`, `tests/cases/siblings_cluster/late_mark_hides_rolled_back_wal.py`.
+**Cases:** `tests/cases/local_disk/damaged_wal_hides_acknowledged_commits.py`, `tests/cases/local_disk/late_mark_hides_rolled_back_wal.py`.
 
 **Symptom.** With the owner and the standby paused, the witness restarted on a truncated, bit-flipped or rolled-back log. The tenant opened with 1 of 20 rows, for good.
 

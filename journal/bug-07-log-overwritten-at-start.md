@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of replica groups and of the cluster.
 
-**Cases:** `tests/cases/groups/read_error_at_start_destroys_wal.py`, `tests/cases/siblings_cluster/wal_disk_mounted_late_is_overwritten.py`.
+**Cases:** `tests/cases/local_disk/read_error_at_start_destroys_wal.py`, `tests/cases/local_disk/wal_disk_mounted_late_is_overwritten.py`.
 
 **Symptom.** After one read error at a start, or a disk that was mounted after it, the only copies of acknowledged commits were gone.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of replica groups and of the cluster.
 
-**Cases:** `tests/cases/groups/stale_member_record_hides_donor.py`, `tests/cases/siblings_cluster/isolated_server_accepts_loss_of_live_group.py`, and of bug 9, `tests/cases/siblings_cluster/late_accept_data_loss_hits_later_outage.py`.
+**Cases:** `tests/cases/replication/stale_member_record_hides_donor.py`, `tests/cases/replication/isolated_server_accepts_loss_of_live_group.py`, and of bug 9, `tests/cases/administration/late_accept_data_loss_hits_later_outage.py`.
 
 **Symptom.** The command left 0 or 1 of 20 rows although a member was running with its log. A delayed attempt did the same in a later outage.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of replica groups and client histories.
 
-**Cases:** `tests/cases/groups/delayed_level_change_is_applied_again.py`, `tests/cases/history/delayed_level_change_reverts_later_one.py`, `tests/cases/siblings_cluster/late_restore_discards_later_writes.py`, `tests/cases/siblings_cluster/late_accept_data_loss_hits_later_outage.py`, `tests/cases/siblings_cluster/late_retention_change_deletes_history.py`, `tests/cases/migrate/rolling_upgrade_under_load.py`.
+**Cases:** `tests/cases/administration/delayed_level_change_is_applied_again.py`, `tests/cases/administration/delayed_level_change_reverts_later_one.py`, `tests/cases/backup/late_restore_discards_later_writes.py`, `tests/cases/administration/late_accept_data_loss_hits_later_outage.py`, `tests/cases/administration/late_retention_change_deletes_history.py`, `tests/cases/upgrade/rolling_upgrade_under_load.py`.
 
 **Symptom.** A level change, restore, deletion, `accept-data-loss` or retention change took effect seconds after its command had ended, and undid later commands and writes.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of backups and replica groups.
 
-**Cases:** `tests/cases/backup/restore_in_place_applied_twice.py`, `tests/cases/groups/retried_restore_is_applied_twice.py`.
+**Cases:** `tests/cases/backup/restore_in_place_applied_twice.py`, `tests/cases/backup/retried_restore_is_applied_twice.py`.
 
 **Symptom.** After a failover, the retry of a restore ran again, and undid writes that were acknowledged since the first.
 

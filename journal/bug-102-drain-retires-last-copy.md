@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the operator's tools.
 
-**Cases:** `tests/cases/groups/drain_retires_last_copy_of_commits.py`.
+**Cases:** `tests/cases/replication/drain_retires_last_copy_of_commits.py`.
 
 **Symptom.** After the owner and the standby were lost, or all three members had restarted, `drain` exited with 0. Discarding the disks then lost every unshipped commit.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the core.
 
-**Cases:** `tests/cases/groups/restarts_discard_intact_wal.py`.
+**Cases:** `tests/cases/local_disk/restarts_discard_intact_wal.py`.
 
 **Symptom.** After 65 starts without the disk, or 256 with it, the tenant stayed closed, and `accept-data-loss` left 0 of 20 rows.
 

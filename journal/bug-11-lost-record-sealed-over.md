@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the known issues and of the cluster.
 
-**Cases:** `tests/cases/known/lost_log_record_is_sealed_over.py`, `tests/cases/siblings_cluster/missing_manifest_releases_unshipped_commits.py`.
+**Cases:** `tests/cases/object_store/lost_log_record_is_sealed_over.py`, `tests/cases/object_store/missing_manifest_releases_unshipped_commits.py`.
 
 **Symptom.** A server sealed the slot of a lost record although later ones existed, and `verify` then passed. A manifest that was missing for a moment made restarted members drop their unshipped commits.
 

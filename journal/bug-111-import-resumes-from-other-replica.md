@@ -1,7 +1,7 @@
 # Bug 111: An import resumed from another replica's rows
 
 - **Found by:** a model-run check of the operator's tools.
-- **Cases:** `tests/cases/migrate/import_resumes_from_other_replica.py`.
+- **Cases:** `tests/cases/migration/import_resumes_from_other_replica.py`.
 - **Symptom:** after an interrupted import from the wrong replica, the right one gave a tenant with the wrong
   database's rows.
 - **Cause:** the checkpoint identified a file by TXID, millisecond and page count, which databases of one

@@ -1,7 +1,7 @@
 # Bug 112: A busy writer starved the cutover
 
 - **Found by:** a model-run check of the operator's tools.
-- **Cases:** `tests/cases/migrate/busy_writer_starves_cutover.py`.
+- **Cases:** `tests/cases/migration/busy_writer_starves_cutover.py`.
 - **Symptom:** with transactions back to back, the cutover failed after 30 s with `database is locked`.
 - **Cause:** SQLite's busy handler tries once in 100 ms, and the lock is free for microseconds.
 - **Fix:** the fence's connection retries after the shortest possible sleep. SQLite has no queue for the lock,

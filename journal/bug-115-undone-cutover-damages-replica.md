@@ -1,7 +1,7 @@
 # Bug 115: after an undone cutover, the Litestream replica lacked commits
 
 - **Found by:** a model-run check of the fix of bug 24.
-- **Cases:** `tests/cases/migrate/undone_cutover_damages_replica.py`.
+- **Cases:** `tests/cases/migration/undone_cutover_damages_replica.py`.
 - **Symptom:** `litestream restore` and an import of the replica lacked commits that followed the undo.
 - **Cause:** the fence's view failed the query by which Litestream takes its read lock after a checkpoint. It ran
   on without the lock, and the application's checkpoint reset the WAL over frames that it had not read.

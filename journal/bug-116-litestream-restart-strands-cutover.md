@@ -1,7 +1,7 @@
 # Bug 116: a Litestream that restarted behind the fence uploaded nothing
 
 - **Found by:** a model-run check of the fix of bug 24.
-- **Cases:** `tests/cases/migrate/litestream_restart_strands_cutover.py`; with `--close` it still fails.
+- **Cases:** `tests/cases/migration/litestream_restart_strands_cutover.py`; with `--close` it still fails.
 - **Symptom:** `cutover` exited with 0 during an outage of the replica's store, and `import --follow` never ended.
 - **Cause:** the view of bug 115 failed the query with which Litestream opens a database.
 - **Fix:** that of bug 115. Open: if the last connection closes while Litestream is down, SQLite deletes the WAL,

@@ -1,7 +1,7 @@
 # Bug 117: `cutover` exited with 0 although Litestream could not upload a large WAL
 
 - **Found by:** a model-run check of the fix of bug 24.
-- **Cases:** `tests/cases/migrate/large_wal_strands_cutover.py`.
+- **Cases:** `tests/cases/migration/large_wal_strands_cutover.py`.
 - **Symptom:** with a WAL above `truncate-page-n`, `import --follow` never ended, and nothing said why.
 - **Cause:** Litestream 0.5.10 tolerates no error in a `TRUNCATE` checkpoint, and uploads only after a sync
   without one, or when it stops. No read-only file can let that checkpoint succeed.

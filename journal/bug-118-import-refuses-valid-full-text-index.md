@@ -1,7 +1,7 @@
 # Bug 118: `import` called intact full-text tables corrupt
 
 - **Found by:** a model-run check of the fix of bug 46.
-- **Cases:** `tests/cases/migrate/import_refuses_valid_full_text_index.py`.
+- **Cases:** `tests/cases/migration/import_refuses_valid_full_text_index.py`.
 - **Symptom:** an FTS4 index of part of its external content, and an index of a REAL from SQLite 3.40.1, were
   refused with the advice to run `.recover`.
 - **Cause:** `quick_check` compares an index with its content, and every difference counted as damaged pages.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the store client against nginx's behavior.
 
-**Cases:** `tests/cases/specs/proxy_page_with_etag_acknowledges_upload.py`, `tests/cases/siblings_cluster/proxy_page_confirms_lease_revocation.py`, `tests/cases/siblings_cluster/proxy_page_confirms_shipping_notice.py`.
+**Cases:** `tests/cases/object_store/proxy_page_with_etag_acknowledges_upload.py`, `tests/cases/object_store/proxy_page_confirms_lease_revocation.py`, `tests/cases/object_store/proxy_page_confirms_shipping_notice.py`.
 
 **Symptom.** Behind nginx with `error_page 502 =200 /maintenance.html`, a large commit was acknowledged without its layer, a revocation that was never stored fenced a group, and `restore` returned an old state.
 

@@ -1,7 +1,7 @@
 # Bug 122: `key reload` reloaded no server while the store was down
 
 - **Found by:** a model-run check of the changes to credentials.
-- **Cases:** `tests/cases/migrate/key_reload_fails_in_store_outage.py`.
+- **Cases:** `tests/cases/authentication/key_reload_fails_in_store_outage.py`.
 
 ## Symptom
 

@@ -1,7 +1,7 @@
 # Bug 124: `drain` succeeds for a server whose log was unread at its start
 
 - **Found by:** a model-run check of the changes to the cluster.
-- **Cases:** `tests/cases/groups/drain_ignores_unread_wal.py`.
+- **Cases:** `tests/cases/replication/drain_ignores_unread_wal.py`.
 - **Symptom:** The retired server held the only copy of 19 acknowledged rows. `--unmounted` shows the same. With `--idle`, retiring three restarted members closes the tenant until `accept-data-loss`.
 - **Cause:** `list_dependent_epochs` ignores an unread log, the mark's missing logs, and replicated epochs of an earlier process that hold no entry.
 - **Fix:** only the bucket knows the groups of an earlier process. A server that has run before now reads each tenant's log, asks for a successor to every replicated epoch that names its node id, and fails the drain if one remains after 20 s or a log cannot be read.

@@ -1,7 +1,7 @@
 # Bug 126: a slow bucket falls over 4 MiB behind a `replicated` tenant
 
 - **Found by:** a model-run check of the changes to the cluster.
-- **Cases:** `tests/cases/groups/slow_bucket_lags_over_4_mib.py`.
+- **Cases:** `tests/cases/object_store/slow_bucket_lags_over_4_mib.py`.
 - **Symptom:** With a store that answers 2 s late, the loss of all three disks lost 43 and 51 MB.
 - **Cause:** `wait_for_shipping` does not wait while the bucket lease has lapsed, so a slow store counts as an outage.
 - **Fix:** the wait ends only for an outage: the store has failed every request for 2 s, has answered none for 8 s, or has failed the record's upload. Three other paths also acknowledged early. After the wait's timeout, now 60 s, the result is `OUTCOME_UNKNOWN`. An owner that steps down leaves the response to its successor. A replayed response waits too.
@@ -11,7 +11,7 @@
 ## A saturated link
 
 - **Found by:** a model-run check of that fix.
-- **Case:** `tests/cases/groups/saturated_link_counts_as_outage.py`.
+- **Case:** `tests/cases/object_store/saturated_link_counts_as_outage.py`.
 - **Symptom:** with a link of 1 MB/s and 8 writers of 1 MB rows, 119 of 134 acknowledged rows were lost with the three disks.
 - **Cause:** the first guess, 8 s of silence, was wrong: listings were answered throughout. A log record's timeout allowed only for its own bytes, and its hedges alone could fill the link. So records timed out, and any failed upload ended the wait.
 - **Fix:** a timeout no longer ends the wait. Beside a whole outage, only 8 s of errors for all of the tenant's writes do. The bytes of a download count as an answer. Every upload of over 64 KiB has the timeout and the hedges of a bulk upload, which allow for all bytes on the link. The case now loses 1 to 4 of 17 to 21 rows, and no write fails.

@@ -1,7 +1,7 @@
 # Bug 129: ROLLBACK waits for page memory with the write lock held
 
 - **Found by:** a model-run check of the changes to the cluster.
-- **Cases:** `tests/cases/stress/rollback_waits_for_page_memory.py`.
+- **Cases:** `tests/cases/overload/rollback_waits_for_page_memory.py`.
 - **Symptom:** Beside another tenant's large transaction, a ROLLBACK took 40 s and other writes got `OVERLOADED`. Dropping such a stream on a worker thread logs a panic. The fix of bug 63 caused this.
 - **Cause:** `LiveFile::write` reserves memory for every write, also for the playback of a journal, each time with a new timeout.
 - **Fix:** A rollback writes only pages that the transaction holds already, or that equal the snapshot's. The first need no reservation, and under pressure the second are dropped. Also, the first transaction to pass the budget kept the right to grow, even if it was small and idle. A larger one now takes that right over.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of SQL, replica groups and client histories.
 
-**Cases:** `tests/cases/sql/stored_sql_bypasses_write_backlog.py`, `tests/cases/groups/stored_sql_bypasses_write_backlog.py`, `tests/cases/history/stored_sql_write_ignores_backlog_limit.py`, `tests/cases/siblings_cluster/chained_transactions_bypass_write_backlog.py`.
+**Cases:** `tests/cases/sql/stored_sql_bypasses_write_backlog.py`, `tests/cases/overload/stored_sql_bypasses_write_backlog.py`, `tests/cases/overload/stored_sql_write_ignores_backlog_limit.py`, `tests/cases/overload/chained_transactions_bypass_write_backlog.py`.
 
 **Symptom.** With the store down, a `replicated` tenant acknowledged writes without limit if they came by `sql_id`, or in requests that ended in `COMMIT; BEGIN IMMEDIATE`. Memory and the loss window had no bound.
 

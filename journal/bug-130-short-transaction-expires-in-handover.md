@@ -1,7 +1,7 @@
 # Bug 130: a handover expired a transaction before its 5 s
 
 - **Found by:** a model-run check of the changes to the cluster.
-- **Cases:** `tests/cases/groups/short_transaction_expires_in_handover.py`.
+- **Cases:** `tests/cases/replication/short_transaction_expires_in_handover.py`.
 - **Symptom:** With overlapping transactions, one expired 0.5 s after its BEGIN. The fix of bug 94 caused this.
 - **Cause:** The 5 s counted from the start of the handover, and new transactions begin during the first 4.5 s.
 - **Fix:** `Streams` records when each transaction's first request was answered. `quiesce` expires only a writer that is

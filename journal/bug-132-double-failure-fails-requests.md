@@ -1,7 +1,7 @@
 # Bug 132: two failures in quick succession fail plain requests
 
 - **Found by:** a model-run check of the changes to the cluster.
-- **Cases:** `tests/cases/groups/double_failure_fails_requests.py`.
+- **Cases:** `tests/cases/replication/double_failure_fails_requests.py`.
 - **Symptom:** Killing the owner, and the standby 50 to 150 ms later, fails writes and even reads with `OUTCOME_UNKNOWN`. The fix of bug 48 caused this.
 - **Cause:** The limit counts every server that ends while it has the request, even if that only waits for a takeover.
 - **Fix:** the limit is three servers, and a read never gets `OUTCOME_UNKNOWN`. Counting only the servers that ran the request would not help: the standby does run it, and a router sees the same closed connections whether the request ended two servers or two failures did.

@@ -1,7 +1,7 @@
 # Bug 136: one tenant could still hold the whole SQLite heap
 
 - **Found by:** a model-run check of the fix of bug 58.
-- **Cases:** `tests/cases/sql/one_tenant_fills_sqlite_heap.py` (also `--views`).
+- **Cases:** `tests/cases/overload/one_tenant_fills_sqlite_heap.py` (also `--views`).
 - **Symptom:** other tenants got `SQLITE_NOMEM` beside one SELECT with large constants, or one idle stream with large
   temporary views.
 - **Cause:** the allocator had one limit, for the process.

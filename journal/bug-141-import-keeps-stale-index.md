@@ -1,7 +1,7 @@
 # Bug 141: `import` kept an index that servers compute differently
 
 - **Found by:** a model-run check of the operator's tools.
-- **Cases:** `tests/cases/migrate/import_keeps_stale_real_text_index.py`.
+- **Cases:** `tests/cases/migration/import_keeps_stale_real_text_index.py`.
 - **Symptom:** an intact file of SQLite 3.40.1 indexed `'EUR ' || amount`. In the tenant, a lookup missed the row
   and the UNIQUE index accepted a duplicate. Indexes of `round`, `printf`, `quote`, `->>` and unusual dates differed too.
 - **Cause:** results of some functions change between versions of SQLite, and `quick_check` does not compare an
@@ -14,7 +14,7 @@
 
 ## Rows that follow the check
 
-- **Case:** `tests/cases/migrate/follower_keeps_late_stale_index.py`.
+- **Case:** `tests/cases/migration/follower_keeps_late_stale_index.py`.
 - **Cause:** `--follow` checks pages only at a snapshot, and `--cutover` before it reads the WAL. The error also
   advised dropping an index that belongs to a UNIQUE constraint.
 - **Fix:** behind the fence, the import checks those tables again in its copy, and runs `REINDEX` there on any finding.
@@ -31,7 +31,7 @@
 ## A replaced collation
 
 - **Found by:** a model-run check of the operator's tools.
-- **Case:** `tests/cases/migrate/import_accepts_replaced_collation.py`.
+- **Case:** `tests/cases/migration/import_accepts_replaced_collation.py`.
 - **Symptom:** the application had replaced `NOCASE` with a Unicode-aware collation. In the tenant, lookups missed 133
   of 300 rows, and a UNIQUE index accepted duplicates.
 - **Fix:** both checks also cover indexes and primary keys with a collation other than `BINARY`.

@@ -1,7 +1,7 @@
 # Bug 144: a creation with an unknown outcome was applied after a read had found no tenant
 
 - **Found by:** a model-run check of the core.
-- **Cases:** `tests/cases/history/unknown_creation_lands_after_read.py` (also `--undelete`).
+- **Cases:** `tests/cases/administration/unknown_creation_lands_after_read.py` (also `--undelete`).
 - **Symptom:** a creation returned `OUTCOME_UNKNOWN`, a read returned `TENANT_NOT_FOUND`, and the tenant appeared
   when the store applied the activation's PUT 30 s late.
 - **Cause:** a server reported a pending manifest as no tenant, while a compare-and-swap of it was in flight.

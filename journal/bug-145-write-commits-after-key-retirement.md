@@ -1,7 +1,7 @@
 # Bug 145: a running pipeline committed after its token's key was retired
 
 - **Found by:** a model-run check of the operator's tools.
-- **Cases:** `tests/cases/migrate/write_commits_after_key_retirement.py`.
+- **Cases:** `tests/cases/authentication/write_commits_after_key_retirement.py`.
 - **Symptom:** the `INSERT` at the end of a long pipeline committed 9 s after `key reload` had removed its token's key.
 - **Cause:** the checks of [bug 54](bug-54-credentials-checked-on-arrival.md) knew only the token's issue time.
 - **Fix:** `Grant` names the signing key, and the same checks refuse one that the executing server has removed or

@@ -1,7 +1,7 @@
 # Bug 159: a killed `import --follow` failed `copy` and `drain`
 
 - **Found by:** a model-run check of migration. It was a regression of `4f15659`.
-- **Cases:** `tests/cases/migrate/killed_follower_fails_copy_and_drain.py`.
+- **Cases:** `tests/cases/migration/killed_follower_fails_copy_and_drain.py`.
 - **Symptom:** after a follower was killed in its last upload, `copy` and the `drain` of a restarted server exited
   with 1, even after `cutover --undo`. SQL gave `TENANT_NOT_FOUND`, where the manual said `UNAVAILABLE`.
 - **Cause:** the follower's announcement gave an inactive tenant a second error, `ActivationPending`, which two of

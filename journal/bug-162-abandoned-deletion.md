@@ -1,7 +1,7 @@
 # Bug 162: an abandoned deletion or restore was applied after a later read
 
 - **Found by:** a model-run check of client histories. I found the second path by reading.
-- **Case:** `tests/cases/history/abandoned_deletion_lands_after_read.py`.
+- **Case:** `tests/cases/administration/abandoned_deletion_lands_after_read.py`.
 - **Symptom:** a read found the tenant 2.2 s after the server of its `DELETE` had died, and the tenant was deleted seconds later.
 - **Cause:** the lease was checked once, and the final seal then waited up to 15 s for an undecided change of group. And a partitioned owner's final seal waits for its revocations, while its peers still confirmed reads. That path covered restores too.
 - **Fix:** the lease is checked as the seal begins, under the lock that confirms reads. Before that, the owner suspends its peers' reads as for a [write](bug-33-unknown-outcome-lands-late.md).

@@ -1,7 +1,7 @@
 # Bug 168: a `SELECT` in a transaction failed with `OUTCOME_UNKNOWN`
 
 - **Found by:** a model-run check under faults.
-- **Case:** `tests/cases/groups/query_in_transaction_has_unknown_outcome.py`.
+- **Case:** `tests/cases/replication/query_in_transaction_has_unknown_outcome.py`.
 - **Symptom:** the owner was lost during a query of an open transaction, and no successor could start. The error said
   that the request may have been applied.
 - **Cause:** the router turned that error into `UNAVAILABLE` only for a read without stream state.

@@ -1,7 +1,7 @@
 # Bug 169: a request that waited out a long handover failed with `UNAVAILABLE`
 
 - **Found by:** a model-run reading of the fix of bug 130.
-- **Case:** `tests/cases/groups/request_fails_after_long_handover.py`.
+- **Case:** `tests/cases/replication/request_fails_after_long_handover.py`.
 - **Symptom:** a new transaction waited for a handover, which waited for three queued transactions and a slow store. The
   successor was then ready, but the request failed with `no server took a request`.
 - **Cause:** the time for which the old owner held the request counted toward the 15 s of `ROUTING_TIMEOUT`.

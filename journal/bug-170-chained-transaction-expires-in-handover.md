@@ -2,7 +2,7 @@
 
 - **Status:** fixed for a transaction that begins in the handover's first 5 s, and open for later ones.
 - **Found by:** a model-run check of the core.
-- **Case:** `tests/cases/groups/chained_transactions_expire_in_handover.py`, an expected failure.
+- **Case:** `tests/cases/replication/chained_transactions_expire_in_handover.py`, an expected failure.
 - **Symptom:** a client sends `COMMIT` and `BEGIN IMMEDIATE` in one pipeline. A drain fails a transaction of 0.1 s with
   `STREAM_EXPIRED`. It is rolled back, and nothing acknowledged is lost.
 - **Cause:** a transaction got a start time only if its stream had none open when the request arrived.

@@ -1,7 +1,7 @@
 # Bug 18: a savepoint let half a transaction commit
 
 - **Found by:** a model-run check of the SQL layer.
-- **Cases:** `tests/cases/leads/savepoint_commits_after_failed_begin.py`,
+- **Cases:** `tests/cases/sql/savepoint_commits_after_failed_begin.py`,
   `tests/cases/sql/v1_batch_with_savepoint_commits_half.py`.
 - **Symptom:** a `v1/batch` with RELEASE committed without its failed step. After a failed BEGIN, the writes
   inside a SAVEPOINT committed.

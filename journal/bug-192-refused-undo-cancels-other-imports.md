@@ -1,7 +1,7 @@
 # Bug 192: a refused `cutover --undo` cancelled the imports of its other files
 
 - **Found by:** a model-run check of the fix of [bug 23](bug-23-activation-after-undo.md).
-- **Case:** `tests/cases/migrate/refused_undo_cancels_other_imports.py`.
+- **Case:** `tests/cases/migration/refused_undo_cancels_other_imports.py`.
 - **Symptom:** `cutover --undo a.db b.db` refused because tenant `a` existed, and named only that. `b.db` stayed
   read-only, and tenant `b` never appeared.
 - **Cause:** the undo cancelled the imports of all files, and returned the first error before it removed any fence.

@@ -1,7 +1,7 @@
 # Bug 193: a client that disconnected in a transaction could leave the write lock held
 
 - **Found by:** a model-run check of the fix of [bug 157](bug-157-websocket-disconnect-does-not-withdraw-write.md).
-- **Case:** `tests/cases/migrate/killed_websocket_client_keeps_write_lock.py`.
+- **Case:** `tests/cases/clients/killed_websocket_client_keeps_write_lock.py`.
 - **Symptom:** in 4 of 20 kills of a WebSocket client on a server other than the owner, the next write waited for the
   transaction's idle timeout.
 - **Cause:** the disconnect dropped a call whose reply was in transit, and with it the new baton. The owner had

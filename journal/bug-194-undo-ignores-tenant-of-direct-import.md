@@ -1,7 +1,7 @@
 # Bug 194: `cutover --undo` succeeded while the tenant of `import --cutover` existed
 
 - **Found by:** a model-run check of the fix of [bug 23](bug-23-activation-after-undo.md).
-- **Case:** `tests/cases/migrate/undo_ignores_tenant_of_direct_import.py`.
+- **Case:** `tests/cases/migration/undo_ignores_tenant_of_direct_import.py`.
 - **Symptom:** source and tenant both accepted writes, also where the import had followed `pagefill cutover`, after
   which the changelog promised a refusal.
 - **Cause:** the import removed its activation from the source once it had succeeded, and claims no cutover id.
@@ -18,6 +18,6 @@
   manifest again. The undo then succeeded. An interrupted import said that the tenant would not appear.
 - **Cause:** the undeletion changes the first epoch, so the import took itself for superseded and removed its entry.
 - **Fix:** the entry always stays, and a cancellation reports any active tenant of that name.
-- **Tests:** `tests/cases/migrate/undo_ignores_undeleted_tenant.py`,
+- **Tests:** `tests/cases/migration/undo_ignores_undeleted_tenant.py`,
   `import::cancellation_of_an_activation_reports_the_undeleted_tenant`.
 - **Cost:** if an import of another file supersedes the activation, the undo needs `--force` while that tenant exists.

@@ -1,7 +1,7 @@
 # Bug 20: Rust `commit()` succeeded after a nested batch had rolled back half
 
 - **Found by:** a model-run check of the clients.
-- **Cases:** `tests/cases/leads/rust_commit_succeeds_after_nested_batch.py`.
+- **Cases:** `tests/cases/clients/rust_commit_succeeds_after_nested_batch.py`.
 - **Symptom:** the debit was rolled back, the credit autocommitted, and `commit()` returned Ok.
 - **Cause:** the batch's BEGIN failed, so its ROLLBACK and `close` ended the outer transaction. Without a
   baton, `commit()` sends nothing.

@@ -1,7 +1,7 @@
 # Bug 202: a replicated owner whose PUTs stalled held writes for 65 s
 
 - **Found by:** a model-run check of recent fixes. No release has it.
-- **Case:** `tests/cases/groups/stalled_puts_hold_replicated_writes.py`.
+- **Case:** `tests/cases/object_store/stalled_puts_hold_replicated_writes.py`.
 - **Symptom:** only the owner's PUTs got no reply. Once the bucket was 4 MiB behind, no write ended for 65 s, and the
   tenant did not move.
 - **Cause:** since bug 126's fix such writes wait in `wait_for_shipping`. They are durable on their group, so they did not

@@ -1,7 +1,7 @@
 # Bug 203: throttled tenants delayed the commits of an unthrottled one (narrowed)
 
 - **Found by:** a model-run check of recent fixes.
-- **Case:** `tests/cases/stress/throttled_tenants_delay_others.py`.
+- **Case:** `tests/cases/object_store/throttled_tenants_delay_others.py`.
 - **Symptom:** while the store throttled every request of 40 tenants, another tenant's write waited up to 9.2 s, where it
   takes 0.09 s otherwise. Nothing was lost.
 - **Cause:** a throttled request kept its permit through 10 s of retries, and throttling lowered the limit of the whole lane.
@@ -28,7 +28,7 @@
 ## The prefetch and upload windows (fixed)
 
 - **Found by:** a later model-run check of this fix.
-- **Case:** `tests/cases/stress/throttled_scans_delay_other_scans.py`, also with `--stall`.
+- **Case:** `tests/cases/object_store/throttled_scans_delay_other_scans.py`, also with `--stall`.
 - **Symptom:** beside four throttled or stalled scans, another tenant's scan of 54 MB took 9.7 to 10.9 s in place of 0.4 s.
   In virtual time, one throttled upload of 16 MiB also made another tenant's upload fail after 30 s.
 - **Cause:** such requests kept their bytes in the server's one prefetch or upload window until their timeout.

@@ -1,7 +1,7 @@
 # Bug 204: a past clock error made `import --follow` ignore valid cutovers (narrowed)
 
 - **Found by:** a model-run check of recent fixes. No release has it.
-- **Case:** `tests/cases/migrate/past_clock_error_blocks_cutover.py --short`. Without the flag it is an expected failure.
+- **Case:** `tests/cases/migration/past_clock_error_blocks_cutover.py --short`. Without the flag it is an expected failure.
 - **Symptom:** the replica's store ran an hour behind for Litestream's first files. The follower printed `Following`, and
   then ignored each cutover with a warning, also after a restart. The source stayed read-only, and nothing was lost.
 - **Cause:** the estimate of the source's time, from bug 22's fix, is the maximum over files of the whole replica, so one
@@ -28,7 +28,7 @@
   had been uploaded promptly. A late file then set the bound, and the follower accepted an undone cutover and lost a
   commit. An unread header can have any time, so no rule can omit one safely. No release has that change.
 - **Tests:** `migration::follower_fails_if_a_file_of_the_clock_estimate_is_unreadable`, which replaces the test of the
-  omission, and `tests/cases/migrate/denied_header_revives_undone_cutover.py`.
+  omission, and `tests/cases/migration/denied_header_revives_undone_cutover.py`.
 
 ## A corrupt timestamp
 

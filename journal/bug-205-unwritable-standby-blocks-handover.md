@@ -1,7 +1,7 @@
 # Bug 205: a standby that could not write kept the tenant on an owner that could not either
 
 - **Found by:** a model-run check of recent fixes.
-- **Case:** `tests/cases/groups/unwritable_standby_blocks_handover.py`. Writes now resume after 11.0 s.
+- **Case:** `tests/cases/local_disk/unwritable_standby_blocks_handover.py`. Writes now resume after 11.0 s.
 - **Symptom:** the PUTs of the owner and the standby stalled or got 403. At either level no write committed for over 40 s,
   although the witness and a fourth server were healthy. Nothing was lost.
 - **Cause:** `find_successor` returned the first peer that accepts tenants, which needs only reads. Its test write failed,

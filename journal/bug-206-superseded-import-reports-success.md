@@ -1,7 +1,7 @@
 # Bug 206: a superseded import exited with 0, and the tenant had none of its rows
 
 - **Found by:** a model-run check of the operator's tools.
-- **Case:** `tests/cases/migrate/superseded_import_reports_success.py`.
+- **Case:** `tests/cases/migration/superseded_import_reports_success.py`.
 - **Symptom:** the store delayed an import's activation until a second import of that name, from another file, had
   taken over and finished. Both reported success.
 - **Cause:** after its compare-and-swap had failed, the first import took any active manifest with its first epoch for a

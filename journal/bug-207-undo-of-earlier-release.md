@@ -1,7 +1,7 @@
 # Bug 207: the undo of a cutover by `2c31e40` succeeded while its tenant existed
 
 - **Found by:** a model-run check of migration.
-- **Case:** `tests/cases/migrate/undo_ignores_tenant_of_previous_release.py`.
+- **Case:** `tests/cases/migration/undo_ignores_tenant_of_previous_release.py`.
 - **Symptom:** source and tenant both accepted writes, although the manual promises a refusal.
 - **Cause:** that release's fence lists no activation and no cutover id, which the undo took for no import.
 - **Fix:** the source names neither store nor tenant, so the undo cannot check, and refuses. A cutover that replaces

@@ -2,9 +2,9 @@
 
 - **Found by:** model-run checks of the known issues and of related data paths.
 - **Cases:** `tests/cases/clients/websocket_failed_begin_in_batch_autocommits.py`,
-  `tests/cases/known/discarded_stream_state_is_not_reported.py`,
-  `tests/cases/siblings_data/unfinished_transaction_is_acknowledged.py`,
-  `tests/cases/siblings_data/websocket_refused_begin_autocommits.py` (also `--expired-token`).
+  `tests/cases/sql/discarded_stream_state_is_not_reported.py`,
+  `tests/cases/sql/unfinished_transaction_is_acknowledged.py`,
+  `tests/cases/sql/websocket_refused_begin_autocommits.py` (also `--expired-token`).
 - **Symptom:** a lone BEGIN or pragma succeeded in `v1/execute`, or over WebSocket if `close_stream` came
   late. `BEGIN; INSERT` and a close succeeded and stored nothing. After a refused BEGIN on a WebSocket, the
   rest autocommitted.

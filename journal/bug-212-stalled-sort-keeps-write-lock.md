@@ -2,7 +2,7 @@
 
 - **Status:** narrowed. It is open for the limits below.
 - **Found by:** a model-run check of disk faults.
-- **Case:** `tests/cases/pages/stalled_sort_keeps_write_lock.py`, also with `--vacuum`. With `--repeated` it is an expected failure.
+- **Case:** `tests/cases/local_disk/stalled_sort_keeps_write_lock.py`, also with `--vacuum`. With `--repeated` it is an expected failure.
 - **Symptom:** with `TMPDIR` frozen, one `CREATE INDEX` failed the tenant's other writes with `OVERLOADED` for 30 s. A `VACUUM` did so until the disk resumed.
 - **Cause:** a call on a file cannot be interrupted. Only the statement timeout took the lock away, and not from a `VACUUM`.
 - **Fix:** a statement loses the lock once one call on a temporary file has taken 5 s, by the means of bug 52. When the disk resumes, its transaction fails with `SQLITE_INTERRUPT`. A query outside a write transaction, and a `VACUUM` that has committed, still succeed. In 45 s of the case no write failed, and the slowest took 5.6 s.

@@ -1,7 +1,7 @@
 # Bug 219: one silent peer connection hung requests until TCP gave up
 
 - **Found by:** a model-run check of the core.
-- **Case:** `tests/cases/groups/silent_data_connection_hangs_requests.py`, also with `--owner` and `--sigterm`.
+- **Case:** `tests/cases/replication/silent_data_connection_hangs_requests.py`, also with `--owner` and `--sigterm`.
 - **Symptom:** a single TCP flow stopped delivering, as after the loss of a firewall's state entry. Requests through it got
   no response, or the tenant took no writes, for the whole 50 s of the case. `/health` stayed 200. Nothing was lost.
 - **Cause:** a call ends only when its peer stops answering pings, and pings succeeded on the control lane. Only that lane

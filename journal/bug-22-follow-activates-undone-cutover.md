@@ -1,8 +1,8 @@
 # Bug 22: `import --follow` activated a tenant from an undone cutover
 
 - **Found by:** a model-run check of migration.
-- **Cases:** `tests/cases/migrate/second_follow_activates_stale_replica.py`,
-  `tests/cases/migrate/follow_activates_on_undone_cutover.py`.
+- **Cases:** `tests/cases/migration/second_follow_activates_stale_replica.py`,
+  `tests/cases/migration/follow_activates_on_undone_cutover.py`.
 - **Symptom:** the import exited with 0 and a stale tenant, while the source accepted writes.
 - **Cause:** any replica that ended in a fence activated the tenant, and a replica can lag behind an undo.
 - **Fix:** the marker has the time of the cutover. A follower accepts only a marker that is later than its own
@@ -14,7 +14,7 @@
 
 ## A source whose clock is ahead
 
-- **Case:** `tests/cases/migrate/source_clock_ahead_revives_undone_cutover.py`, also with `--step` and with `--force`. It
+- **Case:** `tests/cases/migration/source_clock_ahead_revives_undone_cutover.py`, also with `--step` and with `--force`. It
   starts and kills a follower first, since an undo refuses a store that nothing has used.
 - **Fix:** each `cutover` has a random id, and the undo records it in the store; see bug 23. An undo with `--force` can
   leave no record, and a later import into another store finds none. For those, the two comparisons above remain, and

@@ -1,7 +1,7 @@
 # Bug 220: a level change failed with `UNAVAILABLE` and was applied afterwards
 
 - **Found by:** a model-run check of the core.
-- **Case:** `tests/cases/groups/refused_level_change_is_applied.py`.
+- **Case:** `tests/cases/administration/refused_level_change_is_applied.py`.
 - **Symptom:** PUTs stalled for 30 s while the tenant had a writer. The change to `replicated` returned 503, and took effect
   once the store was back.
 - **Cause:** the first attempt sent its seal and timed out. The retry failed before it looked at the level, and the router

@@ -1,7 +1,7 @@
 # Bug 221: a stalled log reader hung requests
 
 - **Found by:** a model-run check of the core.
-- **Case:** `tests/cases/groups/blocked_log_pipe_hangs_requests.py`, also with `--standby`.
+- **Case:** `tests/cases/administration/blocked_log_pipe_hangs_requests.py`, also with `--standby`.
 - **Symptom:** with a full pipe on standard error, an owner never answered a write that took over 200 ms, and `/health`
   stayed 200. Such a standby delayed a failover by 10 s. Nothing was lost.
 - **Cause:** workers wrote log lines themselves, some under the tenant's locks.

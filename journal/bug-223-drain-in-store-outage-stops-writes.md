@@ -1,7 +1,7 @@
 # Bug 223: a drain during a store outage stopped a replicated tenant's writes
 
 - **Found by:** a model-run check of the core.
-- **Case:** `tests/cases/groups/drain_in_store_outage_stops_writes.py`, also with `--sigterm`.
+- **Case:** `tests/cases/object_store/drain_in_store_outage_stops_writes.py`, also with `--sigterm`.
 - **Symptom:** with all three members up, writes had gaps of 15 s, and some failed with `OVERLOADED`. Nothing was lost.
 - **Cause:** `quiesce` took the write lock and then waited 15 s for the bucket. A drain repeats that up to eight times.
 - **Fix:** for a replicated group, `quiesce` first waits until the store takes a test write and has the commits so far.
@@ -24,13 +24,13 @@
 - **Fix:** `ProbeWrite` only writes again. The reads are `ProbePrefixReads`, which only `wait_until_writable` sends, on a
   server whose own read has not succeeded and that is not cut off. Peers of protocol version 2 are not asked
   (`read_probe_is_not_sent_to_a_peer_of_version_2`).
-- **Test:** `tests/cases/groups/slow_listings_prevent_failover.py`, also with `--get` and `--standby`.
+- **Test:** `tests/cases/object_store/slow_listings_prevent_failover.py`, also with `--get` and `--standby`.
 - **Cost:** one more call to each candidate, after a wait of 1.5 s.
 
 ## A drain stopped writes if PUTs recovered before GETs (fixed)
 
 - **Found by:** a model-run check of the fix for slow reads, which caused it.
-- **Symptom:** 8 or 9 of 80 writes failed with `OVERLOADED` (`tests/cases/groups/drain_skips_peer_read_probe.py`).
+- **Symptom:** 8 or 9 of 80 writes failed with `OVERLOADED` (`tests/cases/object_store/drain_skips_peer_read_probe.py`).
 - **Cause:** that fix asked for a peer's reads only after the server's own test write had succeeded.
 - **Fix:** it asks until the server's own read has succeeded.
 - **Test:** `drain_does_not_stop_writes_if_the_peers_puts_recover_before_any_gets`.
@@ -38,7 +38,7 @@
 ## A standby that alone has no listings (fixed)
 
 - **Found by:** a model-run check of the fix for failing reads.
-- **Case:** `tests/cases/groups/drain_to_standby_without_listings.py`.
+- **Case:** `tests/cases/object_store/drain_to_standby_without_listings.py`.
 - **Symptom:** after the owner's drain, SIGTERM or crash, reads and writes failed until the fault ended. Nothing was lost.
 - **Cause:** a healthy peer ended the standby's `wait_until_writable`, so the standby ended the epoch. It then passed
   the tenant on only if its PUTs or GETs failed.
@@ -61,7 +61,7 @@
 ## Slow listings prevented a failover from a server without its prefix
 
 - **Found by:** a model-run check of the fixes above, of which it was a regression.
-- **Case:** `tests/cases/groups/prefix_fault_needs_peer_reads.py`.
+- **Case:** `tests/cases/object_store/prefix_fault_needs_peer_reads.py`.
 - **Symptom:** no write in 70 s, after a member's death, with 600 ms listings and another member without the tenant's prefix.
 - **Cause:** that member passed the tenant only to a peer that could read the prefix within 500 ms.
 - **Fix:** that timeout doubles with each round, up to 8 s.
@@ -73,7 +73,7 @@
 ## A standby without GETs fails the writes that waited for it (open)
 
 - **Found by:** a model-run check of the fix of bug 260. `287791b` has it too.
-- **Case:** `tests/cases/groups/standby_without_gets_fails_writes.py`, an expected failure of 37 s.
+- **Case:** `tests/cases/object_store/standby_without_gets_fails_writes.py`, an expected failure of 37 s.
 - **Symptom:** the standby's GETs fail below a `bucket` tenant's prefix, and the owner is killed. A successor takes writes
   after 12 s, but the waiting writes that the standby routes get `OUTCOME_UNKNOWN` after 21 to 24 s (8 of 8 runs). With
   `--many`, writes through other servers fail too (10 of 12 runs). `replicated` tenants did not show it.

@@ -54,4 +54,4 @@
 ## Open
 
 Servers do not maintain the checksums, so that VFS cannot read a file that is restored from a written tenant.
-`tests/cases/migrate/restored_file_has_stale_checksums.py` is the expected failure.
+`tests/cases/migration/restored_file_has_stale_checksums.py` is the expected failure.

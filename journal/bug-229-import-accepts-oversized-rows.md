@@ -12,7 +12,7 @@
 
 ## A row that the source wrote after the check
 
-- **Case:** `tests/cases/migrate/late_oversized_row_is_imported.py`.
+- **Case:** `tests/cases/migration/late_oversized_row_is_imported.py`.
 - **Cause:** the check was not repeated, since a second scan would run while writes are stopped.
 - **Fix:** the mirror reads the payload sizes of each page that it receives, as if that were a B-tree page. Only if one
   exceeds the limit does the cutover repeat the scan, which decides. So a misread free or overflow page, or a row that was

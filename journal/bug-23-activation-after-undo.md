@@ -1,7 +1,7 @@
 # Bug 23: an interrupted cutover activated its tenant after the undo
 
 - **Found by:** a model-run check of migration.
-- **Cases:** `tests/cases/migrate/interrupted_cutover_activates_after_undo.py`.
+- **Cases:** `tests/cases/migration/interrupted_cutover_activates_after_undo.py`.
 - **Symptom:** the store applied a stalled manifest write after `cutover --undo`; both sides accepted writes,
   and `--all --cutover` skipped the tenant.
 - **Cause:** a signal dropped the activation in flight, and the undo knew nothing of it.
@@ -17,7 +17,7 @@
 
 ## A follower that is killed
 
-- **Case:** `tests/cases/migrate/killed_follower_activates_after_undo.py`, also with `--unchecked`.
+- **Case:** `tests/cases/migration/killed_follower_activates_after_undo.py`, also with `--unchecked`.
 - **Tried:** an announcement in the manifest that made readers fail. It did not stop an operator who skipped the
   check, and caused bug 159.
 - **Fix:** nothing flows from a follower to the source, so the two need a place that both can write. A follower claims

@@ -18,7 +18,7 @@
 - **Cause:** an interrupted round had copied the tenant, but not yet the records. A round also skipped a record whose key
   was corrupt in the listing.
 - **Fix:** a round merges the records before its tenants too. A listed record that does not exist fails the round.
-- **Tests:** `tests/cases/migrate/interrupted_copy_omits_cutover_claim.py` and `corrupt_listing_omits_cutover_record.py`.
+- **Tests:** `tests/cases/migration/interrupted_copy_omits_cutover_claim.py` and `corrupt_listing_omits_cutover_record.py`.
 - **Cost:** twice the listing and the reads above.
 
 ## An unreadable record stopped every tenant's copy (fixed)
@@ -27,7 +27,7 @@
 - **Symptom:** with 403 or 503 for one record, rounds copied no commits.
 - **Cause:** that merge ended the round on every error except corruption.
 - **Fix:** only a `CopyError`, such as a second writer, ends the round there. The last merge reports a persistent error.
-- **Test:** `tests/cases/migrate/unreadable_cutover_record_stops_copy.py`.
+- **Test:** `tests/cases/migration/unreadable_cutover_record_stops_copy.py`.
 
 ## A claim that was made during the round, or was unreadable (fixed)
 
@@ -41,7 +41,7 @@
 - **Considered:** failing every new tenant while a record is unreadable. One corrupt record would stop them for good.
 - **Tests:** `migration::claim_that_is_made_during_a_round_is_copied_before_its_tenant`,
   `migration::failed_merge_of_a_cutover_record_never_allows_the_undo_of_a_copied_tenant`, and
-  `tests/cases/migrate/copy_omits_claim_made_during_round.py`.
+  `tests/cases/migration/copy_omits_claim_made_during_round.py`.
 - **Cost:** a listing of the records for each batch of up to 256 new tenants, which for 40,000 records is 40 sequential
   requests. All new tenants fail while the listing fails, the mark cannot be written, or 128 records time out. The record
   has a new field; no release has the earlier encoding.

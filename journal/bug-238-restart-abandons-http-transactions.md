@@ -3,7 +3,7 @@
 - **Status:** fixed for clients that stay on one server and whose transactions end within 5 s, if there is a moment
   at which none is open. Open otherwise.
 - **Found by:** a model-run check of histories.
-- **Case:** `tests/cases/history/restart_abandons_http_transactions.py` (also `--owner`); with `--slow` it still fails.
+- **Case:** `tests/cases/clients/restart_abandons_http_transactions.py` (also `--owner`); with `--slow` it still fails.
 - **Symptom:** during a restart under load, writes through other servers waited 8 s and failed with `OVERLOADED`.
 
 ## Cause
@@ -90,7 +90,7 @@ request in flight is no longer idle, and one run then had no failure. Test:
   It is a regression of `65e9110`.
 - If an asynchronous client commits an inner transaction while a request of its outer one is in flight, the hold uses 2 s of the
   outer one's idle timeout. After a further pause of 3 s, that gets `STREAM_EXPIRED`. It is a regression of `287791b`, and
-  `tests/cases/history/held_commit_expires_concurrent_transaction.py` is its expected failure. The server cannot distinguish this
+  `tests/cases/clients/held_commit_expires_concurrent_transaction.py` is its expected failure. The server cannot distinguish this
   from another client's queued write. Not holding the response, as `65e9110` did, fails other clients' writes.
   Since `26182e1` those 2 s count from the end of that request, so the hold can last the drain's 5 s. A model-run check of restarts
   measured 4.3 s beside a query of 2.3 s, and the outer transaction expired after a pause of 3.4 s. On `287791b` the hold took 2.0 s,

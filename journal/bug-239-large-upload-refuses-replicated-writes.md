@@ -1,7 +1,7 @@
 # Bug 239: a `replicated` tenant refused writes while a commit of over 128 MiB was uploaded
 
 - **Found by:** a model-run check of the core.
-- **Case:** `tests/cases/groups/large_upload_refuses_replicated_writes.py`.
+- **Case:** `tests/cases/object_store/large_upload_refuses_replicated_writes.py`.
 - **Symptom:** with no fault, a store link of 60 MB/s and one transaction of 200 MB, 25 of about 55 small writes got
   `UNAVAILABLE`. At the `bucket` level they waited and succeeded. Nothing was lost.
 - **Cause:** after any unshipped commit, the backlog limit of a store outage counted the entry that was being uploaded.

@@ -1,10 +1,10 @@
 # Bug 24: the source acknowledged writes after a cutover
 
 - **Found by:** a model-run check of migration.
-- **Cases:** `tests/cases/migrate/cutover_source_acknowledges_writes.py`,
-  `tests/cases/migrate/cutover_makes_source_schema_malformed.py`,
-  `tests/cases/migrate/cutover_crashes_fts5_application.py`,
-  `tests/cases/migrate/cutover_fails_on_latin1_table_name.py`.
+- **Cases:** `tests/cases/migration/cutover_source_acknowledges_writes.py`,
+  `tests/cases/migration/cutover_makes_source_schema_malformed.py`,
+  `tests/cases/migration/cutover_crashes_fts5_application.py`,
+  `tests/cases/migration/cutover_fails_on_latin1_table_name.py`.
 - **Symptom:** blob writes, `INSERT OR IGNORE` into an R*Tree, schema changes and `VACUUM` succeeded behind
   the fence. With FTS5 the schema was malformed in defensive mode, and SQLite 3.40.1 crashed.
 - **Cause:** the fence was triggers, also on shadow tables.

@@ -1,7 +1,7 @@
 # Bug 240: `usage` counted each MiB of a cursor or dump as a request
 
 - **Found by:** a model-run check of the operator's tools.
-- **Case:** `tests/cases/sql/usage_counts_cursor_chunks.py`.
+- **Case:** `tests/cases/administration/usage_counts_cursor_chunks.py`.
 - **Symptom:** one cursor over 10 MB counted as 14 requests, and one dump as 20. A dump added nothing to `ROWS_READ`.
 - **Cause:** the front end fetches a spooled result in internal pipelines of 1 MiB, and each was counted. A dump reads
   its rows outside the path that counts those of statements.
@@ -12,7 +12,7 @@
 ## Rows of a discarded run
 
 - **Found by:** a model-run check of this fix.
-- **Case:** `tests/cases/sql/usage_counts_cold_dump_twice.py`.
+- **Case:** `tests/cases/administration/usage_counts_cold_dump_twice.py`.
 - **Symptom:** the rows of a large cursor or dump counted twice if the tenant had no owner.
 - **Cause:** a follower ran the request and recorded its rows, and then left it to an owner.
 - **Fix:** a follower's rows count only with its response, and those of a run that ends at a miss do not count.

@@ -1,7 +1,7 @@
 # Bug 246: an owner whose PUTs failed only below `log/` kept its tenant
 
 - **Found by:** a model-run check of an earlier check's lead.
-- **Case:** `tests/cases/groups/write_probe_misses_log_prefix.py`.
+- **Case:** `tests/cases/object_store/write_probe_misses_log_prefix.py`.
 - **Symptom:** in 35 s, 69 of 70 writes failed with `OUTCOME_UNKNOWN` or `UNAVAILABLE`, although other servers could
   write. Nothing was lost.
 - **Cause:** the test write went to `T/access-check`, and succeeded.

@@ -11,7 +11,7 @@
 ## An error on a late page
 
 - **Found by:** a model-run check of this fix.
-- **Case:** `tests/cases/specs/listing_retry_times_out.py`.
+- **Case:** `tests/cases/object_store/listing_retry_times_out.py`.
 - **Cause:** the retry starts at the first page, and timed out before it reached a new one.
 - **Fix:** after each of a call's first three failures, its pages count from the first again.
 - **Test:** `mock::repeated_pages_after_an_error_extend_the_timeout_of_a_listing`.
@@ -20,7 +20,7 @@
 ## Still open: a stalled request for a late page
 
 - **Found by:** a model-run check of the second fix.
-- **Case:** `tests/cases/specs/stalled_page_times_listing_out.py`, an expected failure.
+- **Case:** `tests/cases/object_store/stalled_page_times_listing_out.py`, an expected failure.
 - **Symptom:** one request for page 230 of 250 is never answered. `restore` fails after 23 s, 13 attempts and 1,437 pages.
 - **Cause, by reading:** only a failure resets the count of pages. Hedges start at the first page, and so make no counted progress.
 - **Not tried:** resuming from the last continuation token. It changes every listing's retries, and there was no time to test that.

@@ -1,7 +1,7 @@
 # Bug 253: an import changes the default of an added column
 
 - **Found by:** a model-run check of migration.
-- **Case:** `tests/cases/migrate/import_changes_added_column_default.py`.
+- **Case:** `tests/cases/migration/import_changes_added_column_default.py`.
 - **Symptom:** rows that precede `ADD COLUMN fee VARCHAR(20) DEFAULT 0.00` read `'0.00'` in SQLite 3.40.1, and `'0.0'` in
   the tenant. An index of the column misses those rows, and deleting one fails with `SQLITE_CORRUPT`.
 - **Cause:** such rows do not store the column. SQLite 3.40.1 keeps the literal's text, and the servers' converts it to a

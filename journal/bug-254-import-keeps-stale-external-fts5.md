@@ -1,7 +1,7 @@
 # Bug 254: an import keeps a stale FTS5 index of external content
 
 - **Found by:** a model-run check of migration.
-- **Case:** `tests/cases/migrate/import_keeps_stale_external_fts5.py`.
+- **Case:** `tests/cases/migration/import_keeps_stale_external_fts5.py`.
 - **Symptom:** with the trigram tokenizer and text that contains NUL, an `UPDATE` of that row fails with `SQLITE_CORRUPT`.
   With a REAL of 17 digits (`--real`), `MATCH` returns the updated row for its old term.
 - **Cause:** SQLite 3.40.1 and the servers' produce different terms, and `PRAGMA quick_check` does not compare an FTS5

@@ -1,7 +1,7 @@
 # Bug 255: after a brief full disk, a server took no tenants for balance
 
 - **Found by:** a model-run check of the core.
-- **Case:** `tests/cases/pages/disk_error_is_never_cleared.py`.
+- **Case:** `tests/cases/local_disk/disk_error_is_never_cleared.py`.
 - **Symptom:** a standby's disk was full for 8 s. A minute later the servers owned 10, 5 and 0 tenants, until one idle
   tenant was written again.
 - **Cause:** only a page write or the sync of a complete file cleared a volume's disk error, and an idle standby does

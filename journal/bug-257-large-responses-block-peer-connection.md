@@ -1,7 +1,7 @@
 # Bug 257: one tenant's large responses failed other tenants' writes
 
 - **Found by:** a model-run check of [suspects](suspects-groups.md).
-- **Case:** `tests/cases/groups/large_responses_block_peer_connection.py --megabits 100`.
+- **Case:** `tests/cases/overload/large_responses_block_peer_connection.py --megabits 100`.
 - **Symptom:** 16 clients read 30 MB at a time through one server. 114 of 120 writes of that server's own tenants failed
   with `UNAVAILABLE` or `OUTCOME_UNKNOWN`.
 - **Cause:** a peer wrote whole replies in order, so its acknowledgements waited behind the responses.

@@ -1,7 +1,7 @@
 # Bug 258: a connection reset in a store outage failed a `replicated` tenant's requests
 
 - **Found by:** a model-run check of an earlier check's lead.
-- **Case:** `tests/cases/groups/peer_resets_in_store_outage.py`.
+- **Case:** `tests/cases/object_store/peer_resets_in_store_outage.py`.
 - **Symptom:** after 1 s of resets on all peer connections, six requests waited about 10 s and failed with `UNAVAILABLE`.
   The group had long been working again. Nothing was lost.
 - **Cause:** once its call to the owner had failed, a router waited only for a fallback candidate, which needed the store
@@ -14,7 +14,7 @@
 ## An owner that refused was not called again (fixed)
 
 - **Found by:** a model-run check of the fix above.
-- **Case:** `tests/cases/groups/refusing_owner_is_not_retried.py`.
+- **Case:** `tests/cases/replication/refusing_owner_is_not_retried.py`.
 - **Symptom:** after a peer partition of 6 s in a store outage, 4 to 10 waiting reads failed up to 10.5 s after its end.
 - **Cause:** the owner counted as cut off and refused them, and the router repeated only a call that had failed.
 - **Fix:** a refusal counts too. The wait for a fallback's silence continues across these calls, so that an owner that

@@ -1,7 +1,7 @@
 # Bug 259: a store that redirects writes is refused (open)
 
 - **Found by:** a model-run check of the store client.
-- **Case:** `tests/cases/specs/redirected_put_is_refused.py`, an expected failure.
+- **Case:** `tests/cases/object_store/redirected_put_is_refused.py`, an expected failure.
 - **Symptom:** behind a proxy that answers with HTTP 307, `serve` and `import` exit at once with `PutObject: HTTP 307`.
 - **Cause:** by reading, `object_store` gives `reqwest` the body of a PUT as a stream, which cannot be sent again.
 - **Considered, and not built:** following the redirect. A signature covers the host and the path, so the request would

@@ -1,7 +1,7 @@
 # Bug 26: a delayed or replaced `copy` changed what was no longer its own
 
 - **Found by:** a model-run check of backup and restore.
-- **Cases:** `tests/cases/backup/copier_overwrites_recovered_tenant.py`, `tests/cases/backup/replaced_copier_deletes_records.py`, `tests/cases/siblings_data/delayed_copier_writes_into_recovered_log.py`.
+- **Cases:** `tests/cases/backup/copier_overwrites_recovered_tenant.py`, `tests/cases/backup/replaced_copier_deletes_records.py`, `tests/cases/backup/delayed_copier_writes_into_recovered_log.py`.
 
 ## Symptom
 

@@ -1,7 +1,7 @@
 # Bug 260: a burst of opens on too little CPU fails en masse (narrowed)
 
 - **Found by:** a model-run check of overload. [Bursts of opens](open-bursts.md#what-is-left) has an earlier sighting.
-- **Case:** `tests/cases/stress/burst_of_opens_on_one_core.py`. Its result depends on the machine's load, so `run` leaves it out.
+- **Case:** `tests/cases/overload/burst_of_opens_on_one_core.py`. Its result depends on the machine's load, so `run` leaves it out.
 - **Tests:** see [Fix](#fix).
 - **Symptom:** with the store and three servers on one core, 1,136 to 1,631 of 2,500 concurrent first writes got
   `UNAVAILABLE` or no response, in three runs. At 32 at a time, all succeeded. Still on that core, a sample of 100 tenants
@@ -108,7 +108,7 @@ A model-run check of the fix found both. Their cases are in `tests/cases/stress`
 
 ## The waiter limit failed a failover's retries (fixed)
 
-A model-run check of that limit found this regression (`stress/evicted_retry_has_unknown_outcome.py --abandon`).
+A model-run check of that limit found this regression (`overload/evicted_retry_has_unknown_outcome.py --abandon`).
 
 - **Symptom:** while 150 clients abandoned writes during a takeover, all 20 writes that the dead owner had applied got `OUTCOME_UNKNOWN`.
 - **Cause:** their retries were the oldest waiters, so they were evicted first. Any error of a lookup ended `send_attempts`.

@@ -1,7 +1,7 @@
 # Bug 261: an owner whose PUTs failed only below `layers/` kept its tenant
 
 - **Found by:** a model-run check of the fix of [bug 246](bug-246-write-probe-misses-log-prefix.md).
-- **Case:** `tests/cases/groups/write_probe_misses_layers_prefix.py`.
+- **Case:** `tests/cases/object_store/write_probe_misses_layers_prefix.py`.
 - **Symptom:** after one commit of 20 MB, a `bucket` tenant took no write in 60 s, although other servers could write.
 - **Cause:** a large commit uploads a layer first, and the test write went only to `log/`.
 - **Fix:** a stalled owner with a pending upload also tests `layers/`. It passes the tenant on if, three times, that fails
@@ -16,7 +16,7 @@
 ## Still open
 
 - **Found by:** a model-run check of this fix.
-- **Case:** `tests/cases/groups/small_commits_keep_owner_without_layers.py`, an expected failure.
+- **Case:** `tests/cases/object_store/small_commits_keep_owner_without_layers.py`, an expected failure.
 - **Symptom:** if no commit exceeds 4 MiB, the owner keeps the tenant. With the default `--page-memory`, each write took
   15 s after about 530 commits of 500 kB.
 - **Cause, by reading:** compaction fails, so the tail reaches a quarter of `--page-memory`, and `wait_for_page_memory`

@@ -1,7 +1,7 @@
 # Bug 262: a purged and recreated tenant reported a lost log record
 
 - **Found by:** a model-run check of recent fixes.
-- **Case:** `tests/cases/groups/purge_reports_false_log_gap.py`.
+- **Case:** `tests/cases/administration/purge_reports_false_log_gap.py`.
 - **Symptom:** after a server's pause of 2 s, 100 tenants were deleted, purged and created again. One or two got
   `UNAVAILABLE: log record ... is missing`. Nothing was lost, and their next requests succeeded.
 - **Cause:** a replica that had not seen the deletion took a peer's later position as proof of a record.

@@ -1,7 +1,7 @@
 # Bug 263: the streams of a revoked token stayed open after a disconnect
 
 - **Found by:** a model-run check of bug 244's fix.
-- **Case:** `tests/cases/clients/revoked_streams_stay_open.py`.
+- **Case:** `tests/cases/authentication/revoked_streams_stay_open.py`.
 - **Symptom:** a WebSocket with 200 streams disconnected after `revoke`. With a new token, 142 of 200 new streams got
   `OVERLOADED`, and some still did 44 s later.
 - **Cause:** the owner refused a `Close` with the revoked grant, so the streams stayed until they expired.

@@ -1,7 +1,7 @@
 # Bug 265: an HTTP 403 hid the record of a server of an earlier release
 
 - **Found by:** a model-run check of [bug 241](bug-241-corrupt-listing-names-false-standby.md)'s fix, which caused it. No release has it.
-- **Case:** `tests/cases/migrate/denied_read_hides_old_server.py`.
+- **Case:** `tests/cases/upgrade/denied_read_hides_old_server.py`.
 - **Symptom:** while the store denied the GET of a running 0.1.0 server's record and answered listings, a new server
   started beside it. After one write, the old server reported the tenant's manifest as corrupt, as in
   [bug 77](bug-77-new-binary-beside-0.1.0.md). By reading, a start could likewise miss a server of `2c31e40` with the same

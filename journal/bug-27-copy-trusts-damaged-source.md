@@ -1,7 +1,7 @@
 # Bug 27: `copy` took a wiped source's retention, and skipped a lost record
 
 - **Found by:** a model-run check of backup and restore.
-- **Cases:** `tests/cases/backup/copy_adopts_retention_of_wiped_source.py`, `tests/cases/leads/copy_skips_lost_record_below_floor.py`.
+- **Cases:** `tests/cases/backup/copy_adopts_retention_of_wiped_source.py`, `tests/cases/backup/copy_skips_lost_record_below_floor.py`.
 
 ## Symptom
 

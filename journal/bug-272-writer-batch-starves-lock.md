@@ -1,7 +1,7 @@
 # Bug 272: two busy writers starved handovers, restores, deletions and writes by `sql_id`
 
 - **Found by:** a model-run check of the core.
-- **Case:** `tests/cases/sql/writer_batch_starves_lock.py`, also with `--sigterm`.
+- **Case:** `tests/cases/overload/writer_batch_starves_lock.py`, also with `--sigterm`.
 - **Symptom:** while two clients sent writes of 0.5 s in a loop, a write by `sql_id` failed with `SQLITE_BUSY`, and a restore
   in place or a deletion with `OVERLOADED`. With writes of 1.5 s, SIGTERM exceeded `--shutdown-timeout` without a handover.
 - **Cause:** `WriterQueue::run_writers` ran up to 64 writes under one hold of the write lock, including those that arrived
@@ -14,7 +14,7 @@
 ## Still open
 
 - **Found by:** a model-run check of the fix.
-- **Case:** `tests/cases/sql/write_queue_fails_restore.py`. It is a race, and can pass.
+- **Case:** `tests/cases/overload/write_queue_fails_restore.py`. It is a race, and can pass.
 - **Symptom:** while 40 clients sent writes of 0.5 s, 3 of 8 restores in place and deletions failed with `OVERLOADED`.
   With 24 clients, a write by `sql_id` failed with `SQLITE_BUSY`. SIGTERM succeeded in 9 to 17 s.
 - **Cause:** `Owner::quiesce` waits behind the earlier writers, with their timeout of 8 s.

@@ -1,7 +1,7 @@
 # Bug 274: `import` accepted views and triggers that use a view's rowid
 
 - **Found by:** a model-run check of the import.
-- **Case:** `tests/cases/migrate/import_accepts_rowid_of_view.py`.
+- **Case:** `tests/cases/migration/import_accepts_rowid_of_view.py`.
 - **Symptom:** the import succeeded. In the tenant, each read of the view and each write that fires the trigger failed with
   "no such column: rowid".
 - **Cause:** Debian's SQLite 3.40.1 gives a view or subquery a rowid, which is NULL, or a row counter in an `INSTEAD OF`
@@ -14,7 +14,7 @@
 ## Names that resolve differently
 
 - **Found by:** a model-run check of the fix.
-- **Case:** `tests/cases/migrate/import_rebinds_rowid_of_view.py`, also with `--quoted`.
+- **Case:** `tests/cases/migration/import_rebinds_rowid_of_view.py`, also with `--quoted`.
 - **Symptom:** a trigger's `DELETE FROM items WHERE rowid IN (SELECT rowid FROM prices)` deleted no row in the source, and
   every row in the tenant. `SELECT "rowid" FROM prices` changed from NULL to text. The import accepted both.
 - **Cause:** the check relied on "no such column". The servers' SQLite takes the name as the outer table's rowid, or as a string.
@@ -27,7 +27,7 @@
 ## Triggers that need an index or FTS4
 
 - **Found by:** a model-run check of the fix.
-- **Case and test:** `tests/cases/migrate/import_misses_view_rowid_after_upsert.py`, also with `--indexed` and `--fts4`.
+- **Case and test:** `tests/cases/migration/import_misses_view_rowid_after_upsert.py`, also with `--indexed` and `--fts4`.
 - **Symptom:** the same `DELETE` was accepted after an upsert on a unique index, `INDEXED BY`, or a write to `fts4(content=t)`.
 - **Cause:** the empty database lacked the indexes, and FTS4 tables that take their columns from their content table.
   Preparing the trigger failed before it reached the view's rowid.

@@ -1,7 +1,7 @@
 # Bug 28: one late DELETE unlisted a tenant for good
 
 - **Found by:** a model-run check of backup and restore.
-- **Cases:** `tests/cases/backup/late_delete_unlists_tenant.py`, `tests/cases/leads/late_delete_cancels_sweep.py`.
+- **Cases:** `tests/cases/backup/late_delete_unlists_tenant.py`, `tests/cases/backup/late_delete_cancels_sweep.py`.
 
 ## Symptom
 

@@ -1,7 +1,7 @@
 # Bug 280: a large commit in a store outage stopped log compaction on a nearly full disk
 
 - **Found by:** a model-run check of the promises.
-- **Case:** `tests/cases/pages/outage_commit_stops_compaction.py`.
+- **Case:** `tests/cases/object_store/outage_commit_stops_compaction.py`.
 - **Symptom:** with 4% of the owner's disk free, one commit of 25 MB in a store outage stopped the tail's compaction.
   Once the tail filled a quarter of `--page-memory`, every write took 15 s.
 - **Cause:** such a commit has its pages in its log record, so the manifest cannot reuse it, and `split_tail` cannot

@@ -1,7 +1,7 @@
 # Bug 281: a restore in place of a few pages needed `TMPDIR`
 
 - **Found by:** a model-run check of the operator's commands.
-- **Case:** `tests/cases/pages/operator_command_gaps.py tmpdir`.
+- **Case:** `tests/cases/administration/operator_command_gaps.py tmpdir`.
 - **Symptom:** with the owner's `TMPDIR` full, a restore in place of two small commits failed with `UNAVAILABLE`, and was
   not applied. No document named that requirement.
 - **Cause:** `MergedState::take_image` always created a file, since it did not know the size of the commits.

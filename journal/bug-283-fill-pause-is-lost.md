@@ -2,7 +2,7 @@
 
 - **Status:** open.
 - **Found by:** a model-run check of the operator's commands.
-- **Case:** `tests/cases/pages/operator_command_gaps.py` with `pause` or `restart`. Both are expected failures.
+- **Case:** `tests/cases/administration/operator_command_gaps.py` with `pause` or `restart`. Both are expected failures.
 - **Symptom:** after a restore in place or the owner's restart, `fill_paused` is false without a `fill/resume`. No data is
   affected.
 - **Cause:** `is_fill_paused` is a field of `Owner`, and is not stored.

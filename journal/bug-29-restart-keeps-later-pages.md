@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of pages and disks.
 
-**Cases:** `tests/cases/pages/restart_on_copy_keeps_later_pages.py`.
+**Cases:** `tests/cases/local_disk/restart_on_copy_keeps_later_pages.py`.
 
 **Symptom.** Servers that started on a disaster-recovery copy with their old disks served half of a transaction that the copy lacked, and wrote it into the next snapshot.
 

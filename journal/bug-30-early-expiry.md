@@ -1,7 +1,7 @@
 # Bug 30: restore points expired early
 
 - **Found by:** a model-run check of the bucket's clock and of upgrades.
-- **Cases:** `tests/cases/migrate/upgrade_hour_skipped_after_new_fork.py`, `tests/cases/siblings_data/wrong_date_deletes_restore_points.py`.
+- **Cases:** `tests/cases/upgrade/upgrade_hour_skipped_after_new_fork.py`, `tests/cases/backup/wrong_date_deletes_restore_points.py`.
 
 ## Symptom
 

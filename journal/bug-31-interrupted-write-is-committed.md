@@ -2,7 +2,7 @@
 
 - **Found by:** model-run checks of the SQL layer, the clients and recorded histories.
 - **Cases:** `tests/cases/clients/statement_timeout_reported_after_commit.py`,
-  `tests/cases/history/statement_timeout_reported_after_commit.py`,
+  `tests/cases/sql/statement_timeout_reported_after_commit.py`,
   `tests/cases/sql/interrupted_write_is_committed.py`.
 - **Symptom:** a retry applied the write twice.
 - **Cause:** SQLite calls the progress handler once more after the statement has halted, and replaces its

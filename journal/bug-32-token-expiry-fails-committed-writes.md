@@ -1,8 +1,8 @@
 # Bug 32: committed writes failed with `AUTH_JWT_EXPIRED`
 
 - **Found by:** model-run checks of the clients and of related data paths.
-- **Cases:** `tests/cases/clients/websocket_token_expiry_fails_committed_writes.py`,
-  `tests/cases/siblings_data/websocket_hello_error_overtakes_commit.py`.
+- **Cases:** `tests/cases/authentication/websocket_token_expiry_fails_committed_writes.py`,
+  `tests/cases/authentication/websocket_hello_error_overtakes_commit.py`.
 - **Symptom:** when a WebSocket's token expired, `@libsql/client` rejected writes that had committed.
 - **Cause:** the client fails every pending request when `close_sql` fails or `hello_error` arrives. The
   server checked the token for `close_sql`, and sent both errors ahead of pending responses. `fetch_cursor`

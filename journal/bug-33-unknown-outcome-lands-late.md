@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of client histories.
 
-**Cases:** `tests/cases/history/unknown_write_appears_after_read.py`, `tests/cases/history/unknown_write_lands_after_read_and_repeat.py`, `tests/cases/history/standby_read_does_not_settle_write.py`, `tests/cases/history/deposed_owner_read_does_not_settle_write.py`.
+**Cases:** `tests/cases/replication/unknown_write_appears_after_read.py`, `tests/cases/replication/unknown_write_lands_after_read_and_repeat.py`, `tests/cases/replication/standby_read_does_not_settle_write.py`, `tests/cases/replication/deposed_owner_read_does_not_settle_write.py`.
 
 **Symptom.** A client read before it repeated a write, as the manual says, and the write was applied twice.
 
@@ -26,7 +26,7 @@ The first case stalled the successor's seal until a read had returned, which now
 
 ## A partitioned owner
 
-**Case:** `tests/cases/history/partitioned_owner_write_lands_after_read.py`.
+**Case:** `tests/cases/replication/partitioned_owner_write_lands_after_read.py`.
 
 **Cause.** A notice that follows the commit cannot cross a partition. The peers went on confirming reads, and the commit became durable later in one of three ways: the partition ended, the owner's own seal carried it into a new group, or a successor took it from the dead owner's write-ahead log.
 
@@ -36,7 +36,7 @@ The first case stalled the successor's seal until a read had returned, which now
 
 I rejected a design without a cost for writes, in which a peer that has confirmed a read refuses older commits. The owner would have to discard commits that it has executed, and a restarted owner's log would still supply them.
 
-**Tests:** `standby_does_not_show_a_write_absent_that_its_partitioned_owner_applies` and `standby_does_not_show_a_write_absent_that_only_its_owners_log_holds` fail without the fix. `read_needs_no_seal_if_the_owner_was_idle_or_there_is_none` covers the reads that must stay fast. The case's `--unknown` variant now gets `UNAVAILABLE`, since the write never runs, and then requires that the row is absent. `migrate/rolling_upgrade_under_load.py` passes with `2c31e40`.
+**Tests:** `standby_does_not_show_a_write_absent_that_its_partitioned_owner_applies` and `standby_does_not_show_a_write_absent_that_only_its_owners_log_holds` fail without the fix. `read_needs_no_seal_if_the_owner_was_idle_or_there_is_none` covers the reads that must stay fast. The case's `--unknown` variant now gets `UNAVAILABLE`, since the write never runs, and then requires that the row is absent. `upgrade/rolling_upgrade_under_load.py` passes with `2c31e40`.
 
 **Cost.** A write that follows 10 ms without one takes one more LAN round trip, and four more calls. So does any other request with a read-write token that is not read-only, such as `BEGIN`, which after a takeover also waits for the fence. If an owner fails while it is writing, reads wait for the takeover, and fail while the store takes no writes. That is every failure of a tenant with over about 100 writes a second. docs/performance.md has the latency of a commit with all fixes together.
 
@@ -44,7 +44,7 @@ I rejected a design without a cost for writes, in which a peer that has confirme
 
 **Found by** a model-run check of the core promises.
 
-**Case:** `tests/cases/history/killed_router_write_commits_after_read.py`.
+**Case:** `tests/cases/replication/killed_router_write_commits_after_read.py`.
 
 **Symptom.** A killed router's queued writes committed after a read had shown them absent: in 1 to 3 of 12 rounds if the owner paused for 30 ms, and in all 12 if the router's TCP resets were lost. Deletions and restores did the same.
 

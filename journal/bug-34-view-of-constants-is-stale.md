@@ -1,7 +1,7 @@
 # Bug 34: a view of constants returned its old rows
 
 - **Found by:** a model-run check against SQLite's source.
-- **Cases:** `tests/cases/specs/view_without_tables_returns_old_rows.py`.
+- **Cases:** `tests/cases/sql/view_without_tables_returns_old_rows.py`.
 - **Symptom:** the rows stayed after the view was replaced or dropped.
 - **Cause:** a program that opens no table does not check the schema, so neither the statement cache nor a
   pooled connection's parsed schema was renewed.

@@ -1,7 +1,7 @@
 # Bug 35: schema pragmas and integrity checks used a pooled connection's caches
 
 - **Found by:** model-run checks of the SQL and page layers.
-- **Cases:** `tests/cases/pages/integrity_check_reports_false_corruption.py`,
+- **Cases:** `tests/cases/sql/integrity_check_reports_false_corruption.py`,
   `tests/cases/sql/introspection_pragmas_use_stale_schema.py`.
 - **Symptom:** `index_list` and `foreign_key_check` returned no rows, and `integrity_check` called an intact
   FTS5 table corrupt.

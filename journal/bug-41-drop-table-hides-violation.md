@@ -1,7 +1,7 @@
 # 41. `DROP TABLE` hid a deferred violation
 
 - **Found by:** a model-run check of earlier leads.
-- **Cases:** `tests/cases/leads/drop_table_hides_deferred_violation.py`,
+- **Cases:** `tests/cases/sql/drop_table_hides_deferred_violation.py`,
   `tests/cases/sql/drop_table_check_fails_valid_commit.py` (also `--hidden`), `tests/cases/sql/noop_drop_table_fails_commit.py`
 - **Symptom:** a transaction that rebuilt a parent table committed a child row without a parent. Conversely, one that
   dropped a child table with a pending violation could not commit.

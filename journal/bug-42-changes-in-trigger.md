@@ -1,7 +1,7 @@
 # 42. `changes()` in a trigger returned another count
 
 - **Found by:** a model-run check of the known issues.
-- **Cases:** `tests/cases/known/changes_in_trigger_returns_previous_count.py`
+- **Cases:** `tests/cases/sql/changes_in_trigger_returns_previous_count.py`
 - **Symptom:** a trigger's "update, else insert" saw the stream's previous count in place of 0.
 - **Cause:** SQLite has no setter for the count, so the server guessed whether a pooled connection's count was still
   that of an earlier stream. Triggers set and restore it, so no guess is right.

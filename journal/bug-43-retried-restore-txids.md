@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of leads from reading the code.
 
-**Cases:** `tests/cases/leads/retried_restore_reports_later_restore.py`.
+**Cases:** `tests/cases/backup/retried_restore_reports_later_restore.py`.
 
 **Symptom.** If a second restore ran between a restore and its retry, the first answered with the second's txids. Restoring its `previous_txid` did not undo it.
 

@@ -1,11 +1,11 @@
 # Bug 46: `import` accepted broken files, and creations reported a tenant that did not exist
 
 - **Found by:** a model-run check of migration and of related data paths.
-- **Cases:** `tests/cases/migrate/import_accepts_failed_quick_check.py`,
-  `tests/cases/migrate/import_accepts_missing_default_function.py`,
-  `tests/cases/migrate/import_all_skips_missing_tenant.py`,
-  `tests/cases/siblings_data/import_all_skips_deleted_tenant.py`,
-  `tests/cases/siblings_data/superseded_creation_returns_false_conflict.py`.
+- **Cases:** `tests/cases/migration/import_accepts_failed_quick_check.py`,
+  `tests/cases/migration/import_accepts_missing_default_function.py`,
+  `tests/cases/migration/import_all_skips_missing_tenant.py`,
+  `tests/cases/migration/import_all_skips_deleted_tenant.py`,
+  `tests/cases/administration/superseded_creation_returns_false_conflict.py`.
 - **Symptom:** a stale index or a missing function passed the checks. `--all`, create, fork and undelete said
   "exists" for a name that was only reserved, or deleted.
 - **Cause:** only the first row of `quick_check` was read, and writes were described only for tables with

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of pages and disks.
 
-**Cases:** `tests/cases/pages/crash_leaves_holes_in_complete_file.py`.
+**Cases:** `tests/cases/local_disk/crash_leaves_holes_in_complete_file.py`.
 
 **Symptom.** A server that was killed during the checkpoint of a large commit left a `database.sqlite` with 25,062 zeroed pages.
 

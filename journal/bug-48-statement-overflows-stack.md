@@ -2,7 +2,7 @@
 
 - **Found by:** model-run checks of the SQL layer and under stress.
 - **Cases:** `tests/cases/sql/like_pattern_aborts_every_server.py`,
-  `tests/cases/stress/read_query_overflows_stack_of_every_server.py`.
+  `tests/cases/overload/read_query_overflows_stack_of_every_server.py`.
 - **Symptom:** a LIKE pattern or chained expressions aborted the owner, and the router's retries aborted 5 of
   6 servers.
 - **Cause:** SQL ran on stacks of 2 MiB, SQLite's limits multiply (1,000 tables of depth 1,000), and the

@@ -1,8 +1,8 @@
 # Bug 49: a client with no token exhausted a server's memory
 
 - **Found by:** model-run checks of overload and of credentials.
-- **Cases:** `tests/cases/stress/websocket_without_token_exhausts_memory.py`,
-  `tests/cases/migrate/hello_without_token_exhausts_memory.py`.
+- **Cases:** `tests/cases/overload/websocket_without_token_exhausts_memory.py`,
+  `tests/cases/overload/hello_without_token_exhausts_memory.py`.
 - **Symptom:** four `hello` messages of 32 MiB took a server past 6 GB.
 - **Cause:** the limit of 32 MiB applied before `hello`, and `serde` buffers a tagged object as a tree of up
   to 60 times its size. With any token, HTTP had the same amplification.

@@ -1,7 +1,7 @@
 # Bug 50: error messages exhausted a server's memory
 
 - **Found by:** a model-run stress check.
-- **Cases:** `tests/cases/stress/error_messages_exhaust_memory_of_every_server.py`.
+- **Cases:** `tests/cases/overload/error_messages_exhaust_memory_of_every_server.py`.
 - **Symptom:** a pipeline of 50 kB made the owner hold gigabytes, and then the standby.
 - **Cause:** SQLite quotes values in its messages, and errors counted toward no limit.
 - **Fix:** a message is cut at 16 KiB and counts toward `--max-response-size` or `--max-cursor-size`. Past the

@@ -1,8 +1,8 @@
 # Bug 51: pipelines with `sql_id` blocked every worker thread
 
 - **Found by:** model-run checks of SQL and of overload.
-- **Cases:** `tests/cases/stress/stored_sql_references_block_worker_threads.py`,
-  `tests/cases/sql/classification_blocks_async_workers.py`.
+- **Cases:** `tests/cases/overload/stored_sql_references_block_worker_threads.py`,
+  `tests/cases/overload/classification_blocks_async_workers.py`.
 - **Symptom:** a few read-only requests of 4 to 9 MB stopped a server for an hour, `/health` included.
 - **Cause:** routing lexed a stored text again for each reference, on an async worker and before any limit.
 - **Fix:** `workload.rs` is the only place where a server parses or classifies a pipeline. It counts the SQL

@@ -2,7 +2,7 @@
 
 - **Found by:** model-run checks of the SQL layer and under stress.
 - **Cases:** `tests/cases/sql/function_call_ignores_statement_timeout.py` and
-  `tests/cases/stress/statement_timeout_does_not_stop_function_call.py`, whose calls now end before the timeout;
+  `tests/cases/sql/statement_timeout_does_not_stop_function_call.py`, whose calls now end before the timeout;
   `tests/cases/sql/stuck_function_keeps_write_lock_after_commit.py` and
   `tests/cases/sql/slow_function_reaches_statement_timeout.py`, which reach it.
   `tests/cases/sql/stuck_function_delays_other_requests.py` has a call that is not stopped; with `--answer` or `--answer --json`

@@ -1,9 +1,9 @@
 # Bug 53: `revoke`, `quota` and `key reload` missed servers
 
 - **Found by:** model-run checks of credentials, of known issues and of related cluster paths.
-- **Cases:** `tests/cases/migrate/revoke_misses_restarted_owner.py`,
-  `tests/cases/known/revoked_token_reads_outside_group.py`,
-  `tests/cases/siblings_cluster/quota_and_key_reload_miss_restarted_owner.py` (also `--key`).
+- **Cases:** `tests/cases/authentication/revoke_misses_restarted_owner.py`,
+  `tests/cases/authentication/revoked_token_reads_outside_group.py`,
+  `tests/cases/authentication/quota_and_key_reload_miss_restarted_owner.py` (also `--key`).
 - **Symptom:** after `revoke` had succeeded, the token worked for over a minute on a restarted owner, and for
   2.4 s on an isolated server outside the group.
 - **Cause:** the commands went to the cached member list, which lacks a new process until the next listing.

@@ -1,8 +1,8 @@
 # Bug 54: requests outlived their tokens and quotas
 
 - **Found by:** model-run checks of credentials and of earlier leads.
-- **Cases:** `tests/cases/leads/write_commits_after_revoke.py` (also `--pipeline` and `--quota`),
-  `tests/cases/migrate/delayed_body_outlives_token.py`, `tests/cases/migrate/revoked_token_fetches_cursor.py`.
+- **Cases:** `tests/cases/authentication/write_commits_after_revoke.py` (also `--pipeline` and `--quota`),
+  `tests/cases/authentication/delayed_body_outlives_token.py`, `tests/cases/authentication/revoked_token_fetches_cursor.py`.
 - **Symptom:** a queued write or a long pipeline committed after `revoke` or `quota` had returned. A late body
   ran with an expired token or a retired key, and a revoked token fetched from an open cursor.
 - **Cause:** tokens and quotas were read once, when a request's header arrived.

@@ -1,7 +1,7 @@
 # Bug 55: a server that missed a rotation accepted the retired key
 
 - **Found by:** a model-run check of known issues.
-- **Cases:** `tests/cases/known/retired_key_survives_on_one_server.py` (also `--scenario partition`).
+- **Cases:** `tests/cases/authentication/retired_key_survives_on_one_server.py` (also `--scenario partition`).
 - **Symptom:** a server with the old key file served that key's tokens if it started first or cut off, and
   locked out the servers with the new key.
 - **Cause:** keys were compared only with peers that answered, and only at the start.

@@ -1,8 +1,8 @@
 # Bug 57: a foreign `Host` dumped any tenant, and `--log trace` wrote tokens
 
 - **Found by:** a model-run check of credentials.
-- **Cases:** `tests/cases/migrate/no_auth_dump_ignores_host.py`,
-  `tests/cases/migrate/trace_log_contains_tokens.py`.
+- **Cases:** `tests/cases/authentication/no_auth_dump_ignores_host.py`,
+  `tests/cases/authentication/trace_log_contains_tokens.py`.
 - **Symptom:** with `--no-auth`, a GET with a foreign `Host` and no `Origin`, as after DNS rebinding, returned
   a dump. With `--log trace`, the log held each WebSocket `hello`.
 - **Cause:** only `Origin` was checked, which a browser omits from a same-origin GET. The log filter applied

@@ -1,8 +1,8 @@
 # Bug 58: one read-only tenant kept the shared SQLite heap full
 
 - **Found by:** model-run checks of leads and under stress.
-- **Cases:** `tests/cases/leads/read_only_streams_bypass_stream_limit.py`,
-  `tests/cases/stress/statement_cache_holds_whole_sqlite_heap.py`.
+- **Cases:** `tests/cases/overload/read_only_streams_bypass_stream_limit.py`,
+  `tests/cases/overload/statement_cache_holds_whole_sqlite_heap.py`.
 - **Symptom:** other tenants got `SQLITE_NOMEM` on an idle server.
 - **Cause:** the statement cache was bounded by the length of the SQL and not by its program. `EXPLAIN CREATE
   TEMP TABLE` marked its connection as modified, so a read kept a stream that no limit counted.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of client histories.
 
-**Cases:** `tests/cases/history/failed_opens_are_serialized.py`.
+**Cases:** `tests/cases/replication/failed_opens_are_serialized.py`.
 
 **Symptom.** Requests for a deleted tenant got their 404 at 18 a second, in a queue without bound. With a stalled store, N requests failed after 10, 20, ... N times 10 s.
 

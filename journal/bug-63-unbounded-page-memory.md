@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of overload.
 
-**Cases:** `tests/cases/stress/bulk_load_grows_log_tail_in_memory.py`, `tests/cases/stress/concurrent_transactions_exceed_page_memory.py`.
+**Cases:** `tests/cases/overload/bulk_load_grows_log_tail_in_memory.py`, `tests/cases/overload/concurrent_transactions_exceed_page_memory.py`.
 
 **Symptom.** A bulk load of 2 MB transactions grew a server by 110 MB/s. One migration on 30 tenants at once took it past 6 GB.
 

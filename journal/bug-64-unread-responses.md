@@ -1,8 +1,8 @@
 # Bug 64: unread responses had no limit, and stalled clients stayed connected
 
 - **Found by:** a model-run check of overload.
-- **Cases:** `tests/cases/stress/unread_responses_exhaust_memory.py`,
-  `tests/cases/stress/stalled_http_clients_are_never_closed.py`.
+- **Cases:** `tests/cases/overload/unread_responses_exhaust_memory.py`,
+  `tests/cases/overload/stalled_http_clients_are_never_closed.py`.
 - **Symptom:** 257 clients that did not read their results took a server past 6 GB. Frozen clients kept their
   cursors' temporary space for good.
 - **Cause:** admission ended when a response was built. Only the request's header had a timeout.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of replica groups.
 
-**Cases:** `tests/cases/groups/owner_without_egress_keeps_tenant.py`.
+**Cases:** `tests/cases/object_store/owner_without_egress_keeps_tenant.py`.
 
 **Symptom.** No write succeeded for as long as the fault lasted, and `/health` stayed at 200.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of pages and disks.
 
-**Cases:** `tests/cases/pages/stalled_disk_blocks_reads.py`.
+**Cases:** `tests/cases/local_disk/stalled_disk_blocks_reads.py`.
 
 **Symptom.** On a frozen file system, one commit that grew the database hung every read and write of its tenant.
 

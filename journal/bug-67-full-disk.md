@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of pages and disks.
 
-**Cases:** `tests/cases/pages/full_btrfs_disk_kills_server.py`, `tests/cases/pages/restart_on_full_disk_blocks_tenant.py`.
+**Cases:** `tests/cases/local_disk/full_btrfs_disk_kills_server.py`, `tests/cases/local_disk/restart_on_full_disk_blocks_tenant.py`.
 
 **Symptom.** On a full btrfs disk the server died of SIGBUS. After a restart on any full disk, a tenant that had grown answered 503.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of replica groups.
 
-**Cases:** `tests/cases/groups/stalled_wal_disk_grows_memory.py`, `tests/cases/groups/two_stalled_peer_disks_block_writes.py`.
+**Cases:** `tests/cases/local_disk/stalled_wal_disk_grows_memory.py`, `tests/cases/local_disk/two_stalled_peer_disks_block_writes.py`.
 
 **Symptom.** A member whose sync blocked kept every later commit in memory. With both peers blocked, commits never went to the bucket.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of replica groups and client histories.
 
-**Cases:** `tests/cases/groups/server_stuck_in_start_hangs_cluster.py`, `tests/cases/history/sigterm_during_open_hangs_request.py`.
+**Cases:** `tests/cases/replication/server_stuck_in_start_hangs_cluster.py`, `tests/cases/replication/sigterm_during_open_hangs_request.py`.
 
 **Symptom.** While one server was stuck in its start, the others' admin API and shutdown hung. And SIGTERM during an open left the read unanswered, so the server exited with 1 after 60 s.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check under load.
 
-**Cases:** `tests/cases/stress/occasional_slow_down_starves_fill.py`.
+**Cases:** `tests/cases/object_store/occasional_slow_down_starves_fill.py`.
 
 **Symptom.** With `SlowDown` on 2% of GETs at any request rate, idle tenants got no page in 90 s.
 

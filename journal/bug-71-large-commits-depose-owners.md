@@ -2,7 +2,7 @@
 
 **Found by** a model-run check against real TCP under a traffic shaper.
 
-**Cases:** `tests/cases/specs/large_commits_on_busy_link_move_tenants.py`.
+**Cases:** `tests/cases/object_store/large_commits_on_busy_link_move_tenants.py`.
 
 **Symptom.** Four commits of 250 MB over 250 Mbit/s caused 8 moves and 2,250 MB of uploads, and none committed.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of replica groups.
 
-**Cases:** `tests/cases/groups/short_stall_in_store_outage_stops_tenant.py`, `tests/cases/groups/large_commit_stops_tenant_in_store_outage.py`, `tests/cases/groups/outage_backlog_exceeds_128_mib.py`, `tests/cases/specs/outage_record_is_unreadable_on_slow_link.py`.
+**Cases:** `tests/cases/object_store/short_stall_in_store_outage_stops_tenant.py`, `tests/cases/object_store/large_commit_stops_tenant_in_store_outage.py`, `tests/cases/object_store/outage_backlog_exceeds_128_mib.py`, `tests/cases/object_store/outage_record_is_unreadable_on_slow_link.py`.
 
 **Symptom.** After a pause of 300 ms on the owner, or one commit of 5 MB, every request failed until the store returned.
 

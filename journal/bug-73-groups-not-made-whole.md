@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the known issues, of client histories and of the cluster.
 
-**Cases:** `tests/cases/known/idle_replicated_tenant_is_not_regrouped.py`, `tests/cases/siblings_cluster/bucket_lags_after_owner_and_standby_die.py`, `tests/cases/history/planned_move_leaves_group_without_witness.py`, `tests/cases/known/busy_tenant_stays_without_standby.py`, `tests/cases/known/busy_tenants_never_move_to_added_server.py`, `tests/cases/groups/failback_stops_fill_of_busy_tenant.py`.
+**Cases:** `tests/cases/replication/idle_replicated_tenant_is_not_regrouped.py`, `tests/cases/replication/bucket_lags_after_owner_and_standby_die.py`, `tests/cases/replication/planned_move_leaves_group_without_witness.py`, `tests/cases/replication/busy_tenant_stays_without_standby.py`, `tests/cases/replication/busy_tenants_never_move_to_added_server.py`, `tests/cases/replication/failback_stops_fill_of_busy_tenant.py`.
 
 | Symptom | Cause | Fix |
 |---|---|---|

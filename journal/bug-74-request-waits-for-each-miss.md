@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the known issues.
 
-**Cases:** `tests/cases/known/request_without_store_exceeds_30_seconds.py`.
+**Cases:** `tests/cases/object_store/request_without_store_exceeds_30_seconds.py`.
 
 **Symptom.** Eight statements that needed missing pages took 80 to 90 s to fail. The manual says 30 s.
 

@@ -1,9 +1,9 @@
 # Bug 77: the new binary made tenants of a running 0.1.0 cluster unreadable
 
 - **Found by:** a model-run check of migration.
-- **Cases:** `tests/cases/migrate/new_fork_breaks_tenant_of_old_cluster.py`,
-  `tests/cases/migrate/new_server_starts_beside_slow_old_server.py`,
-  `tests/cases/migrate/new_server_starts_beside_frozen_old_server.py`.
+- **Cases:** `tests/cases/upgrade/new_fork_breaks_tenant_of_old_cluster.py`,
+  `tests/cases/upgrade/new_server_starts_beside_slow_old_server.py`,
+  `tests/cases/upgrade/new_server_starts_beside_frozen_old_server.py`.
 - **Symptom:** after a `fork`, or after a new server had started beside a slow old one, the old servers
   reported the tenant's manifest as corrupt.
 - **Cause:** bucket commands did not look at the cluster's servers. A starting server took a probe that was

@@ -1,8 +1,8 @@
 # Bug 78: a follower waited for a lost cutover, and an import blocked its source's writes
 
 - **Found by:** a model-run check of migration.
-- **Cases:** `tests/cases/migrate/follow_waits_forever_for_lost_cutover.py`,
-  `tests/cases/migrate/import_by_other_user_blocks_writes.py`.
+- **Cases:** `tests/cases/migration/follow_waits_forever_for_lost_cutover.py`,
+  `tests/cases/migration/import_by_other_user_blocks_writes.py`.
 - **Symptom:** `import --follow` never ended. An import by another user left `-wal` and `-shm` files that the
   application could not write.
 - **Cause:** a checkpoint reset the WAL before Litestream had read the cutover, and nobody checked. SQLite

@@ -1,7 +1,7 @@
 # Bug 79: a short recursive query made a cold write time out
 
 - **Found by:** a model-run stress check.
-- **Cases:** `tests/cases/stress/recursive_query_in_cold_write_times_out.py`.
+- **Cases:** `tests/cases/sql/recursive_query_in_cold_write_times_out.py`.
 - **Symptom:** an UPDATE and a query of 19 ancestors took 13 to 30 s in one pipeline, and 1.3 s apart.
 - **Cause:** a trace showed that a placeholder's copied row made the recursion endless. Each pass found two
   pages, then used up its step budget, which tripled to 400,000 steps, or 1.5 s.

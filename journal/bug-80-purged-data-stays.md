@@ -1,7 +1,7 @@
 # Bug 80: purged data stayed in the bucket or in the copy
 
 - **Found by:** a model-run check of backup and restore.
-- **Cases:** `tests/cases/backup/copy_stopped_keeps_purged_tenant.py`, `tests/cases/backup/purge_keeps_layers_of_own_pin.py`, `tests/cases/backup/purge_leaves_late_layer.py`, `tests/cases/leads/repeated_purge_of_reused_name_fails.py`.
+- **Cases:** `tests/cases/backup/copy_stopped_keeps_purged_tenant.py`, `tests/cases/backup/purge_keeps_layers_of_own_pin.py`, `tests/cases/backup/purge_leaves_late_layer.py`, `tests/cases/administration/repeated_purge_of_reused_name_fails.py`.
 
 ## Symptom
 

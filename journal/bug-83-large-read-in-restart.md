@@ -2,7 +2,7 @@
 
 - **Found by:** model-run checks of the clients and of request histories.
 - **Cases:** `tests/cases/clients/large_select_fails_in_rolling_restart.py`,
-  `tests/cases/history/large_cursor_read_fails_in_restart.py` (also `--dump`).
+  `tests/cases/clients/large_cursor_read_fails_in_restart.py` (also `--dump`).
 - **Symptom:** a plain SELECT or a dump failed with `STREAM_EXPIRED` when its tenant was handed over.
 - **Cause:** the rest of a large result waits in a stream on the owner, for which a handover does not wait.
 - **Fix:** nothing has reached the client by then, so `open_cursor` runs a cursor that has committed nothing

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of replica groups and of the known issues.
 
-**Cases:** `tests/cases/groups/retry_loses_small_responses.py`, `tests/cases/known/failover_of_busy_tenant_returns_outcome_unknown.py`.
+**Cases:** `tests/cases/replication/retry_loses_small_responses.py`, `tests/cases/replication/failover_of_busy_tenant_returns_outcome_unknown.py`.
 
 **Symptom.** A failover of a busy tenant failed writes with `OUTCOME_UNKNOWN`. Nothing was lost or repeated.
 

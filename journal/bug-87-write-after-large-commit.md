@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of overload.
 
-**Cases:** `tests/cases/stress/write_after_large_commit_is_refused.py`.
+**Cases:** `tests/cases/overload/write_after_large_commit_is_refused.py`.
 
 **Symptom.** After a commit of 900 MB, writes failed for 3 s, the log reported a disk failure, and the tenant sometimes moved.
 

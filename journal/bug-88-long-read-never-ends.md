@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of leads from reading the code.
 
-**Cases:** `tests/cases/leads/long_read_never_ends_under_writes.py`. With `--complete` it accepts no error.
+**Cases:** `tests/cases/sql/long_read_never_ends_under_writes.py`. With `--complete` it accepts no error.
 
 **Symptom.** Under heavy writes a dump failed with "no server took a request", and a read transaction with "idleness or a change of server".
 
@@ -12,7 +12,7 @@
 
 **Fix.** Before a checkpoint passes a reader, `replaced_pages.rs` copies the versions that the reader needs to a verified temporary file. All readers of a tenant share it, and each version is copied once. Stopping the writers instead would give that power to a read-only token. Merging versions in memory would still bound a read by the page memory.
 
-**Missing and truncated pages.** Readers at first expired if a replaced page was not local, or if the database shrank by over 64 MiB (`tests/cases/leads/long_read_expires_when_database_shrinks.py`). The disk task now fetches the missing pages first, without any lock, and passes the readers only up to the txid for which it has fetched. It flushes after each round: without that, a small page memory evicted the pages before they were copied. A timeout replaces the limit of 64 MiB.
+**Missing and truncated pages.** Readers at first expired if a replaced page was not local, or if the database shrank by over 64 MiB (`tests/cases/sql/long_read_expires_when_database_shrinks.py`). The disk task now fetches the missing pages first, without any lock, and passes the readers only up to the txid for which it has fetched. It flushes after each round: without that, a small page memory evicted the pages before they were copied. A timeout replaces the limit of 64 MiB.
 
 **Limits.** Writers may be waiting for the checkpoint, so the readers still expire if its fetch takes over 3 s, or its copying of truncated pages over 5 s. Both are open, and each has an `expected_failure_of_bug_88_*` test in `resources`. They also expire, with the cause, if the file exceeds `--max-temporary-size` or cannot be written, at the `checkpoint` command's timeout, on a stalled disk, and when a missing page's layer has been collected.
 
@@ -31,4 +31,4 @@ One client updated 40 MB in a loop for 30 s, beside four read transactions of 1.
 | The same, with `--max-temporary-size 64MB` | 73 expired | 86 | 0.25 s |
 | The same, without readers | | 91 | 0.24 s |
 
-**Short readers.** A model-run check found that versions saved for ended readers stayed until the oldest reader ended, so short reads filled the file and expired a long one (`tests/cases/leads/short_reads_expire_long_read.py`). Each checkpoint that passes readers now frees every version that no open reader would find. The test is `version_of_an_ended_reader_is_freed_although_an_older_reader_is_open` in `replaced_pages.rs`.
+**Short readers.** A model-run check found that versions saved for ended readers stayed until the oldest reader ended, so short reads filled the file and expired a long one (`tests/cases/sql/short_reads_expire_long_read.py`). Each checkpoint that passes readers now frees every version that no open reader would find. The test is `version_of_an_ended_reader_is_freed_although_an_older_reader_is_open` in `replaced_pages.rs`.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check against outside specifications.
 
-**Cases:** `tests/cases/specs/bulk_transfers_time_out_on_slow_link.py`.
+**Cases:** `tests/cases/object_store/bulk_transfers_time_out_on_slow_link.py`.
 
 **Symptom.** An import at 50 Mbit/s and a copy at 100 Mbit/s failed with "object store is unavailable", with the link saturated.
 

@@ -1,9 +1,9 @@
 # Bug 90: `import` refused valid sources, and repeated its first upload
 
 - **Found by:** a model-run check of SQL, the store's specification and migration.
-- **Cases:** `tests/cases/sql/import_refuses_math_functions.py`,
-  `tests/cases/specs/folder_marker_fails_bulk_import.py`,
-  `tests/cases/migrate/interrupted_first_upload_restarts.py`.
+- **Cases:** `tests/cases/migration/import_refuses_math_functions.py`,
+  `tests/cases/migration/folder_marker_fails_bulk_import.py`,
+  `tests/cases/migration/interrupted_first_upload_restarts.py`.
 - **Symptom:** a generated column with `ln()` or a directory marker failed the import. An interrupted first
   upload began again.
 - **Cause:** `quick_check` ran without the servers' functions. `object_store` strips a marker's slash, so keys

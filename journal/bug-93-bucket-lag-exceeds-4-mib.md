@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the core.
 
-**Cases:** `tests/cases/groups/bucket_lag_exceeds_4_mib.py`.
+**Cases:** `tests/cases/object_store/bucket_lag_exceeds_4_mib.py`.
 
 **Symptom.** A tenant that wrote faster than its link to the store lost 80 MB of acknowledged rows with its three disks. The manual says 4 MiB.
 

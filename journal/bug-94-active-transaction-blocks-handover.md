@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the core.
 
-**Cases:** `tests/cases/groups/active_transaction_blocks_handover.py`.
+**Cases:** `tests/cases/replication/active_transaction_blocks_handover.py`.
 
 **Symptom.** While a transaction kept sending statements, SIGTERM hung for 60 s, and a drain, a restore in place and a deletion failed.
 

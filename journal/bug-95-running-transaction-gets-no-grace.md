@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the core.
 
-**Cases:** `tests/cases/groups/running_transaction_gets_no_grace_period.py`.
+**Cases:** `tests/cases/replication/running_transaction_gets_no_grace_period.py`.
 
 **Symptom.** A transaction that was reading at SIGTERM got `STREAM_EXPIRED` after 0.5 s instead of its 5 s.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-run check of the core.
 
-**Cases:** `tests/cases/groups/router_cut_from_owner_and_standby.py`.
+**Cases:** `tests/cases/replication/router_cut_from_owner_and_standby.py`.
 
 **Symptom.** Each write through that server failed after 15 s, although it reached the witness and its `/health` was 200.
 

@@ -1,7 +1,7 @@
 # Bug 97: every change of owner restarted `--snapshot-interval`
 
 - **Found by:** a model-run check of the core.
-- **Cases:** `tests/cases/history/owner_change_restarts_snapshot_interval.py`.
+- **Cases:** `tests/cases/backup/owner_change_restarts_snapshot_interval.py`.
 
 ## Symptom
 

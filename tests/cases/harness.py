@@ -29,6 +29,30 @@ STORE_URL = "http://127.0.0.1:9000"
 FIRST_GROUP_ID = 61000
 
 
+@dataclass(frozen=True)
+class Case:
+    """One variant of a script. Each script lists its variants in `CASES`, which `run` reads without importing it."""
+
+    bug: int | None = None
+    """The number in the name of `journal/bug-*.md`."""
+    flags: str = ""
+    """The script's command-line arguments."""
+    expected_failure: str | None = None
+    """While the bug is open: a regular expression for the symptom in the `BUG:` line. The case must fail with it."""
+    excluded: str | None = None
+    """The reason why `run` skips the case unless it gets `--excluded`."""
+
+
+@dataclass(frozen=True)
+class Resources:
+    """The most that one variant of a script uses. A script that exceeds these defaults sets `RESOURCES`."""
+
+    seconds: int = 20
+    cores: float = 0.5
+    memory_gib: float = 1
+    disk_gib: float = 0.5
+
+
 class BugFound(Exception):
     """The product broke a promise. The message gives the expected and the actual result."""
 

@@ -10,9 +10,11 @@ Expected: a `DELETE` that is sent to the copy's server leaves the original's row
 import contextlib
 import time
 
-from backup_helpers import COPY_BUCKET, SOURCE_BUCKET, build_store_flags, list_keys, query_backup, send_object_request
+from harness import BugFound, Case, Cluster, RequestError, run_case
+from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup
+from support.store import build_store_flags, list_keys, send_object_request
 
-from harness import BugFound, Cluster, RequestError, run_case
+CASES = [Case(bug=264, expected_failure=r"expected the original to keep its row; got \[\]$")]
 
 
 def copy_objects(source: str, destination: str, substring: str) -> None:

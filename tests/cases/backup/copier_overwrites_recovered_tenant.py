@@ -12,9 +12,10 @@ write to it again". The 30 acknowledged rows stay.
 
 import time
 
-from backup_helpers import COPY_BUCKET, run_copy, start_copy, start_server_on_bucket
+from harness import STORE_URL, BugFound, Case, Cluster, RequestError, run_case, send_request, wait_until
+from support.backup import COPY_BUCKET, run_copy, start_copy, start_server_on_bucket
 
-from harness import STORE_URL, BugFound, Cluster, RequestError, run_case, send_request, wait_until
+CASES = [Case(bug=26)]
 
 COUNT_SQL = "SELECT count(*) FROM t WHERE id > 0"
 

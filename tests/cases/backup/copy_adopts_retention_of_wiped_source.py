@@ -10,17 +10,11 @@ points. The recovered cluster has the retention of 30 days, and the restore poin
 `--control` starts no server on the wiped source.
 """
 
-from backup_helpers import (
-    COPY_BUCKET,
-    SOURCE_BUCKET,
-    list_keys,
-    query_backup,
-    run_copy,
-    send_object_request,
-    start_server_on_bucket,
-)  # fmt: skip
+from harness import BugFound, Case, Cluster, run_case
+from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup, run_copy, start_server_on_bucket
+from support.store import list_keys, send_object_request
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=27)]
 
 
 def run_wiped_source_case(cluster: Cluster, is_control: bool) -> str:

@@ -10,9 +10,11 @@ import sys
 import threading
 import time
 
-from backup_helpers import COPY_BUCKET, SOURCE_BUCKET, list_keys, query_backup, run_copy
+from harness import BugFound, Case, Cluster, RequestError, run_case
+from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup, run_copy
+from support.store import list_keys
 
-from harness import BugFound, Cluster, RequestError, run_case
+CASES = [Case(bug=209)]
 
 
 def run_copy_case(cluster: Cluster, is_control: bool) -> str:

@@ -8,9 +8,14 @@ After a second, clean round, a server starts on the copy and undeletes the tenan
 
 import sys
 
-from backup_helpers import COPY_BUCKET, build_store_flags, query_backup, run_copy, start_server_on_bucket
+from harness import BugFound, Case, Cluster, RequestError, run_case
+from support.backup import COPY_BUCKET, query_backup, run_copy, start_server_on_bucket
+from support.store import build_store_flags
 
-from harness import BugFound, Cluster, RequestError, run_case
+CASES = [
+    Case(bug=91),
+    Case(bug=91, flags="--active"),
+]
 
 QUERY = "SELECT length(hex(body)) / 2 FROM files"
 

@@ -6,9 +6,14 @@
 import sys
 import time
 
-from backup_helpers import list_keys, query_backup, run_copy, send_object_request, start_copy
+from harness import BugFound, Case, run_case
+from support.backup import query_backup, run_copy, start_copy
+from support.store import list_keys, send_object_request
 
-from harness import BugFound, run_case
+CASES = [
+    Case(bug=277),
+    Case(bug=277, flags="--after"),
+]
 
 FLAGS = ("--worker-threads", "2", "--wal-size", "8MiB")
 DELAY_S = 40

@@ -11,9 +11,10 @@ of that name", so the old token gets `AUTH_JWT_INVALID`, as it does in the origi
 
 import time
 
-from backup_helpers import COPY_BUCKET, run_copy, start_server_on_bucket
+from harness import BugFound, Case, Cluster, RequestError, Server, run_case
+from support.backup import COPY_BUCKET, run_copy, start_server_on_bucket
 
-from harness import BugFound, Cluster, RequestError, Server, run_case
+CASES = [Case(bug=56)]
 
 
 def read_with_old_token(cluster: Cluster, server: Server, old_token: str) -> list[tuple[str]] | str:

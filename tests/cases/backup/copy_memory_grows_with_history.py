@@ -12,9 +12,10 @@ records should have a similar limit.
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from backup_helpers import COPY_BUCKET
+from harness import BINARY, BugFound, Case, Cluster, run_case
+from support.backup import COPY_BUCKET
 
-from harness import BINARY, BugFound, Cluster, run_case
+CASES = [Case(bug=76)]
 
 MEMORY_LIMIT_BYTES = 1 << 30
 

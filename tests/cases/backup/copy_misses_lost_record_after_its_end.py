@@ -8,9 +8,11 @@ and a tenant that "lacks a retained log record, fails". It must not report a com
 `--control` loses the second record instead.
 """
 
-from backup_helpers import COPY_BUCKET, SOURCE_BUCKET, list_keys, query_backup, run_copy, send_object_request
+from harness import BugFound, Case, Cluster, run_case
+from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup, run_copy
+from support.store import list_keys, send_object_request
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=99)]
 
 
 def run_lost_record_case(cluster: Cluster, is_control: bool) -> str:

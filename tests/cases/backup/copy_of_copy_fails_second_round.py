@@ -9,9 +9,10 @@ state of its source, so the second round to `rehearsal` exits with 0 and has bot
 `--control` leaves out the second write.
 """
 
-from backup_helpers import COPY_BUCKET, query_backup, run_copy
+from harness import BugFound, Case, Cluster, run_case
+from support.backup import COPY_BUCKET, query_backup, run_copy
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=82)]
 
 
 def run_chained_copy_case(cluster: Cluster, is_control: bool) -> str:

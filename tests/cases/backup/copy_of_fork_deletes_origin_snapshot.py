@@ -6,9 +6,10 @@ Expected: the fork fails in that round, and `acme` keeps its copy. `--control` m
 
 """
 
-from backup_helpers import COPY_BUCKET, query_backup, run_copy
+from harness import BugFound, Case, Cluster, run_case
+from support.backup import COPY_BUCKET, query_backup, run_copy
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=92)]
 
 DESTINATION_KEY_ID = "destination"
 

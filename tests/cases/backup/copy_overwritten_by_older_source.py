@@ -13,9 +13,14 @@ keeps its copy", so the next round also exits with 1 and the copy keeps 40 rows.
 
 import sys
 
-from backup_helpers import COPY_BUCKET, SOURCE_BUCKET, list_keys, query_backup, run_copy, send_object_request
+from harness import BugFound, Case, Cluster, run_case
+from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup, run_copy
+from support.store import list_keys, send_object_request
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=25),
+    Case(bug=25, flags="--lost-records"),
+]
 
 COUNT_SQL = "SELECT count(*) FROM t WHERE id > 0"
 

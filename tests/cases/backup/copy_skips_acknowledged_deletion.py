@@ -11,9 +11,11 @@ deletions are copied. In the recovered cluster the tenant is deleted, and `undel
 
 from concurrent.futures import ThreadPoolExecutor
 
-from backup_helpers import COPY_BUCKET, SOURCE_BUCKET, list_keys, run_copy, start_server_on_bucket
+from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from support.backup import COPY_BUCKET, SOURCE_BUCKET, run_copy, start_server_on_bucket
+from support.store import list_keys
 
-from harness import BugFound, Cluster, RequestError, run_case, wait_until
+CASES = [Case(bug=37)]
 
 
 def run_deletion_case(cluster: Cluster, is_control: bool) -> str:

@@ -12,9 +12,11 @@ expiry are copied too", "A copy follows in its next round". The copy holds none 
 import signal
 import time
 
-from backup_helpers import COPY_BUCKET, list_keys, run_copy, send_object_request, start_copy
+from harness import BugFound, Case, Cluster, run_case, wait_until
+from support.backup import COPY_BUCKET, run_copy, start_copy
+from support.store import list_keys, send_object_request
 
-from harness import BugFound, Cluster, run_case, wait_until
+CASES = [Case(bug=80)]
 
 
 def list_data_keys() -> list[str]:

@@ -8,9 +8,11 @@ and `verify --all` and `copy` exit with 0. With `--control`, that record has bee
 import os
 import signal
 
-from backup_helpers import COPY_BUCKET, build_store_flags, list_keys, run_copy
+from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from support.backup import COPY_BUCKET, run_copy
+from support.store import build_store_flags, list_keys
 
-from harness import BugFound, Cluster, RequestError, run_case, wait_until
+CASES = [Case(bug=101)]
 
 PREVIOUS_BINARY = os.environ["PAGEFILL_PREVIOUS_BINARY"]
 FIRST_RECORD = "/acme/log/00000000-000000000000"

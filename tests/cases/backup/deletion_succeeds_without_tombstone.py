@@ -8,7 +8,9 @@ The store refuses writes of the tenant's manifest for 35 s. With `--control`, it
 
 import time
 
-from harness import BugFound, RequestError, run_case
+from harness import BugFound, Case, RequestError, run_case
+
+CASES = [Case(bug=174)]
 
 
 def get_outcome(request):

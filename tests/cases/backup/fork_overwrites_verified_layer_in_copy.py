@@ -10,9 +10,11 @@ fails. The recovered tenants return their rows.
 `--control` leaves out the fork, with the same faults.
 """
 
-from backup_helpers import SOURCE_BUCKET, list_keys, run_copy, start_server_on_bucket
+from harness import BugFound, Case, Cluster, RequestError, run_case
+from support.backup import SOURCE_BUCKET, run_copy, start_server_on_bucket
+from support.store import list_keys
 
-from harness import BugFound, Cluster, RequestError, run_case
+CASES = [Case(bug=98)]
 
 QUERY = "SELECT length(hex(body)) / 2 FROM files"
 

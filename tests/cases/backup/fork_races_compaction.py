@@ -12,7 +12,9 @@ import sys
 import threading
 import time
 
-from harness import BugFound, Cluster, run_case
+from harness import BugFound, Case, Cluster, run_case
+
+CASES = [Case(bug=273)]
 
 DELAY_MS = 250
 FORK_COUNT = 8

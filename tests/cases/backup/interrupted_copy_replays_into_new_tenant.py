@@ -13,9 +13,11 @@ import signal
 import sqlite3
 import time
 
-from backup_helpers import COPY_BUCKET, build_store_flags, list_keys, run_copy, start_copy, start_server_on_bucket
+from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from support.backup import COPY_BUCKET, run_copy, start_copy, start_server_on_bucket
+from support.store import build_store_flags, list_keys
 
-from harness import BugFound, Cluster, RequestError, run_case, wait_until
+CASES = [Case(bug=36)]
 
 SCHEMA_SQL = "CREATE TABLE accounts(owner, balance)"
 

@@ -14,9 +14,13 @@ import json
 import sys
 import time
 
-from backup_helpers import COPY_BUCKET, run_copy, start_server_on_bucket
+from harness import BugFound, Case, Cluster, RequestError, run_case
+from support.backup import COPY_BUCKET, run_copy, start_server_on_bucket
 
-from harness import BugFound, Cluster, RequestError, run_case
+CASES = [
+    Case(bug=28),
+    Case(bug=28, flags="--fork"),
+]
 
 
 def run_late_delete_case(cluster: Cluster, is_control: bool) -> str:

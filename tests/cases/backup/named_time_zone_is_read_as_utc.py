@@ -9,7 +9,9 @@ before the tenant was created, in CET, so the restore must be refused. With `--c
 import time
 from datetime import datetime, timedelta, timezone
 
-from harness import BugFound, run_case
+from harness import BugFound, Case, run_case
+
+CASES = [Case(bug=173)]
 
 
 def run_scenario(cluster, is_control):

@@ -9,9 +9,11 @@ Expected (docs/undo.md): `purge` returns "when their objects are gone". Only "la
 
 import time
 
-from backup_helpers import SOURCE_BUCKET, list_keys
+from harness import BugFound, Case, Cluster, run_case
+from support.backup import SOURCE_BUCKET
+from support.store import list_keys
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=80)]
 
 
 def run_own_pin_case(cluster: Cluster, is_control: bool) -> str:

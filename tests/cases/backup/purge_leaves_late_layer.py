@@ -10,9 +10,11 @@ Expected (docs/undo.md): `purge` returns "when their objects are gone". No layer
 import threading
 import time
 
-from backup_helpers import SOURCE_BUCKET, list_keys, send_object_request
+from harness import STORE_URL, BugFound, Case, Cluster, run_case, send_request, wait_until
+from support.backup import SOURCE_BUCKET
+from support.store import list_keys, send_object_request
 
-from harness import STORE_URL, BugFound, Cluster, run_case, send_request, wait_until
+CASES = [Case(bug=80)]
 
 
 def run_purge_case(cluster: Cluster, is_control: bool) -> str:

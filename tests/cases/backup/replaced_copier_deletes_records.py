@@ -12,17 +12,11 @@ copy "has every tenant's restore points". `restore --txid` on the copy returns t
 import signal
 import time
 
-from backup_helpers import (
-    COPY_BUCKET,
-    SOURCE_BUCKET,
-    build_store_flags,
-    query_backup,
-    run_copy,
-    send_object_request,
-    start_copy,
-)  # fmt: skip
+from harness import BugFound, Case, Cluster, run_case, wait_until
+from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup, run_copy, start_copy
+from support.store import build_store_flags, send_object_request
 
-from harness import BugFound, Cluster, run_case, wait_until
+CASES = [Case(bug=26)]
 
 MANIFEST_KEY = "c6/acme/manifest"
 

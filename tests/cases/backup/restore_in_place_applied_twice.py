@@ -15,9 +15,11 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from backup_helpers import SOURCE_BUCKET, list_keys
+from harness import BugFound, Case, Cluster, run_case, wait_until
+from support.backup import SOURCE_BUCKET
+from support.store import list_keys
 
-from harness import BugFound, Cluster, run_case, wait_until
+CASES = [Case(bug=10)]
 
 
 def run_restore_case(cluster: Cluster, is_control: bool) -> str:

@@ -8,7 +8,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, run_case
+from harness import BugFound, Case, run_case
+
+CASES = [Case(bug=279)]
 
 ATTEMPT_COUNT = 3
 DELAY_MS = int(sys.argv[sys.argv.index("--delay-ms") + 1]) if "--delay-ms" in sys.argv else 2000

@@ -10,9 +10,11 @@ no longer restorable, and its log record is gone.
 `--control` leaves out the later commits.
 """
 
-from backup_helpers import SOURCE_BUCKET, list_keys, query_backup
+from harness import BugFound, Case, Cluster, run_case
+from support.backup import SOURCE_BUCKET, query_backup
+from support.store import list_keys
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=81)]
 
 INTERVAL_SECONDS = 12 * 3600
 

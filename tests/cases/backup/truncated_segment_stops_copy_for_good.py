@@ -9,9 +9,10 @@ that is damaged, missing or older in the source fails. The copy has both rows.
 `--control` uses `corrupt_body` instead, which `copy` repairs.
 """
 
-from backup_helpers import COPY_BUCKET, query_backup, run_copy
+from harness import BugFound, Case, Cluster, run_case
+from support.backup import COPY_BUCKET, query_backup, run_copy
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=100)]
 
 
 def run_truncated_segment_case(cluster: Cluster, is_control: bool) -> str:

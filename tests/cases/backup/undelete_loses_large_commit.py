@@ -12,9 +12,11 @@ Expected (docs/undo.md): `undelete` brings the tenant back with the commit.
 import threading
 import time
 
-from backup_helpers import SOURCE_BUCKET, list_keys
+from harness import BugFound, Case, Cluster, RequestError, run_case
+from support.backup import SOURCE_BUCKET
+from support.store import list_keys
 
-from harness import BugFound, Cluster, RequestError, run_case
+CASES = [Case(bug=5)]
 
 RETENTION_SECONDS = 60
 

@@ -9,7 +9,12 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from harness import BugFound, run_case, send_request
+from harness import BugFound, Case, run_case, send_request
+
+CASES = [
+    Case(bug=276),
+    Case(bug=276, flags="--compact"),
+]
 
 TIMEOUT_S = 60
 ROW_COUNT = 50_000

@@ -6,9 +6,10 @@ Expected: transactions commit at their earlier rate from 20 s after that transac
 Control: the client has no timeout.
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster, start_nginx
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster, start_nginx
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=61)]
 
 PROGRAM = """
 import { createClient } from "@libsql/client";

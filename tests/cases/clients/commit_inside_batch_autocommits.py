@@ -3,9 +3,10 @@
 Expected: the statement after the COMMIT is not applied, as with a local file. `--control` omits the COMMIT.
 """
 
-from clients_common import build_node_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=125)]
 
 NODE_SOURCE = """
 import { createClient } from "@libsql/client";

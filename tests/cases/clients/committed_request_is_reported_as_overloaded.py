@@ -10,7 +10,9 @@ import socket
 import time
 from contextlib import ExitStack
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=167)]
 
 UPLOAD_BYTES = 31 << 20
 UPLOAD_COUNT = 33

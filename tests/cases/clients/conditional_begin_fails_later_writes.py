@@ -6,9 +6,10 @@ Expected: the next INSERT succeeds, over HTTP and WebSocket. In `--control` the 
 
 import json
 
-from clients_common import build_python_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=148)]
 
 PYTHON_SOURCE = """
 import json, os

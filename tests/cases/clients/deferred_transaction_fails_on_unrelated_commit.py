@@ -8,9 +8,10 @@ Control: the transaction first runs a SELECT that succeeds.
 
 from contextlib import suppress
 
-from clients_common import create_tenant, start_cluster
+from harness import BugFound, Case, Cluster, RequestError, run_case
+from support.clients import create_tenant, start_cluster
 
-from harness import BugFound, Cluster, RequestError, run_case
+CASES = [Case(bug=84)]
 
 TRIGGER_STATEMENTS = ["CREATE TABLE IF NOT EXISTS orders (id)", "SELECT * FROM missing_table"]
 

@@ -8,9 +8,10 @@ program runs on a local file for the expected rows. `--control` leaves the read 
 import sqlite3
 import subprocess
 
-from clients_common import build_python_command
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=123)]
 
 CLIENT_SOURCE = """
 import sys

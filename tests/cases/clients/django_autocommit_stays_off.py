@@ -8,10 +8,11 @@ advises, and records the failure with a plain INSERT, which succeeds. Expected: 
 import os
 from pathlib import Path
 
-from clients_common import build_python_command, run_client
-
 import harness
-from harness import BugFound, Cluster, run_case
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client
+
+CASES = [Case(bug=175)]
 
 PYTHON_SOURCE = """
 import json, os, time

@@ -4,9 +4,10 @@ This is Django's documented way to handle `IntegrityError`. The driver sends the
 group with the inner INSERT, and the server rolls back both. `--control` inserts no duplicate.
 """
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=104)]
 
 CLIENT_SOURCE = """
 import contextlib, json, os

@@ -4,9 +4,10 @@ The block has only writes, so it is the one buffered group that docs/orms.md cal
 unnoticed and the credit commits. `--control` leaves `atomic()` out.
 """
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=104)]
 
 CLIENT_SOURCE = """
 import contextlib, json, os

@@ -6,10 +6,11 @@ Expected: the values of Django's SQLite backend, which applies converters by dec
 
 from pathlib import Path
 
-from clients_common import build_python_command, run_client
-
 import harness
-from harness import BugFound, Cluster, run_case
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client
+
+CASES = [Case(bug=147)]
 
 BACKEND_DIRECTORY = Path(harness.__file__).resolve().parents[2] / "clients/django"
 PYTHON_SOURCE = """

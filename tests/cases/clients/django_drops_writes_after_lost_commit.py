@@ -9,9 +9,10 @@ import subprocess
 import threading
 import time
 
-from clients_common import build_python_command, create_tenant, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=105, expected_failure=r"the acknowledged updates of jobs .* are lost")]
 
 CLIENT_SOURCE = """
 import json, sys

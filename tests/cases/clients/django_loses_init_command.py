@@ -10,9 +10,10 @@ import subprocess
 import sys
 import time
 
-from clients_common import build_python_command
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=120)]
 
 CLIENT_SOURCE = """
 import sys

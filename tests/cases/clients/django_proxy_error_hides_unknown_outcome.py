@@ -8,9 +8,10 @@ it repeats the block unless the error names OUTCOME_UNKNOWN. `--control` connect
 import subprocess
 import time
 
-from clients_common import build_python_command, start_nginx
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, start_nginx
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=121)]
 
 CLIENT_SOURCE = """
 import sys

@@ -9,10 +9,14 @@ import os
 import sys
 from pathlib import Path
 
-from clients_common import build_python_command, run_client
-
 import harness
-from harness import BugFound, Cluster, run_case
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client
+
+CASES = [
+    Case(bug=175),
+    Case(bug=175, flags="--signal"),
+]
 
 PYTHON_SOURCE = """
 import json, os, signal, time

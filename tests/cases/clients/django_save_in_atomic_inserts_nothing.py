@@ -5,9 +5,10 @@ The server runs the UPDATE, changes 0 rows and answers 200. `loaddata` always ru
 `--control` saves outside `atomic()` and loads no fixture.
 """
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=104)]
 
 CLIENT_SOURCE = """
 import contextlib, io, json, os, pathlib

@@ -7,9 +7,10 @@ Expected: the schema change raises and is rolled back, and later requests of the
 
 import sys
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=233)]
 
 CLIENT_SOURCE = """
 import json, os, signal, time

@@ -6,10 +6,11 @@ Expected: the row, as with Django's SQLite backend on a file. `--control` writes
 import os
 from pathlib import Path
 
-from clients_common import build_python_command, run_client
-
 import harness
-from harness import BugFound, Cluster, run_case
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client
+
+CASES = [Case(bug=177)]
 
 PYTHON_SOURCE = """
 import json, os

@@ -7,9 +7,13 @@ The block imports rows, each in an inner `atomic()` whose `DatabaseError` it cat
 
 import sys
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=213),
+    Case(bug=213, flags="--rollback-trigger"),
+]
 
 CLIENT_SOURCE = """
 import json, os, time

@@ -10,10 +10,11 @@ Control: the columns and the constraint are added in two migrations.
 
 import sqlite3
 
-from clients_common import create_tenant, start_cluster
-from clients_drizzle import apply_schema
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import create_tenant, start_cluster
+from support.drizzle import apply_schema
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=40)]
 
 COMMANDS = ["generate", "migrate"]
 NEW_COLUMNS = "deletedAt: integer(), credit: integer().notNull().default(0)"

@@ -6,9 +6,14 @@ The docs of `2c31e40` promise it. The DROP TABLE succeeds and leaves orphans. `-
 
 import sys
 
-from clients_common import build_node_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=266),
+    Case(bug=266, flags="--transaction", expected_failure=r"after DROP TABLE customer, got 3$"),
+    Case(bug=266, flags="--check", expected_failure=r"after DROP TABLE customer, got 3$"),
+]
 
 CLIENT_SOURCE = """
 import client from "@libsql/knex-libsql";

@@ -4,9 +4,10 @@ A `dropColumn()` fails, as a CHECK constraint uses the column. The program then 
 deletes every child row. It sends no pragma. `--control` omits the `dropColumn()`.
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=266)]
 
 CLIENT_SOURCE = """
 import client from "@libsql/knex-libsql";

@@ -8,7 +8,9 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Cluster, run_case, send_request
+from harness import BugFound, Case, Cluster, run_case, send_request
+
+CASES = [Case(bug=179)]
 
 
 def check_cursor(cluster: Cluster, is_control: bool) -> str:

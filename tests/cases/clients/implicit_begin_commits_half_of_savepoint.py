@@ -5,9 +5,10 @@ The driver's implicit BEGIN before the second INSERT ends the server's refusal o
 Expected: both entries, as with a local file, or an error and none. `--control` opens the transaction with BEGIN.
 """
 
-from clients_common import build_python_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=146)]
 
 PYTHON_SOURCE = """
 import json, os

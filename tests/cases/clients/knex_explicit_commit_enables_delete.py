@@ -4,9 +4,10 @@ A transaction with `enforceForeignCheck: false` drops a column. A later manual r
 The program sends no pragma. `--control` lets Knex commit.
 """
 
-from clients_common import build_node_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=266)]
 
 CLIENT_SOURCE = """
 import client from "@libsql/knex-libsql";

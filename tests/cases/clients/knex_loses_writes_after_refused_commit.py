@@ -5,9 +5,13 @@
 
 import sys
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=267),
+    Case(bug=267, flags="--http"),
+]
 
 CLIENT_SOURCE = """
 import { setTimeout } from "node:timers/promises";

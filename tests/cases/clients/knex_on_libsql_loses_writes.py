@@ -7,9 +7,13 @@ status 503, so the server never sees it.
 
 import sys
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster, start_recording_proxy
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster, start_recording_proxy
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=267),
+    Case(bug=267, flags="--refused", expected_failure=r"acknowledged rows after commit_error=.*status=503.*, got 0$"),
+]
 
 KNEX_SOURCE = """
 import knex from "knex";

@@ -8,9 +8,14 @@ The first migration has `transaction: false`; `--control` gives it the default. 
 
 import sys
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=266),
+    Case(bug=266, flags="--alter"),
+    Case(bug=266, flags="--http"),
+]
 
 CLIENT_SOURCE = """
 import client from "@libsql/knex-libsql";

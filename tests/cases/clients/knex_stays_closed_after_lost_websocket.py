@@ -3,9 +3,15 @@
 A proxy closes the idle connection, and keeps accepting new ones. `--control` leaves it open.
 """
 
-from clients_common import build_node_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(
+        bug=249,
+        expected_failure=r"got \[('[^']*Client is closed: WebSocketError: WebSocket was closed[^']*'(, )?){2}\]$",
+    )
+]
 
 CLIENT_SOURCE = """
 import { once } from "node:events";

@@ -7,9 +7,18 @@ The owner is killed before the COMMIT; the client's own server stays up. `--http
 
 import sys
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=249),
+    Case(
+        bug=249,
+        flags="--http",
+        expected_failure=r"got \['BEGIN; - Stream is closed: ResponseError: COMMIT; - the stream has expired",
+    ),
+    Case(bug=249, flags="--pragma", expected_failure=r"got \[('STREAM_EXPIRED'(, )?){10}\]$"),
+]
 
 CLIENT_SOURCE = """
 import { setTimeout } from "node:timers/promises";

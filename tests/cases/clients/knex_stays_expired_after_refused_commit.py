@@ -7,9 +7,22 @@ No server fails. By default the COMMIT violates a deferred foreign key, and the 
 
 import sys
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=249, expected_failure=r"commit_code='SQLITE_CONSTRAINT' to succeed, got .*'STREAM_EXPIRED'\]"),
+    Case(
+        bug=249,
+        flags="--timeout",
+        expected_failure=r"commit_code='TRANSACTION_TIMEOUT' to succeed, got .*'STREAM_EXPIRED'\]",
+    ),
+    Case(
+        bug=249,
+        flags="--raise",
+        expected_failure=r"commit_code='TRANSACTION_ABORTED' to succeed, got .*'STREAM_EXPIRED'\]",
+    ),
+]
 
 CLIENT_SOURCE = """
 import { setTimeout } from "node:timers/promises";

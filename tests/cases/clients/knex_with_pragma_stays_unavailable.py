@@ -11,9 +11,10 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from clients_common import build_node_command, create_tenant, run_client
+from harness import BugFound, Case, Cluster, run_case, wait_until
+from support.clients import build_node_command, create_tenant, run_client
 
-from harness import BugFound, Cluster, run_case, wait_until
+CASES = [Case(bug=249)]
 
 CLIENT_SOURCE = """
 import { writeFileSync } from "node:fs";

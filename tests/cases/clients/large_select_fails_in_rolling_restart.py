@@ -9,9 +9,10 @@ Control: the result has 0.4 MB, and so fits one chunk of a cursor.
 import signal
 import time
 
-from clients_common import build_python_command, create_tenant, start_cluster, start_nginx
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, start_cluster, start_nginx
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=83)]
 
 PROGRAM = """
 import os

@@ -1,12 +1,13 @@
 """Python's `lastrowid` still becomes 0 after an UPDATE whose trigger maintains an FTS4 index.
 
 FTS4 replaces row 0 of its `_stat` table, which the server takes for the statement's inserted rowid. A child row then
-gets parent 0. `--control` leaves the UPDATE out. Needs repro/clients in PYTHONPATH.
+gets parent 0. `--control` leaves the UPDATE out.
 """
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=107)]
 
 CLIENT_SOURCE = """
 import json, os

@@ -4,9 +4,10 @@ The server reports `last_insert_rowid: "0"` for an UPDATE on a new stream, and t
 had stored. A child row then gets parent 0. `--control` leaves the UPDATE out.
 """
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=107)]
 
 CLIENT_SOURCE = """
 import json, os

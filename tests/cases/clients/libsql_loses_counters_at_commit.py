@@ -6,9 +6,15 @@ next transaction. `--control` omits the commit.
 
 import sys
 
-from clients_common import build_node_command, build_python_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, build_python_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=270),
+    Case(bug=270, flags="--node"),
+    Case(bug=270, flags="--changes", expected_failure=r"expected 1 from changes\(\), got 0$"),
+    Case(bug=270, flags="--begin", expected_failure=r"expected 40 from last_insert_rowid\(\), got 0$"),
+]
 
 PYTHON_SOURCE = """
 import json, os, libsql

@@ -4,9 +4,15 @@ A reference to such a column then matches no row, and a view is stored with othe
 A proxy compares the requests for two spellings of that view. `--control` runs the same program on a local file.
 """
 
-from clients_common import build_node_command, run_client, start_recording_proxy
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, run_client, start_recording_proxy
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(
+        bug=248,
+        expected_failure=r"got \{'count': None, 'row_count': 0, 'view_column': 'max \(price\)'\}; the requests for both spellings are equal",
+    )
+]
 
 CLIENT_SOURCE = """
 import Database from "libsql";

@@ -11,9 +11,15 @@ import sqlite3
 import sys
 from pathlib import Path
 
-from clients_common import build_node_command, build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=214),
+    Case(bug=214, flags="--node"),
+    Case(bug=214, flags="--script", expected_failure=r"got \(None, \[1, 2, 3, 4, 5, 6, 7\]\)"),
+    Case(bug=214, flags="--rust", expected_failure=r"got \(None, \[1, 2, 3, 4, 5, 6, 7\]\)$"),
+]
 
 PYTHON_SOURCE = """
 import json, os, libsql

@@ -4,9 +4,10 @@ The mode waits on the connection, which the client closes; other such pragmas fa
 `--control` sends both statements in one script.
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=108)]
 
 CLIENT_SOURCE = """
 import { createClient } from "@libsql/client";

@@ -4,9 +4,10 @@ The `@libsql/client` program makes a temporary copy of a table for a dry run, an
 Expected: the main table keeps its rows, as on a file; an error is acceptable. `--control` uses one transaction.
 """
 
-from clients_common import build_node_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=149)]
 
 NODE_SOURCE = """
 import { createClient } from "@libsql/client";

@@ -7,9 +7,14 @@ it inserts one, and the statement reads the rowid of an earlier INSERT.
 
 import sys
 
-from clients_common import build_node_command, build_python_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, build_python_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=270),
+    Case(bug=270, flags="--python"),
+    Case(bug=270, flags="--trigger", expected_failure=r"got \[\(1, None\), \(2, 0\)\] and error=None$"),
+]
 
 INSERT_SQL = "INSERT INTO category (name, parent_id) VALUES ('root', NULL), ('child', last_insert_rowid())"
 NODE_SOURCE = """

@@ -4,9 +4,10 @@ Each helper runs `try { BEGIN } catch {}` to join the open transaction. The owne
 A read then succeeds without the debit, and the credit and its COMMIT succeed. `--control` kills the owner before BEGIN.
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=247)]
 
 CLIENT_SOURCE = """
 import { setTimeout } from "node:timers/promises";

@@ -4,9 +4,10 @@ The client's connections are reset inside its first transaction, and it then wai
 `--control` executes ROLLBACK before the later transactions, which is the documented remedy.
 """
 
-from clients_common import build_node_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=247, expected_failure=r"got \['STREAM_EXPIRED', 'STREAM_EXPIRED', 'STREAM_EXPIRED'\]$")]
 
 CLIENT_SOURCE = """
 import { execFileSync } from "node:child_process";

@@ -4,9 +4,10 @@ On a local file the same client refuses the later statement. `--control` uses a 
 
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=106)]
 
 CLIENT_SOURCE = """
 import { createClient } from "@libsql/client";

@@ -11,7 +11,9 @@ import sys
 import threading
 import time
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=187)]
 
 CLIENT_COUNT = 8
 DURATION_SECONDS = 40

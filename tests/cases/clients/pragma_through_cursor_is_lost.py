@@ -4,9 +4,10 @@ The second `REPLACE` of a parent row then deletes its children by cascade, witho
 `--control` sends the same pragma with `exec`, where the server refuses it as documented.
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=215)]
 
 CLIENT_SOURCE = """
 import Database from "libsql";

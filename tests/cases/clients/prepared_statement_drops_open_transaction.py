@@ -7,9 +7,10 @@ Expected: no row is left after the ROLLBACK, and all or none after the COMMIT, a
 Control: the INSERT is prepared after BEGIN.
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=15)]
 
 PROGRAM = """
 import Database from "libsql";

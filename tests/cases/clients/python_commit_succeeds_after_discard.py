@@ -4,9 +4,10 @@ The program repairs a deferred violation with `Connection.executescript()` and c
 `--control` uses `commit()` for the first attempt too.
 """
 
-from clients_common import build_python_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=267)]
 
 CLIENT_SOURCE = """
 import os, libsql

@@ -6,9 +6,17 @@ of a program for which the server's responses are correct. `--control` uses new 
 
 import sys
 
-from clients_common import build_python_command, run_client, start_recording_proxy
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client, start_recording_proxy
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=271, expected_failure=r"got \[1, 1\]; the requests equal a correct program's"),
+    Case(
+        bug=271,
+        flags="--rollback",
+        expected_failure=r"got \[\[1, 1\], \[2, 1\]\]; the requests equal a correct program's",
+    ),
+]
 
 CLIENT_SOURCE = """
 import json, os, sqlite3

@@ -7,9 +7,10 @@ Expected: the rollback undoes the debit, and the balances sum to 200, as they do
 Control: the script uses IF NOT EXISTS and succeeds.
 """
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=14)]
 
 PROGRAM = """
 import json, os

@@ -3,9 +3,10 @@
 A proxy compares the requests with those of a program that binds that float. `--control` binds the integer as text.
 """
 
-from clients_common import build_python_command, run_client, start_recording_proxy
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client, start_recording_proxy
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=226, expected_failure=r"got \[\(9007199254740992,\)\]; the requests equal those for a float")]
 
 CLIENT_SOURCE = """
 import json, os, libsql

@@ -3,9 +3,10 @@
 Expected: the row, as with a local file, or an error. `--control` opens the transaction with BEGIN.
 """
 
-from clients_common import build_python_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=161, expected_failure=r"commit.. returned without an error, and the script's row is missing")]
 
 PYTHON_SOURCE = """
 import json, os

@@ -8,9 +8,10 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from clients_common import build_node_command, create_tenant, run_client
+from harness import BugFound, Case, Cluster, run_case, send_request, wait_until
+from support.clients import build_node_command, create_tenant, run_client
 
-from harness import BugFound, Cluster, run_case, send_request, wait_until
+CASES = [Case(bug=216, expected_failure=r"error='SQLITE_ERROR: cannot rollback - no transaction is active', got 1$")]
 
 CLIENT_SOURCE = """
 import { writeFileSync } from "node:fs";

@@ -9,9 +9,10 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from clients_common import build_python_command, run_client
+from harness import BugFound, Case, RequestError, run_case
+from support.clients import build_python_command, run_client
 
-from harness import BugFound, RequestError, run_case
+CASES = [Case(bug=238)]
 
 CLIENT_SOURCE = """
 import json, os, time

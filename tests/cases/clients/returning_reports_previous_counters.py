@@ -3,9 +3,10 @@
 `--control` omits RETURNING. The same package on a local database is the reference.
 """
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=217, expected_failure=r"got \{'lastrowid': 1, 'rowcount': 1\}")]
 
 CLIENT_SOURCE = """
 import json, os, libsql

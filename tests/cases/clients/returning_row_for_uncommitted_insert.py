@@ -6,9 +6,10 @@ Expected: each call that returns an id has stored its row, and the other calls r
 Control: the same inserts without RETURNING, with the id taken from `lastrowid`.
 """
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=17)]
 
 PROGRAM = """
 import json, os

@@ -1,6 +1,8 @@
 """Over HTTP, each ROLLBACK on an expired stream fails with STREAM_EXPIRED. `--control` also closes the stream."""
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=275, expected_failure=r"got \['STREAM_EXPIRED', 'STREAM_EXPIRED', 'STREAM_EXPIRED'\]$")]
 
 
 def check_rollback(cluster: Cluster, is_control: bool) -> str:

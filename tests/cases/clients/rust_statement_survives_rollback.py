@@ -9,9 +9,13 @@ import os
 import sys
 from pathlib import Path
 
-from clients_common import run_client, start_recording_proxy
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import run_client, start_recording_proxy
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=133, expected_failure=r"got \[\(1,\)\]; 3 requests equal a correct program's"),
+    Case(bug=133, flags="--unprepared", expected_failure=r"after rollback\(\); got \[\(1,\)\]$"),
+]
 
 
 def check_rollback(cluster: Cluster, is_control: bool) -> str:

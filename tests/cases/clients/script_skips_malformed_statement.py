@@ -9,9 +9,14 @@ import os
 import sys
 from pathlib import Path
 
-from clients_common import build_node_command, build_python_command, run_client, start_recording_proxy
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, build_python_command, run_client, start_recording_proxy
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=176, expected_failure=r"got \[\(10,\)\]; the requests equal a correct script's"),
+    Case(bug=176, flags="--rust", expected_failure=r"got \[\(10,\)\]; the requests equal a correct script's"),
+    Case(bug=176, flags="--node", expected_failure=r"got \[\(10,\)\]; the requests equal a correct script's"),
+]
 
 PYTHON_SOURCE = """
 import os

@@ -5,9 +5,10 @@ It then credits another account, and rolls back. Expected: no entry, as with a l
 `--control` opens the transaction with BEGIN.
 """
 
-from clients_common import build_node_command, build_python_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, build_python_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=125)]
 
 PYTHON_SOURCE = """
 import os

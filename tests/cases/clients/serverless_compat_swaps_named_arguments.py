@@ -5,9 +5,10 @@ A proxy compares the requests with those of a program that means that other row.
 
 import json
 
-from clients_common import build_node_command, run_client, start_recording_proxy
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, run_client, start_recording_proxy
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=269, expected_failure=r"got \[\(1, 50\), \(2, 1\)\]; the requests equal those for row 2")]
 
 CLIENT_SOURCE = """
 import { createClient } from "@tursodatabase/serverless/compat";

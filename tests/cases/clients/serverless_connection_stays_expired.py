@@ -7,9 +7,10 @@ One failed statement is accepted, as in 8bebdd9.
 
 import sys
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=216)]
 
 CLIENT_SOURCE = """
 import { setTimeout } from "node:timers/promises";

@@ -8,9 +8,17 @@ refuses. `--control` has no trigger.
 
 import sys
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=216),
+    Case(bug=216, flags="--idle"),
+    Case(bug=216, flags="--transport", expected_failure=r"error='fetch failed', got \[100, 150\]"),
+    Case(bug=216, flags="--proxy", expected_failure=r"error='HTTP error! status: 502', got \[100, 150\]$"),
+    Case(bug=216, flags="--token", expected_failure=r'error="the token is malformed[^"]*", got \[100, 150\]$'),
+    Case(bug=216, flags="--body", expected_failure=r"error='invalid Hrana message[^']*', got \[100, 150\]$"),
+]
 
 CLIENT_SOURCE = """
 import { setTimeout } from "node:timers/promises";

@@ -3,9 +3,10 @@
 A proxy closes the connection of the first REPLACE. `--control` forwards it.
 """
 
-from clients_common import build_node_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=216, expected_failure=r"got 0; the driver reported \['fetch failed', 'ok'\]$")]
 
 CLIENT_SOURCE = """
 import { connect } from "@tursodatabase/serverless";

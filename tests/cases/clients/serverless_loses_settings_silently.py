@@ -4,9 +4,10 @@ Another client holds the write lock for 10 s, so the REPLACE gets OVERLOADED and
 `--control` holds the lock for 3 s.
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=216)]
 
 CLIENT_SOURCE = """
 import { setTimeout } from "node:timers/promises";

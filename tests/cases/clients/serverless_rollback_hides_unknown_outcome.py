@@ -9,9 +9,13 @@ driver's ROLLBACK then gets an HTTP error, which replaces it. `--control` does n
 import sys
 import time
 
-from clients_common import build_node_command, create_tenant, run_client
+from harness import BugFound, Case, Cluster, run_case, wait_until
+from support.clients import build_node_command, create_tenant, run_client
 
-from harness import BugFound, Cluster, run_case, wait_until
+CASES = [
+    Case(bug=216),
+    Case(bug=216, flags="--setting"),
+]
 
 CLIENT_SOURCE = """
 import { connect } from "@tursodatabase/serverless";

@@ -6,9 +6,10 @@ Expected: either the insert succeeds, or it fails with SQLITE_INTERRUPT and the 
 Control: the value is computed within the timeout.
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=31)]
 
 PROGRAM = """
 import { createClient } from "@libsql/client";

@@ -3,7 +3,9 @@
 `--control` also creates a temporary table, which keeps the connection out of the pool.
 """
 
-from harness import BugFound, Cluster, run_case
+from harness import BugFound, Case, Cluster, run_case
+
+CASES = [Case(bug=109)]
 
 
 def check_new_stream(cluster: Cluster, is_control: bool) -> str:

@@ -7,9 +7,10 @@ import signal
 import socket
 import time
 
-from clients_common import create_tenant, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import create_tenant, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=268)]
 
 
 def check_shutdown(cluster: Cluster, is_control: bool) -> str:

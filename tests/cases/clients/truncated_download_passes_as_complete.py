@@ -10,9 +10,10 @@ Control: nginx proxies with HTTP/1.1, whose chunked encoding marks the end of th
 import subprocess
 import time
 
-from clients_common import build_python_command, create_tenant, run_client, start_cluster, start_nginx
+from harness import BugFound, Case, Cluster, Server, run_case
+from support.clients import build_python_command, create_tenant, run_client, start_cluster, start_nginx
 
-from harness import BugFound, Cluster, Server, run_case
+CASES = [Case(bug=38)]
 
 ROW_COUNT = 1_000_000
 PROGRAM = """

@@ -17,9 +17,26 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from clients_common import build_node_command, build_python_command, create_tenant, run_client
+from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from support.clients import build_node_command, build_python_command, create_tenant, run_client
 
-from harness import BugFound, Cluster, RequestError, run_case, wait_until
+CASES = [
+    Case(bug=247),
+    Case(bug=247, flags="--node"),
+    Case(bug=247, flags="--kill"),
+    Case(bug=247, flags="--kill --node"),
+    Case(bug=247, flags="--network", expected_failure=r"got \[\(80,\), \(110,\)\] and 0 after 1 failed attempts"),
+    Case(
+        bug=247,
+        flags="--network --node",
+        expected_failure=r"1 events, got \[\(100,\), \(100,\)\] and 0 after 10 failed attempts, the last with .*cannot start a transaction within a transaction",
+    ),
+    Case(bug=247, flags="--upgrade", expected_failure=r"got \[\(80,\), \(110,\)\] and 0 after 1 failed attempts"),
+    Case(bug=247, flags="--upgrade --wait"),
+    Case(
+        bug=247, flags="--kill --redirect", expected_failure=r"got \[\(80,\), \(110,\)\] and 0 after 1 failed attempts"
+    ),
+]
 
 PYTHON_SOURCE = """
 import json, os, pathlib, time

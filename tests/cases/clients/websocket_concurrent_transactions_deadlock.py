@@ -6,9 +6,10 @@ Expected: all 60 commit within 60 s, and none fails with STREAM_EXPIRED, because
 Control: the same program over `http://`.
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=62)]
 
 PROGRAM = """
 import { createClient } from "@libsql/client";

@@ -14,7 +14,13 @@ import struct
 import sys
 import time
 
-from harness import BugFound, RequestError, run_case
+from harness import BugFound, Case, RequestError, run_case
+
+CASES = [
+    Case(bug=157),
+    Case(bug=157, flags="--lock"),
+]
+
 
 INSERT, COUNT = "INSERT INTO payments VALUES (1)", "SELECT count(*) FROM payments"
 SLOW_INSERT = """WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < {})

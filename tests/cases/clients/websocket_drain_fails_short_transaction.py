@@ -9,9 +9,10 @@ import json
 import signal
 import time
 
-from clients_common import build_node_command, start_nginx
+from harness import BugFound, Case, Cluster, run_case, send_request, wait_until
+from support.clients import build_node_command, start_nginx
 
-from harness import BugFound, Cluster, run_case, send_request, wait_until
+CASES = [Case(bug=178)]
 
 NODE_SOURCE = """
 import { createClient } from "@libsql/client";

@@ -12,9 +12,17 @@ import signal
 import sys
 import time
 
-from clients_common import build_node_command, start_nginx
+from harness import BugFound, Case, Cluster, run_case, send_request, wait_until
+from support.clients import build_node_command, start_nginx
 
-from harness import BugFound, Cluster, run_case, send_request, wait_until
+CASES = [
+    Case(bug=196),
+    Case(
+        bug=196,
+        flags="--overlap",
+        expected_failure=r"'failures': \{('HRANA_PROTO_ERROR: [^']*duplicated hello response': \d+(, )?)+\}, 'failedButAppliedCount': 0",
+    ),
+]
 
 NODE_SOURCE = """
 import { createClient } from "@libsql/client";

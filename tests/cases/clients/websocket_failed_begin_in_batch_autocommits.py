@@ -3,9 +3,10 @@
 `--control` sends the BEGIN as an `execute` request. Needs a CLIENT_PYTHON with `websockets`, and repro/clients.
 """
 
-from clients_common import build_python_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=21)]
 
 CLIENT_SOURCE = """
 import json, os

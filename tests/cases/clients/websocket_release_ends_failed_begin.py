@@ -4,9 +4,10 @@ BEGIN IMMEDIATE is misspelled, so that it fails at once. Each transaction then c
 `--control` sends the same batch without the savepoint. Needs a CLIENT_PYTHON with `websockets`.
 """
 
-from clients_common import build_python_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_python_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=125)]
 
 CLIENT_SOURCE = """
 import json, os

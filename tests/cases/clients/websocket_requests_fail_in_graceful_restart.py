@@ -12,9 +12,18 @@ import signal
 import sys
 import time
 
-from clients_common import build_node_command, create_tenant, start_cluster, start_nginx
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, start_cluster, start_nginx
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=110),
+    Case(bug=110, flags="--transactions"),
+    Case(
+        bug=110,
+        flags="--large",
+        expected_failure=r"got \{'ok': \d+, 'HRANA_PROTO_ERROR: Received a duplicated hello response': \d+\}",
+    ),
+]
 
 CLIENT_SOURCE = """
 import { createClient } from "@libsql/client";

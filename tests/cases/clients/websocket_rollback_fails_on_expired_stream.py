@@ -6,9 +6,10 @@ the error for which the application rolled back.
 Control: the same program over `http://`.
 """
 
-from clients_common import build_node_command, create_tenant, run_client, start_cluster
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=85)]
 
 PROGRAM = """
 import { createClient } from "@libsql/client";

@@ -7,9 +7,10 @@ sets `implicitTransactions: false`.
 
 import sys
 
-from clients_common import build_node_command, run_client
+from harness import BugFound, Case, Cluster, run_case
+from support.clients import build_node_command, run_client
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=284, expected_failure=r"got balance=0 and codes=\[('STREAM_STATE_DISCARDED'(, )?){5}\]$")]
 
 LIBSQL_SOURCE = """
 import Database from "libsql";

@@ -5,7 +5,9 @@ alters a column of an unrelated table, and then replaces the parent table with o
 Expected: the COMMIT fails with SQLITE_CONSTRAINT. `--control` omits the ALTER COLUMN.
 """
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=137)]
 
 
 def check_commit(cluster: Cluster, is_control: bool) -> str:

@@ -3,7 +3,9 @@
 `--control` adds a comment to the second statement, so that it is not taken from the server's statement cache.
 """
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=236)]
 
 REPLACE_SQL = "REPLACE INTO parent VALUES (1, random())"
 

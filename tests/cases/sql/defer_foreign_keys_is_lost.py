@@ -7,7 +7,12 @@ stream's commit to another table. `--control` has neither. Python's `sqlite3` ru
 import sqlite3
 import sys
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [
+    Case(bug=218),
+    Case(bug=218, flags="--unrelated-commit"),
+]
 
 
 def check_transaction(cluster: Cluster, is_control: bool) -> str:

@@ -6,7 +6,12 @@
 
 import sys
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [
+    Case(bug=41),
+    Case(bug=41, flags="--hidden"),
+]
 
 
 def check_commit(cluster: Cluster, is_control: bool) -> str:

@@ -11,7 +11,9 @@ Expected: `changes()` follows the stream, and so equals that of one SQLite conne
 import contextlib
 import sqlite3
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=210)]
 
 
 def check_change_count(cluster: Cluster, is_control: bool) -> None:

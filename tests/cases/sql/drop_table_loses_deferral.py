@@ -9,7 +9,13 @@ unrepeatable, and an unrelated commit fails it. With `--changes`, the temporary 
 import sqlite3
 import sys
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [
+    Case(bug=210),
+    Case(bug=210, flags="--busy"),
+    Case(bug=210, flags="--changes"),
+]
 
 
 def check_statements(cluster: Cluster, is_control: bool) -> str:

@@ -3,9 +3,10 @@
 No table is left that could violate a foreign key, and SQLite commits. `--control` turns foreign keys on explicitly.
 """
 
-from sql_support import run_pipeline
+from harness import BugFound, Case, Cluster, run_case
+from support.sql import run_pipeline
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=135)]
 
 
 def check_commit(cluster: Cluster, is_control: bool) -> str:

@@ -11,7 +11,9 @@ Needs the `sqlite3` shell.
 import sqlite3
 import subprocess
 
-from harness import BugFound, Cluster, run_case, send_request
+from harness import BugFound, Case, Cluster, run_case, send_request
+
+CASES = [Case(bug=44)]
 
 QUERY = "SELECT * FROM greeting"
 

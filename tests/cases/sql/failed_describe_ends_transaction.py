@@ -13,9 +13,13 @@ import sqlite3
 import sys
 from contextlib import closing
 
-from sql_support import build_execute, decode_result
+from harness import BugFound, Case, Cluster, run_case
+from support.sql import build_execute, decode_result
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=16),
+    Case(bug=16, flags="--python-client"),
+]
 
 DEBIT = "UPDATE accounts SET balance = balance - 10 WHERE id = 1"
 INSERT_LOCATION = "INSERT INTO locations VALUES (NULL, 1, 2)"

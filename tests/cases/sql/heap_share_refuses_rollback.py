@@ -5,7 +5,9 @@ Expected: ROLLBACK and DROP VIEW succeed, as about 10 MB are free, and a new str
 With `--control`, `other` allocates 1 MB.
 """
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=155)]
 
 
 def check_rollback(cluster: Cluster, is_control: bool) -> str:

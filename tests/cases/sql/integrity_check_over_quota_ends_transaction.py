@@ -8,9 +8,10 @@ Expected: the pragma fails or returns ok, and an INSERT before the final ROLLBAC
 The control has no quota.
 """
 
-from sql_support import run_pipeline
+from harness import BugFound, Case, Cluster, run_case
+from support.sql import run_pipeline
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=16)]
 
 NUMBERS = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 30000)"
 

@@ -15,9 +15,13 @@ out ... rolls back its whole transaction"). In the control the statement is fast
 import sys
 import time
 
-from sql_support import run_pipeline
+from harness import BugFound, Case, Cluster, run_case
+from support.sql import run_pipeline
 
-from harness import BugFound, Cluster, run_case
+CASES = [
+    Case(bug=31),
+    Case(bug=31, flags="--function"),
+]
 
 COLUMN_COUNT = 260
 CREATE_PAYMENTS = f"CREATE TABLE payments(amount, {', '.join(f'c{index}' for index in range(COLUMN_COUNT))})"

@@ -9,7 +9,9 @@ Expected: the stream that ran the migration, and any later stream, see its ackno
 foreign key violation. The control leaves out the other stream's read transaction.
 """
 
-from harness import BugFound, Cluster, run_case
+from harness import BugFound, Case, Cluster, run_case
+
+CASES = [Case(bug=35)]
 
 EXPECTED_ROW_COUNTS = {
     "PRAGMA foreign_key_check": 1,

@@ -8,7 +8,9 @@ import os
 import time
 from pathlib import Path
 
-from harness import BugFound, RequestError, run_case
+from harness import BugFound, Case, RequestError, run_case
+
+CASES = [Case(bug=52, expected_failure=r"expected a call with one path to end.*got TRANSPORT")]
 
 MAX_SECONDS = 8
 

@@ -16,9 +16,13 @@ import sqlite3
 import sys
 import time
 
-from sql_support import CLOSE, build_execute, decode_result
+from harness import BugFound, Case, Cluster, RequestError, run_case
+from support.sql import CLOSE, build_execute, decode_result
 
-from harness import BugFound, Cluster, RequestError, run_case
+CASES = [
+    Case(bug=48),
+    Case(bug=48, flags="--expression"),
+]
 
 SERVER_COUNT = 6
 TEXT = "a" * 25_000

@@ -3,7 +3,9 @@
 The orphan was left by an earlier DROP TABLE, as the manual allows. `--control` leaves the second DROP TABLE out.
 """
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=41)]
 
 
 def check_commit(cluster: Cluster, is_control: bool) -> str:

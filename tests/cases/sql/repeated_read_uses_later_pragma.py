@@ -3,7 +3,9 @@
 `--control` omits the pragma, and gets SQLITE_BUSY.
 """
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=243)]
 
 COUNT_SQL = "SELECT count(*) FROM account WHERE name LIKE 'ann'"
 

@@ -8,7 +8,12 @@ Expected: the statement succeeds, as on 2c31e40. `--control` uses a patch of 1 M
 import sys
 import time
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [
+    Case(bug=154),
+    Case(bug=154, flags="--like"),
+]
 
 COUNTER = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000)"
 

@@ -12,7 +12,12 @@ import sys
 import threading
 import time
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [
+    Case(bug=156),
+    Case(bug=156, flags="--constraint"),
+]
 
 COUNTER = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {})"
 

@@ -8,7 +8,9 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, RequestError, run_case
+from harness import BugFound, Case, RequestError, run_case
+
+CASES = [Case(bug=224)]
 
 LONG_WRITE = (
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {}) "

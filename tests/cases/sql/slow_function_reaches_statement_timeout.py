@@ -7,9 +7,13 @@ Each call takes many times the timeout of 1 s, so it must end in SQLITE_INTERRUP
 import sys
 import time
 
-from sql_support import run_pipeline
+from harness import BugFound, Case, Cluster, RequestError, run_case
+from support.sql import run_pipeline
 
-from harness import BugFound, Cluster, RequestError, run_case
+CASES = [
+    Case(bug=52),
+    Case(bug=52, flags="--full-text"),
+]
 
 NUMBERS = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {})"
 PATTERN = "printf('%.*c', 1990, 'a') || 'b'"

@@ -8,9 +8,10 @@ Expected: "Writes are refused once the bucket is 60 s or 128 MiB behind" (docs/g
 
 import time
 
-from sql_support import build_execute, decode_result
+from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from support.sql import build_execute, decode_result
 
-from harness import BugFound, Cluster, RequestError, run_case, wait_until
+CASES = [Case(bug=13)]
 
 INSERT = "INSERT INTO files VALUES (randomblob(1 << 20))"
 MAX_WRITE_COUNT = 400

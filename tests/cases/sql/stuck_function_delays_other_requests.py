@@ -11,9 +11,14 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from sql_support import run_pipeline
+from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from support.sql import run_pipeline
 
-from harness import BugFound, Cluster, RequestError, run_case, wait_until
+CASES = [
+    Case(bug=52),
+    Case(bug=52, flags="--answer", expected_failure=r"expected the call to end.*got TRANSPORT"),
+    Case(bug=52, flags="--answer --json", expected_failure=r"expected the call to end.*got TRANSPORT"),
+]
 
 MAX_SECONDS = 8
 

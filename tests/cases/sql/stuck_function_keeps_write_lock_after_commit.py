@@ -6,7 +6,9 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=52)]
 
 SLOW_WRITE = f"INSERT INTO results SELECT body LIKE '%{'a' * 1990}b' FROM documents"
 

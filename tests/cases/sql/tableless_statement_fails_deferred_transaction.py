@@ -4,7 +4,9 @@ The schema probe of bug 34 opens a snapshot of the main database for `SELECT ran
 temporary table. SQLite and the previous release commit both transactions. `--control` leaves the other commit out.
 """
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=119)]
 
 TRANSACTIONS = {
     "generated id": (["SELECT hex(randomblob(16))"], "INSERT INTO orders VALUES (1)"),

@@ -3,9 +3,10 @@
 `--control` fills the temporary table with CREATE TABLE ... AS, which `total_changes()` does not count.
 """
 
-from sql_support import run_pipeline
+from harness import BugFound, Case, Cluster, run_case
+from support.sql import run_pipeline
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=134)]
 
 
 def check_unrelated_commit(cluster: Cluster, is_control: bool) -> str:

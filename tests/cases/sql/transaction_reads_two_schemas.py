@@ -4,9 +4,10 @@ Another client replaces the view `rate` and reprices `prices` in one transaction
 next statement. `--control` makes the view read a table.
 """
 
-from sql_support import run_pipeline
+from harness import BugFound, Case, Cluster, run_case
+from support.sql import run_pipeline
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=127)]
 
 
 def check_snapshot(cluster: Cluster, is_control: bool) -> str:

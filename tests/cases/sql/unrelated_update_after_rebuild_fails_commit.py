@@ -5,7 +5,9 @@ in a file that was written with SQLite's default `foreign_keys = OFF`, or is one
 Expected: each COMMIT succeeds, as in 2c31e40. `--control` runs the UPDATE before the schema change.
 """
 
-from harness import BugFound, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
+
+CASES = [Case(bug=138)]
 
 UPDATE_SQL = "UPDATE orders SET status = 'open' WHERE id = 1"
 # The user_id of order 2, and the schema change.

@@ -4,9 +4,10 @@ The UPDATE gives the first row a key that no parent has, and repairs the second.
 violation. SQLite fails the COMMIT. `--control` turns foreign keys on explicitly, which counts the orphans.
 """
 
-from sql_support import run_pipeline
+from harness import BugFound, Case, Cluster, run_case
+from support.sql import run_pipeline
 
-from harness import BugFound, Cluster, run_case
+CASES = [Case(bug=128)]
 
 
 def check_violation(cluster: Cluster, is_control: bool) -> str:

@@ -11,9 +11,10 @@ HTTP. In the control the other client keeps the write lock for 3 s, so no retry 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from sql_websocket import WebSocketClient
+from harness import BugFound, Case, Cluster, Stream, run_case
+from support.websocket import WebSocketClient
 
-from harness import BugFound, Cluster, Stream, run_case
+CASES = [Case(bug=19)]
 
 TRANSACTION = ["BEGIN IMMEDIATE", "DELETE FROM parent", "INSERT INTO parent VALUES (1, 'reloaded')", "COMMIT"]
 

@@ -1,0 +1,78 @@
+"""Starts, measures and limits processes."""
+
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from harness import Cluster, Server
+
+MIB = 1 << 20
+
+
+def read_resident_mib(server: Server) -> int:
+    """Return the anonymous resident memory of `server`."""
+    status = Path(f"/proc/{server.process.pid}/status").read_text()
+    return int(status.split("RssAnon:")[1].split()[0]) // 1024
+
+
+def get_option(name: str, default: str) -> str:
+    return sys.argv[sys.argv.index(name) + 1] if name in sys.argv else default
+
+
+def read_log(cluster: Cluster, name: str) -> str:
+    return (cluster.directory / f"{name}.log").read_text(errors="replace")
+
+
+def run_command(*command: Any) -> str:
+    return subprocess.run(list(map(str, command)), check=True, capture_output=True, text=True).stdout.strip()
+
+
+def kill_servers(servers: list[Server]) -> None:
+    """Kill `servers` at the same time, and keep their disks."""
+    for server in servers:
+        server.process.kill()
+    for server in servers:
+        server.process.wait()
+
+
+def get_resident_bytes(server: Server) -> int:
+    """Return the resident set size of `server`, or 0 if it has exited."""
+    try:
+        return int(Path(f"/proc/{server.process.pid}/statm").read_text().split()[1]) * 4096
+    except (OSError, IndexError):
+        return 0
+
+
+def get_cpu_seconds(server: Server) -> float:
+    fields = Path(f"/proc/{server.process.pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / 100
+
+
+def list_exited_servers(cluster: Cluster) -> dict[str, int]:
+    """Return the exit status of each server that has exited, by node id."""
+    return {name: server.process.returncode for name, server in cluster.servers.items() if not server.is_running()}
+
+
+class MemoryLimiter:
+    """Kills any server whose resident set exceeds `limit_bytes`, as the kernel's OOM killer would."""
+
+    def __init__(self, cluster: Cluster, limit_bytes: int = 6000 * MIB):
+        self.cluster, self.limit_bytes = cluster, limit_bytes
+        self.peak_mib: dict[str, int] = {}
+        self.killed: list[str] = []
+        threading.Thread(target=self.watch_servers, daemon=True).start()
+
+    def watch_servers(self) -> None:
+        while True:
+            for name, server in list(self.cluster.servers.items()):
+                if not hasattr(server, "process") or not server.is_running():
+                    continue
+                resident_bytes = get_resident_bytes(server)
+                self.peak_mib[name] = max(self.peak_mib.get(name, 0), resident_bytes // MIB)
+                if resident_bytes > self.limit_bytes and name not in self.killed:
+                    self.killed.append(name)
+                    server.process.kill()
+            time.sleep(0.02)
