@@ -23,8 +23,16 @@ The two listings were the only way to find a name, and no recheck can exclude a 
 
 Up to 257 more listings for each bucket in a round of `copy`, and in each sweep interval for the whole cluster. Each name whose tenant has expired costs a read in each sweep interval, and two in each round.
 
-## Still open
+## The lists
 
-Until the next sweep, which starts at most 15 minutes after the last, `pagefill list` lacks the tenant while it is closed, and `pagefill usage` lacks it if it has no request in the report's range. `expected_failure_of_bug_28_list_and_usage_omit_a_tenant_after_a_late_delete` in `crates/pagefill-cluster/tests/usage.rs` shows both, that the listing of `copy` and `verify --all` has the tenant, and the repair.
+That repair left the list of tenants and `usage` without a recreated, closed tenant for up to 15 minutes. Now no key below `tenants/` is used twice: a name's later tenants register as `tenants/NAME,EPOCH`, and a deletion removes the plain key and the listed entries up to its tombstone's epoch. The recheck after that DELETE is gone.
 
-Using `list_all_names` for those two was considered and not built: each list, which the status page polls, would take 257 more listings, and a read for each expired name.
+| Option | Verdict |
+|---|---|
+| `list_all_names` for the lists | 257 more listings and a read for each expired name, at every poll of the status page |
+| An epoch in every key | A server of `0fdca77` ignores such keys, so during an upgrade it would omit every new tenant |
+| Both keys for every tenant | Doubles the listing |
+| Entries that are replaced by compare-and-swap and never deleted | The listing grows with every name ever used, and `0fdca77` would list deleted tenants |
+| **The epoch only when it is not 0** | Chosen. Most keys are unchanged. During an upgrade an old server omits only a recreated, closed tenant, until its next sweep |
+
+A deletion, and each sweep of a deleted name, takes one more listing and one read less. Tests: `late_delete_of_an_entry_keeps_later_tenants_listed` and `list_and_usage_keep_a_recreated_tenant_after_a_late_delete`.

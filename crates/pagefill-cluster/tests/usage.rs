@@ -7,7 +7,6 @@ use std::time::Duration;
 use pagefill_cluster::{ErrorKind, UsageOrder, UsageQuery};
 use pagefill_hrana::{CursorChunk, PipelineRequest, StreamRequest};
 use pagefill_sql::Access;
-use pagefill_storage::list_all_names;
 use pagefill_store::{Priority, Store};
 use serde_json::{Value, json};
 use support::{execute_sql, start_cluster};
@@ -146,31 +145,24 @@ async fn rows_count_once_if_the_tenant_has_no_owner() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_28_list_and_usage_omit_a_tenant_after_a_late_delete() {
+async fn list_and_usage_keep_a_recreated_tenant_after_a_late_delete() {
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 1).await;
     let (node, tenant) = (&nodes[0], "app".parse().unwrap());
     node.create_tenant(&tenant).await.unwrap();
-    let count_tenants = async || {
-        let query = UsageQuery {
-            tenant: None,
-            range_ms: 0..u64::MAX,
-            order: UsageOrder::Cpu,
-            limit: 1,
-        };
-        let usage_count = node.query_usage(query).await.unwrap().tenant_count;
-        (node.list_tenants().await.unwrap().len(), usage_count)
-    };
-    assert_eq!(count_tenants().await, (1, 1));
-    // The DELETE of an earlier tenant with this name arrives.
+    node.delete_tenant(&tenant).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    node.create_tenant(&tenant).await.unwrap();
+    // The DELETE of the first tenant's entry arrives again.
     let store = Store::from_object_store(network.bucket.clone(), Default::default());
     let keys = ["tenants/app".to_owned()];
     store.delete(&keys, Priority::Commit).await.unwrap();
-    // `copy` and `verify --all` use this listing.
-    assert_eq!(list_all_names(&store).await.unwrap(), [tenant].into());
-    let message = "bug 28 has changed; require (1, 1) if it is fixed";
-    assert_eq!(count_tenants().await, (0, 0), "{message}");
-    // Sweeps are at most 900 s apart.
-    sleep(Duration::from_secs(960)).await;
-    assert_eq!(count_tenants().await, (1, 1));
+    let query = UsageQuery {
+        tenant: None,
+        range_ms: 0..u64::MAX,
+        order: UsageOrder::Cpu,
+        limit: 1,
+    };
+    assert_eq!(node.query_usage(query).await.unwrap().tenant_count, 1);
+    assert_eq!(node.list_tenants().await.unwrap().len(), 1);
 }

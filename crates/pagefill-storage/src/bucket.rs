@@ -14,7 +14,6 @@ use pagefill_store::{ListEntry, Priority, Store, Version};
 
 use crate::{Layer, StorageError};
 
-const REGISTRY_PREFIX: &str = "tenants/";
 const DELETED_PREFIX: &str = "deleted/";
 /// A reply that fails verification is requested again, as the damage may have happened in transit.
 const MAX_CORRUPT_READ_COUNT: usize = 4;
@@ -58,26 +57,13 @@ pub async fn read_object<T: Envelope>(
     .await
 }
 
-async fn list_names(
-    store: &Store,
-    prefix: &str,
-    priority: Priority,
-) -> Result<Vec<TenantName>, StorageError> {
-    let entries = store.list(prefix, priority).await?;
-    Ok(entries
-        .iter()
-        .filter_map(|entry| entry.key.strip_prefix(prefix)?.parse().ok())
-        .collect())
-}
-
-/// Lists the tenants that were created and not deleted.
-pub async fn list_registered_tenants(store: &Store) -> Result<Vec<TenantName>, StorageError> {
-    list_names(store, REGISTRY_PREFIX, Priority::Commit).await
-}
-
 /// Lists the tenants whose deletion may have left objects behind.
 pub async fn list_deleted_tenants(store: &Store) -> Result<Vec<TenantName>, StorageError> {
-    list_names(store, DELETED_PREFIX, Priority::Maintenance).await
+    let entries = store.list(DELETED_PREFIX, Priority::Maintenance).await?;
+    Ok(entries
+        .iter()
+        .filter_map(|entry| entry.key.strip_prefix(DELETED_PREFIX)?.parse().ok())
+        .collect())
 }
 
 /// The part of the bucket that belongs to one tenant.
@@ -107,10 +93,6 @@ impl TenantBucket {
 
     pub(crate) fn format_segment_key(&self, layer_id: LayerId, segment_number: u64) -> String {
         self.format_key(format_args!("layers/{layer_id}.{segment_number}"))
-    }
-
-    pub(crate) fn format_registry_key(&self) -> String {
-        format!("{REGISTRY_PREFIX}{}", self.tenant)
     }
 
     pub(crate) fn format_deletion_key(&self) -> String {
@@ -193,12 +175,6 @@ impl TenantBucket {
             Ok(())
         };
         self.update_manifest(change_if_active).await.map(drop)
-    }
-
-    /// Adds the tenant to the listing of tenants.
-    pub(crate) async fn register(&self) -> Result<(), StorageError> {
-        let key = self.format_registry_key();
-        Ok((self.store.put(&key, Default::default(), Priority::Commit)).await?)
     }
 
     /// Replaces the boot pack with the trailers of `layers`.

@@ -144,7 +144,7 @@ pub(crate) async fn create_tenant<F: Future<Output = Result<LayerStack, StorageE
         // If this process dies, a sweep deletes its uploads and releases its pins.
         let ((), stack) =
             tokio::try_join!(biased; bucket.request_sweep(), build_layers(first_epoch))?;
-        tokio::try_join!(biased; bucket.write_boot_pack(&stack.layers), bucket.register())?;
+        tokio::try_join!(biased; bucket.write_boot_pack(&stack.layers), bucket.register(first_epoch))?;
         Ok(stack)
     };
     let stack = match prepare.await {

@@ -1,7 +1,7 @@
 //! Retains deleted tenants, and removes them and abandoned creations.
 //!
-//! The registry entry and the sweep request are separate objects, so they can race with a change of
-//! the manifest. Whoever deletes one reads the manifest afterwards, and restores it if it is needed.
+//! The sweep request is a separate object, so it can race with a change of the manifest. Whoever
+//! deletes it reads the manifest afterwards, and restores it if it is needed.
 //! `repair_listings` undoes a deletion that arrives later still.
 
 use std::time::Duration;
@@ -24,17 +24,14 @@ use crate::{
 const CREATION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const LATE_LAYER_CHECK_COUNT: u32 = 8;
 
-pub(crate) async fn unregister_tenant(bucket: &TenantBucket) -> Result<(), StorageError> {
-    let keys = [
-        bucket.format_registry_key(),
-        bucket.format_key("boot"),
-        bucket.format_key(CHECKPOINT_NAME),
-    ];
-    bucket.store.delete(&keys, Priority::Commit).await?;
-    match bucket.read_existing_manifest(Priority::Commit).await {
-        Ok(manifest) if manifest.lifecycle == TenantLifecycle::Deleted => Ok(()),
-        result => bucket.register().await.and(result.map(drop)),
-    }
+/// Removes the tenants that `tombstone` has ended from the listing, and deletes the name's caches.
+pub(crate) async fn unregister_tenant(
+    bucket: &TenantBucket,
+    tombstone: &Manifest,
+) -> Result<(), StorageError> {
+    let mut keys = bucket.list_ended_entry_keys(tombstone).await?;
+    keys.extend(["boot", CHECKPOINT_NAME].map(|name| bucket.format_key(name)));
+    Ok(bucket.store.delete(&keys, Priority::Commit).await?)
 }
 
 /// Returns whether the manifest keeps objects that only a sweep will release.
@@ -112,8 +109,9 @@ pub(crate) async fn write_tombstone(
         Ok(())
     };
     match bucket.update_manifest(clear_manifest).await {
-        Ok(_) => {
-            tokio::try_join!(biased; bucket.request_sweep(), unregister_tenant(bucket)).map(drop)
+        Ok(tombstone) => {
+            let unregister = unregister_tenant(bucket, &tombstone);
+            tokio::try_join!(biased; bucket.request_sweep(), unregister).map(drop)
         }
         Err(StorageError::Superseded(_)) => Ok(()),
         Err(error) => Err(error),
@@ -164,15 +162,15 @@ pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<bool, Storage
     let manifest = bucket.read_existing_manifest(Priority::Maintenance).await?;
     let age_ms = (bucket.store.get_unix_time_ms()).saturating_sub(manifest.state.timestamp_ms);
     match manifest.lifecycle {
-        TenantLifecycle::Deleted => unregister_tenant(bucket).await?,
+        TenantLifecycle::Deleted => unregister_tenant(bucket, &manifest).await?,
         TenantLifecycle::Pending if Duration::from_millis(age_ms) > CREATION_TIMEOUT => {
             return write_tombstone(bucket, &manifest.state)
                 .await
                 .map(|()| false);
         }
         TenantLifecycle::Pending => {}
-        // A deletion that failed in `unregister_tenant` may have removed the new tenant's entry.
-        TenantLifecycle::Active => bucket.register().await?,
+        // `repair_listings` requests a sweep for a tenant that has no entry.
+        TenantLifecycle::Active => bucket.register(manifest.state.first_epoch).await?,
     }
     let expiry = Expiry::read(&bucket.store).await?;
     let released_pins = find_released_pins(bucket, &manifest.pins).await;

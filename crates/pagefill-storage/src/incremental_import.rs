@@ -280,7 +280,8 @@ impl IncrementalImport {
         let bucket = &self.bucket;
         let upload = async {
             let stack = self.upload_changes(file, false, progress).await?;
-            tokio::try_join!(bucket.write_boot_pack(&stack.layers), bucket.register())?;
+            let register = bucket.register(self.reservation.first_epoch);
+            tokio::try_join!(bucket.write_boot_pack(&stack.layers), register)?;
             Ok(stack)
         };
         // `activate` would do this too, but the source refuses writes meanwhile.

@@ -33,13 +33,14 @@ mod settings;
 mod size;
 mod stack;
 mod task;
+mod tenant_registry;
 mod undeletion;
 mod usage;
 mod verification;
 mod writeback;
 
 pub use activation_fence::list_existing_tenants;
-pub use bucket::{TenantBucket, list_deleted_tenants, list_registered_tenants, read_object};
+pub use bucket::{TenantBucket, list_deleted_tenants, read_object};
 pub use collection::{Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use copy::{BucketCopy, CopyError, CopyReport, check_not_copy, end_copy};
@@ -71,6 +72,7 @@ pub use settings::{
 pub use size::TenantSize;
 pub use stack::LayerStack;
 pub use task::{BlockingExecutor, Progress, block_on, install_blocking_executor, run_blocking};
+pub use tenant_registry::list_registered_tenants;
 pub use undeletion::undelete_tenant;
 pub use usage::{UsageWriter, delete_expired_usage, read_usage};
 pub use verification::{verify_shipped_state, verify_tenant};

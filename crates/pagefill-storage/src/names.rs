@@ -1,7 +1,7 @@
 //! Finds every name that has objects in the bucket, and repairs the listings of names.
 //!
-//! A request to delete `tenants/NAME` or `deleted/NAME` can arrive at any later time, when the key is
-//! needed again. So those listings are hints, and only a name's manifest says what it holds.
+//! A request to delete `deleted/NAME` can arrive at any later time, when the key is needed again, and
+//! earlier releases also reuse the keys below `tenants/`. So only a name's manifest says what it holds.
 
 use std::collections::BTreeSet;
 

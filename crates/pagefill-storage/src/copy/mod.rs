@@ -258,7 +258,7 @@ impl BucketCopy {
         };
         let manifest = self.update_copied_manifest(bucket, release_pins).await?;
         if manifest.lifecycle == TenantLifecycle::Deleted {
-            unregister_tenant(bucket).await?;
+            unregister_tenant(bucket, &manifest).await?;
         }
         let is_final =
             |id: LayerId| id.epoch <= manifest.state.position.epoch && !source.keeps_layer(id);

@@ -243,7 +243,8 @@ impl BucketCopy {
         if manifest.lifecycle == TenantLifecycle::Active
             && copied.lifecycle != TenantLifecycle::Active
         {
-            destination.register().await?;
+            // The copy of a pending tenant is a tombstone with the same `first_epoch`.
+            destination.register(manifest.state.position.epoch).await?;
         }
         (self.replace_copied_state(destination, &copied, &manifest)).await?;
         Ok(outcome)

@@ -392,6 +392,40 @@ async fn expired_tenant_loses_its_large_commits_while_a_later_one_is_retained() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_delete_of_an_entry_keeps_later_tenants_listed() {
+    let mut owner = Owner::create(DAY).await;
+    let store = &owner.store.clone();
+    let names = ["app", "app-2"].map(parse_name);
+    create_empty_tenant(store, &names[1]).await.unwrap();
+    let mut deleted_keys = Vec::new();
+    for generation in 0..12 {
+        let mut keys = list_keys(store, "tenants/").await;
+        owner.delete().await;
+        assert_eq!(list_keys(store, "tenants/").await, ["tenants/app-2"]);
+        keys.retain(|key| key != "tenants/app-2");
+        deleted_keys.extend(keys);
+        owner = match generation % 2 {
+            0 => owner.undelete().await.unwrap(),
+            _ => Owner::import(store, "app", Pages::generate(512, 10), DAY).await,
+        };
+        store.delete(&deleted_keys, PRIORITY).await.unwrap();
+        assert_eq!(list_registered_tenants(store).await.unwrap(), names);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn name_with_an_entry_of_an_earlier_release_is_listed_once_and_unlisted_by_its_deletion() {
+    let first = Owner::create(DAY).await;
+    first.delete().await;
+    let (store, second) = (&first.store, first.undelete().await.unwrap());
+    (store.put("tenants/app", Default::default(), PRIORITY).await).unwrap();
+    let names = list_registered_tenants(store).await.unwrap();
+    assert_eq!(names, [parse_name("app")]);
+    second.delete().await;
+    assert_eq!(list_keys(store, "tenants/").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn listings_are_repaired_after_late_requests() {
     let active = Owner::create(DAY).await;
     let store = &active.store;
