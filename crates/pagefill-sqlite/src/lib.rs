@@ -5,6 +5,7 @@
 //! volume as one change. So readers never block the writer, and there is no WAL to capture.
 
 mod auto_vacuum;
+mod build_options;
 mod chain;
 mod database;
 mod dependency;
@@ -25,6 +26,7 @@ mod transaction;
 mod tree_tracker;
 mod vfs;
 
+pub use build_options::{check_compile_options, set_view_rowids_enabled};
 pub use database::{
     Connection, Database, DatabaseOptions, Execution, WriteAccess, WriteAdmission, WriteGuard,
     WriteStage,

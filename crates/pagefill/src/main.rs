@@ -150,8 +150,15 @@ fn hide_variable_values(command: clap::Command) -> clap::Command {
 }
 
 fn main() -> ExitCode {
+    if let Err(error) = pagefill_sqlite::check_compile_options() {
+        eprintln!("error: {error}");
+        return ExitCode::FAILURE;
+    }
     // SAFETY: no other thread exists yet.
-    unsafe { pagefill_sqlite::install_allocator() }.expect("SQLite is not initialized yet");
+    unsafe {
+        pagefill_sqlite::set_view_rowids_enabled(false);
+        pagefill_sqlite::install_allocator().expect("SQLite is not initialized yet");
+    }
     pagefill_storage::install_blocking_executor(&allocator::CollectingExecutor);
     let matches = hide_variable_values(Cli::command()).get_matches();
     let Cli { command, process } =
