@@ -2,7 +2,7 @@
 //!
 //! Usage: `placement [SEED]`
 
-#[path = "../tests/placement/fleet.rs"]
+#[path = "../tests/cluster/placement/fleet.rs"]
 mod fleet;
 
 use fleet::*;

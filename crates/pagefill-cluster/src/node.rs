@@ -24,27 +24,33 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     ErrorKind, Failover, KeySource, NodeOptions, RequestError, Transport, VersionError,
-    admission::RequestLimits,
-    group::GroupDriver,
-    keys::KeyRing,
-    leases::BucketLease,
-    message::{Reply, Request, TenantRequest},
-    metering::{UsageMeter, is_spool_read},
-    overload::OpenLimit,
-    owner::Owner,
-    peers::Peers,
+    admin::tenant_list::StoppedChecks,
+    balancing::rebalancing::IncomingTenants,
+    execution::{
+        admission::RequestLimits,
+        metering::{UsageMeter, is_spool_read},
+    },
+    failover::{overload::OpenLimit, takeover::TakeoverCause},
+    membership::registry::Registry,
+    message::{Reply, Request, TenantRequest, wire::Message},
+    peers::{
+        Peers,
+        request_lease::{LeaseGrantor, RequestLease},
+    },
     placement::Load,
-    rebalancing::IncomingTenants,
-    registry::Registry,
-    replica::{DirectoryLock, Replica},
-    request_lease::{LeaseGrantor, RequestLease},
-    routes::RouteTable,
-    takeover::TakeoverCause,
-    tcp::{TcpTransport, bind_listener},
-    tenant_list::StoppedChecks,
-    wal::{MarkWriter, WriteAheadLog},
-    wire::Message,
-    working_set::MAX_PEER_READ_COUNT,
+    replication::{
+        group::GroupDriver,
+        leases::BucketLease,
+        owner::Owner,
+        replica::{DirectoryLock, Replica},
+        wal::{MarkWriter, WriteAheadLog},
+    },
+    routing::routes::RouteTable,
+    standby::working_set::MAX_PEER_READ_COUNT,
+    transport::{
+        keys::KeyRing,
+        tcp::{TcpTransport, bind_listener},
+    },
 };
 
 const MAX_LARGE_COMPACTION_COUNT: usize = 2;

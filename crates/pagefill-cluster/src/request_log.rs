@@ -6,7 +6,7 @@ use pagefill_format::NodeIdentity;
 use pagefill_sqlite::MissStatistics;
 use tokio::time::Instant;
 
-use crate::{message::Request, replica::Replica};
+use crate::{message::Request, replication::replica::Replica};
 
 const SLOW_REQUEST_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const SLOW_REQUEST_THRESHOLD: Duration = Duration::from_millis(200);

@@ -1,11 +1,12 @@
 //! Reads whose replaced pages exceed both the page memory and the temporary space.
 //! These tests have their own process, because the limit on temporary space is global.
 
-#[path = "support/small_server.rs"]
+#[path = "cluster/support/small_server.rs"]
 mod small_server;
-#[path = "support/streams.rs"]
+#[path = "cluster/support/streams.rs"]
 mod streams;
 #[allow(dead_code, reason = "each test file uses a part")]
+#[path = "cluster/support/mod.rs"]
 mod support;
 
 use std::{sync::Arc, time::Duration};

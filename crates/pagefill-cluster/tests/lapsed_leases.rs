@@ -4,10 +4,11 @@
 
 #![allow(dead_code, reason = "the modules are those of the other tests")]
 
-#[path = "support/crashes.rs"]
+#[path = "cluster/support/crashes.rs"]
 mod crashes;
-#[path = "support/streams.rs"]
+#[path = "cluster/support/streams.rs"]
 mod streams;
+#[path = "cluster/support/mod.rs"]
 mod support;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};

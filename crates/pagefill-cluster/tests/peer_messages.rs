@@ -3,6 +3,7 @@
 
 #[path = "../../pagefill-storage/tests/fuzz/mutation.rs"]
 mod mutation;
+#[path = "cluster/support/mod.rs"]
 mod support;
 
 use std::{

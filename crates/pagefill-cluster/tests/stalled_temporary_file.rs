@@ -4,6 +4,7 @@
 
 #[path = "../../pagefill-volume/tests/volume/faulty_disk.rs"]
 mod faulty_disk;
+#[path = "cluster/support/mod.rs"]
 mod support;
 
 use std::time::Duration;

@@ -1,0 +1,123 @@
+//! Settings in a tenant's manifest, which any server changes and the tenant's group enforces.
+
+use std::{iter::zip, time::Duration};
+
+use futures::future::join_all;
+use pagefill_format::{NodeIdentity, Ownership, TenantName};
+use pagefill_storage::{COLLECTION_GRACE, Log, StorageError, TenantBucket};
+use pagefill_store::Priority;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::{ErrorKind, Node, RequestError, message::wire::Message};
+
+/// Longer than a group of a large cluster takes to replace and fence a failed member.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+impl Node {
+    pub(crate) async fn refresh_manifest(&self, tenant: &TenantName) -> Result<(), RequestError> {
+        // An open that is in progress may have read the previous manifest.
+        drop(self.lock_directory(tenant).await);
+        match self.find_replica(tenant) {
+            Some(replica) => Ok(replica.log.refresh_manifest(Priority::Commit).await?),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns once every server that may answer for the tenant has read the manifest, or has been
+    /// replaced and fenced. An error names `change`.
+    ///
+    /// With `affects_reads`, that includes a server whose member record has expired in a partition.
+    pub(crate) async fn announce_manifest(
+        &self,
+        tenant: &TenantName,
+        change: &str,
+        affects_reads: bool,
+    ) -> Result<(), RequestError> {
+        let stored_at = Instant::now();
+        let report_unconfirmed = |cause: String| {
+            ErrorKind::Unavailable.with_message(format!(
+                "{change} is stored, but {cause}; repeat the request"
+            ))
+        };
+        let report_store_error = |error: StorageError| {
+            report_unconfirmed(format!("its servers are not known ({error})"))
+        };
+        let mut confirmed = Vec::new();
+        let members = self.peers.registry.read_members().await;
+        let members = members.map_err(report_store_error)?;
+        let notices = self.send_manifest_notices(tenant, &members, &mut confirmed);
+        if notices.await.is_err() || affects_reads {
+            // After this, a server reads the manifest before it answers outside a group, or takes over.
+            sleep_until(stored_at + COLLECTION_GRACE).await;
+        }
+        let deadline = Instant::now() + ANNOUNCEMENT_TIMEOUT;
+        loop {
+            // A voter has no member record while it shuts down, or after its peers took it for dead.
+            let log = Log::open_current(TenantBucket::new(&self.store, tenant), Priority::Commit);
+            let state = log
+                .await
+                .map_err(report_store_error)?
+                .lock_head()
+                .state
+                .clone();
+            let groups = (state.unsettled.iter().map(|(_, group)| group)).chain(&state.ownership);
+            let mut voters: Vec<_> = groups.flat_map(Ownership::iter_members).cloned().collect();
+            voters.retain(|voter| !confirmed.contains(voter));
+            match (self.send_manifest_notices(tenant, &voters, &mut confirmed)).await {
+                Ok(()) => return Ok(()),
+                Err(cause) if Instant::now() >= deadline => return Err(report_unconfirmed(cause)),
+                Err(_) => {}
+            }
+            // An owner replaces a failed peer by itself, but an idle tenant may have no owner left.
+            _ = self.request_owner(tenant, None, false).await;
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Makes `servers` read the manifest, and adds those that did to `confirmed`. An error names one that did not.
+    async fn send_manifest_notices(
+        &self,
+        tenant: &TenantName,
+        servers: &[NodeIdentity],
+        confirmed: &mut Vec<NodeIdentity>,
+    ) -> Result<(), String> {
+        let notify = |server| {
+            let notice = (self.peers).send_live(server, Message::RefreshManifest(tenant.clone()));
+            timeout(NOTICE_TIMEOUT, notice)
+        };
+        let mut result = Ok(());
+        for (server, response) in zip(servers, join_all(servers.iter().map(notify)).await) {
+            let cause = match response {
+                Ok(Ok(_)) => {
+                    confirmed.push(server.clone());
+                    continue;
+                }
+                Ok(Err(error)) => error.message,
+                Err(_) => format!("no response within {NOTICE_TIMEOUT:?}"),
+            };
+            result = Err(format!(
+                "server {} has not confirmed it ({cause})",
+                server.id
+            ));
+        }
+        result
+    }
+
+    /// Sets or removes the tenant's size quota, and returns once its group enforces that.
+    pub async fn set_size_quota(
+        &self,
+        tenant: &TenantName,
+        size_quota_bytes: Option<u64>,
+    ) -> Result<(), RequestError> {
+        if size_quota_bytes == Some(0) {
+            return Err(ErrorKind::InvalidRequest.with_message(
+                "a size quota of 0 is ambiguous: use 1 to stop all growth, or `none` (null in JSON) to remove the quota",
+            ));
+        }
+        (TenantBucket::new(&self.store, tenant).set_size_quota(size_quota_bytes)).await?;
+        self.announce_manifest(tenant, "the size quota", false)
+            .await
+    }
+}

@@ -1,0 +1,311 @@
+//! Runs pipelines on blocking threads: readers concurrently, and a tenant's writers in batches.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::OptionFuture;
+use pagefill_format::{Epoch, ExecutionCost, Receipt, RequestId, Txid};
+use pagefill_hrana::{PipelineResponse, StreamRequest};
+use pagefill_sql::{Access, Intent};
+use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
+use pagefill_storage::run_blocking;
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::Instant};
+
+use crate::{
+    ErrorKind, Grant, Node, RequestError,
+    execution::{metering::read_thread_cpu_time, streams::Baton, write_admission::WriteChecks},
+    peers::request_lease::RequestLease,
+    replication::{owner::Owner, replica::Replica},
+};
+
+pub(crate) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
+/// After this many writers the write lock is released, for those that wait for it elsewhere.
+const MAX_WRITER_BATCH_LENGTH: usize = 64;
+/// A batch of this age starts no further writer, so that slow writes do not add up to a waiter's timeout.
+const MAX_WRITER_BATCH_DURATION: Duration = Duration::from_millis(20);
+/// A writer that was overtaken this often keeps the write lock while it waits, so that it ends.
+const MAX_YIELD_COUNT: usize = 4;
+
+/// One run of a pipeline on a blocking thread.
+pub(crate) struct Job {
+    pub replica: Arc<Replica>,
+    /// Absent on a follower, which cannot write or keep a stream.
+    pub owner: Option<(Arc<Owner>, RequestId)>,
+    /// Absent for a read that any server may answer.
+    pub lease: Option<Arc<RequestLease>>,
+    pub workload: Arc<Workload>,
+    pub baton: Baton,
+    pub grant: Grant,
+    pub connection: Option<Connection>,
+    /// Whether the run ends at its first miss, if it has not committed. Needs a new stream.
+    pub may_abort: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Outcome {
+    /// The run ended at a miss without any effect. Only `cost` is set.
+    pub is_aborted: bool,
+    pub body: Bytes,
+    /// A stream with state, and its identifier in the response's baton.
+    pub stream: Option<(RequestId, Connection)>,
+    pub dependency_txid: Txid,
+    pub has_committed: bool,
+    pub is_expired: bool,
+    pub misses: MissStatistics,
+    pub cost: ExecutionCost,
+}
+
+/// A job and where its outcome goes, until a thread takes it or its request withdraws it.
+type QueuedWriter = Arc<Mutex<Option<(Job, oneshot::Sender<Result<Outcome, RequestError>>)>>>;
+
+#[derive(Default)]
+pub(crate) struct WriterQueue(Mutex<VecDeque<QueuedWriter>>);
+
+impl Job {
+    /// Returns a run of the same pipeline on a new stream, which ends at its first miss.
+    pub fn create_abortable_copy(&self) -> Self {
+        Self {
+            replica: self.replica.clone(),
+            owner: self.owner.clone(),
+            lease: self.lease.clone(),
+            workload: self.workload.clone(),
+            connection: None,
+            may_abort: true,
+            ..*self
+        }
+    }
+
+    pub fn holds_write_lock(&self) -> bool {
+        (self.connection.as_ref()).is_some_and(Connection::holds_write_lock)
+    }
+
+    /// Returns whether the request may write, also by SQL that its stream has stored.
+    pub fn may_write(&self) -> bool {
+        let has_stored_sql = !self.workload.stored_sql.is_empty();
+        self.grant.access == Access::ReadWrite
+            && (self.workload.intent == Intent::Write
+                || (self.workload.intent == Intent::Stateful && has_stored_sql))
+    }
+
+    /// Returns whether the request is part of a transaction that may outlast it.
+    pub fn is_interactive(&self) -> bool {
+        match &self.connection {
+            Some(connection) => connection.session.is_in_transaction(),
+            None => self.workload.intent == Intent::Stateful,
+        }
+    }
+
+    pub fn needs_write_lock(&self) -> bool {
+        self.workload.intent == Intent::Write
+            && self.grant.access == Access::ReadWrite
+            && !self.holds_write_lock()
+    }
+
+    /// Takes `write_guard` if there is one, and puts back any guard that the request has finished with.
+    fn run(mut self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
+        let database = &self.replica.database;
+        let initial_cpu_time = read_thread_cpu_time();
+        let (write_access, write_checks) = (self.owner.as_ref())
+            .map(|(owner, request_id)| {
+                let checks = Arc::new(WriteChecks::new(
+                    self.replica.clone(),
+                    owner.clone(),
+                    *request_id,
+                    self.grant,
+                    self.lease.clone(),
+                ));
+                (owner.write_access.with_admission(checks.clone()), checks)
+            })
+            .unzip();
+        let may_yield = write_guard.is_some()
+            && self.connection.is_none()
+            && matches!(self.workload.requests.last(), Some(StreamRequest::Close));
+        let measure_cpu_time_us = || (read_thread_cpu_time() - initial_cpu_time).as_micros() as u64;
+        let mut run_count = 0;
+        let (connection, execution, row_counts) = loop {
+            let mut connection = match self.connection.take() {
+                Some(connection) => connection,
+                None => database.acquire_connection()?,
+            };
+            connection.session.set_counters(self.baton.counters);
+            connection.session.has_discarded_transaction |= self.baton.has_discarded_transaction();
+            if self.may_abort {
+                connection.allow_abort();
+            } else if may_yield && run_count < MAX_YIELD_COUNT {
+                connection.allow_yield();
+            }
+            run_count += 1;
+            let (access, guard) = (write_access.clone(), write_guard.take());
+            let execution = database.execute(
+                &mut connection,
+                &self.workload,
+                self.grant.access,
+                access,
+                guard,
+            );
+            let row_counts = connection.session.take_row_counts();
+            if !execution.is_discarded {
+                break (connection, execution, row_counts);
+            }
+            database.release_connection(connection);
+            *write_guard = execution.write_guard;
+            if self.may_abort {
+                let mut outcome = Outcome::default();
+                (outcome.is_aborted, outcome.cost.cpu_time_us) = (true, measure_cpu_time_us());
+                return Ok(outcome);
+            }
+        };
+        let (session, has_changes) = (&connection.session, !execution.changes.is_empty());
+        let has_committed = has_changes
+            || (write_checks.as_ref()).is_some_and(|checks| checks.has_submitted_changes());
+        // After a commit, only the refused statements fail: the request's error would deny that commit.
+        let refusal = write_checks
+            .as_ref()
+            .and_then(|checks| checks.get_refusal());
+        let refusal = refusal.or_else(|| self.grant.check_revocation(&self.replica).err());
+        if let Some(error) = refusal.filter(|_| !has_committed) {
+            database.release_connection(connection);
+            *write_guard = execution.write_guard;
+            return Err(error);
+        }
+        let stream_id = session.has_stream_state().then(|| {
+            self.owner
+                .as_ref()
+                .map_or_else(RequestId::generate, |(_, id)| *id)
+        });
+        let baton = (!session.is_closed()).then(|| Baton {
+            counters: session.get_counters(),
+            stream: (self.owner.as_ref().map(|(owner, _)| owner.get_epoch()))
+                .zip(stream_id)
+                .or(session
+                    .has_discarded_transaction
+                    .then_some((Epoch::default(), RequestId::NIL))),
+        });
+        let is_autocommit = !session.is_in_transaction() && !session.has_discarded_transaction;
+        let response = PipelineResponse {
+            baton: baton.map(|baton| baton.encode(is_autocommit)),
+            base_url: None,
+            results: execution.results,
+        };
+        let body = Bytes::from(serde_json::to_vec(&response).expect("a response is valid JSON"));
+        if let Some((owner, request_id)) = self.owner.filter(|_| has_changes) {
+            let response = (body.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| body.clone());
+            owner.submit_changes(
+                execution.changes,
+                Receipt {
+                    request_id,
+                    response,
+                },
+            );
+        }
+
+        let stream = match stream_id {
+            Some(stream_id) => Some((stream_id, connection)),
+            None => {
+                database.release_connection(connection);
+                None
+            }
+        };
+        *write_guard = execution.write_guard;
+        Ok(Outcome {
+            is_aborted: false,
+            body,
+            stream,
+            dependency_txid: execution.dependency_txid,
+            has_committed,
+            is_expired: execution.is_expired,
+            misses: execution.misses,
+            cost: ExecutionCost {
+                cpu_time_us: measure_cpu_time_us(),
+                read_row_count: row_counts.read_row_count,
+                written_row_count: row_counts.written_row_count,
+            },
+        })
+    }
+}
+
+impl WriterQueue {
+    /// Runs waiting writers under one hold of the write lock. Passing the lock from thread to
+    /// thread would cost more than a small transaction does.
+    fn run_writers(&self, write_guard: WriteGuard) {
+        let mut write_guard = Some(write_guard);
+        let started_at = Instant::now();
+        let writers = std::iter::from_fn(|| self.0.lock().pop_front())
+            .filter_map(|writer| writer.lock().take());
+        for (job, outcome) in writers.take(MAX_WRITER_BATCH_LENGTH) {
+            _ = outcome.send(job.run(&mut write_guard));
+            // Without a guard, the job's transaction is still open and has kept the lock, or it has yielded it.
+            if write_guard.is_none() || started_at.elapsed() >= MAX_WRITER_BATCH_DURATION {
+                break;
+            }
+        }
+    }
+}
+
+impl Owner {
+    /// Runs `job` with the write lock. After an error it has not committed.
+    pub async fn run_write_job(self: &Arc<Self>, job: Job) -> Result<Outcome, RequestError> {
+        let ((sender, mut outcome), lease) = (oneshot::channel(), job.lease.clone());
+        let writer = Arc::new(Mutex::new(Some((job, sender))));
+        self.writers.0.lock().push_back(writer.clone());
+        let report_panic = |_| {
+            ErrorKind::OutcomeUnknown.with_message("the server failed while it ran the request")
+        };
+        while writer.lock().is_some() {
+            let error = tokio::select! {
+                biased;
+                outcome = &mut outcome => return outcome.map_err(report_panic)?,
+                () = self.stepped_down.cancelled() => {
+                    ErrorKind::Unavailable.with_message("the owner has stepped down")
+                }
+                Some(error) = OptionFuture::from(lease.as_ref().map(|lease| lease.wait_for_expiry())) => error,
+                write_guard = self.write_access.lock() => match write_guard {
+                    Ok(write_guard) => {
+                        let owner = self.clone();
+                        tokio::spawn(run_blocking(move || owner.writers.run_writers(write_guard)));
+                        continue;
+                    }
+                    Err(error) => error.into(),
+                },
+            };
+            if writer.lock().take().is_some() {
+                return Err(error);
+            }
+        }
+        outcome.await.map_err(report_panic)?
+    }
+}
+
+impl Node {
+    /// Runs `job` once, and meters it.
+    pub(crate) async fn run_job(&self, job: Job) -> Result<Outcome, RequestError> {
+        let (replica, is_owner) = (job.replica.clone(), job.owner.is_some());
+        // The holder of the write lock takes no permit, as the holders of permits may be waiting for it.
+        let needs_permits = !job.holds_write_lock();
+        let may_block = !job.may_abort && replica.volume.count_missing_pages() > 0;
+        let _cold_permits = match needs_permits && may_block {
+            true => {
+                Some((self.acquire_cold_thread(&replica, &job.workload, job.may_write())).await)
+            }
+            false => None,
+        };
+        let outcome = match job.owner.clone().filter(|_| job.needs_write_lock()) {
+            Some((owner, _)) => owner.run_write_job(job).await?,
+            None => {
+                let permits = match needs_permits {
+                    true => Some(self.acquire_thread(&replica).await),
+                    false => None,
+                };
+                run_blocking(move || (job.run(&mut None), permits).0).await?
+            }
+        };
+        let mut cost = outcome.cost;
+        // An aborted run is repeated. A follower's may be too, so its rows count with its response.
+        if outcome.is_aborted || !is_owner {
+            cost.read_row_count = 0;
+        }
+        self.meter.record_cost(&replica.tenant, cost);
+        Ok(outcome)
+    }
+}

@@ -1,0 +1,278 @@
+//! Hrana streams that stay open between requests, and the batons that name them.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use bytes::Bytes;
+use pagefill_format::{Epoch, RequestId};
+use pagefill_sql::Counters;
+use pagefill_sqlite::Connection;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{
+    ErrorKind, RequestError, execution::job::MAX_RECEIPT_RESPONSE_BYTES,
+    message::wire::encode_message, peers::request_lease::RequestLease,
+};
+
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_STREAM_COUNT: usize = 256;
+/// A handover expires no transaction that is younger than this.
+const TRANSACTION_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+/// The default is a new stream.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Baton {
+    pub counters: Counters,
+    /// The owner's epoch, and the id of the request that last used the stream. Absent if the stream has
+    /// no other state than `counters`, and so continues on any connection of any server. The id is
+    /// `RequestId::NIL` after a discarded transaction, which an earlier release takes for an expired stream.
+    pub stream: Option<(Epoch, RequestId)>,
+}
+
+impl Baton {
+    /// Returns the id under which the owner keeps the stream's connection.
+    pub fn get_stream_id(&self) -> Option<RequestId> {
+        (self.stream.map(|(_, id)| id)).filter(|id| *id != RequestId::NIL)
+    }
+
+    /// Returns whether the stream refuses writes until its next BEGIN or ROLLBACK. That takes no
+    /// connection, and so never expires.
+    pub fn has_discarded_transaction(&self) -> bool {
+        matches!(self.stream, Some((_, RequestId::NIL)))
+    }
+
+    pub fn decode(text: &str) -> Result<Self, RequestError> {
+        let baton = BASE64_URL_SAFE_NO_PAD
+            .decode(text)
+            .ok()
+            .and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        baton.ok_or_else(|| {
+            ErrorKind::InvalidRequest.with_message("the baton was not issued by this service")
+        })
+    }
+
+    /// `is_autocommit` is a trailing byte, which `decode` ignores in every release.
+    pub fn encode(&self, is_autocommit: bool) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(match self.get_stream_id() {
+            Some(_) => encode_message(&(self, is_autocommit)),
+            None => encode_message(self),
+        })
+    }
+}
+
+/// Returns whether `baton` names a stream that had no transaction when it was issued.
+pub fn has_autocommit_flag(baton: &str) -> bool {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(baton).unwrap_or_default();
+    matches!(postcard::take_from_bytes::<Baton>(&bytes), Ok((_, [1])))
+}
+
+/// Returns whether `baton` names a stream on its owner, and lacks the autocommit flag.
+pub fn may_have_transaction(baton: &str) -> bool {
+    Baton::decode(baton).is_ok_and(|baton| baton.get_stream_id().is_some())
+        && !has_autocommit_flag(baton)
+}
+
+/// Returns a baton that has the autocommit flag, and names a stream that no server has.
+pub fn create_expired_baton() -> String {
+    let baton = Baton {
+        stream: Some((Epoch::default(), RequestId::generate())),
+        ..Baton::default()
+    };
+    baton.encode(true)
+}
+
+pub(crate) fn report_expired_stream() -> RequestError {
+    ErrorKind::StreamExpired.with_message(
+        "the stream has expired, through idleness or a change of server; \
+         this request was not run, and no transaction is open any more",
+    )
+}
+
+/// Both fields are unset while the transaction's first request runs.
+#[derive(Default)]
+pub(crate) struct TransactionStart {
+    /// When that request was answered.
+    answered_at: OnceLock<Instant>,
+    /// Identifies the transaction within its session.
+    begin_time: OnceLock<std::time::Instant>,
+}
+
+impl TransactionStart {
+    fn is_recent(&self) -> bool {
+        (self.answered_at.get()).is_none_or(|start| start.elapsed() < TRANSACTION_GRACE_PERIOD)
+    }
+}
+
+struct Stream {
+    connection: Connection,
+    transaction_start: Option<Arc<TransactionStart>>,
+    /// The response that holds its baton, for a retry of that request.
+    response: Option<Bytes>,
+    /// The lease of that request. Once it is cancelled, no client gets the baton.
+    lease: Option<Arc<RequestLease>>,
+    expires_at: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Streams {
+    suspended: Mutex<BTreeMap<RequestId, Stream>>,
+    /// Each request that is running in an interactive transaction holds a clone.
+    running_transactions: Arc<()>,
+    /// Of each open transaction, and of each running request that may open one.
+    transaction_starts: Mutex<Vec<Weak<TransactionStart>>>,
+    /// Each caller of `expire_writers` holds a clone.
+    writer_expiries: Arc<()>,
+}
+
+impl Streams {
+    /// Takes the connection of `baton`, if it has one.
+    pub fn resume(&self, baton: &Baton) -> Result<Option<Connection>, RequestError> {
+        let Some(stream_id) = baton.get_stream_id() else {
+            return Ok(None);
+        };
+        let stream = self.suspended.lock().remove(&stream_id);
+        let stream = stream.filter(|stream| !self.is_expired_writer(stream));
+        Ok(Some(stream.ok_or_else(report_expired_stream)?.connection))
+    }
+
+    /// Makes `has_open_transaction` true until the result is dropped.
+    pub fn track_running_transaction(&self) -> Arc<()> {
+        self.running_transactions.clone()
+    }
+
+    pub fn get_transaction_start(&self, baton: &Baton) -> Option<Arc<TransactionStart>> {
+        let stream_id = baton.get_stream_id()?;
+        self.suspended
+            .lock()
+            .get(&stream_id)?
+            .transaction_start
+            .clone()
+    }
+
+    pub fn create_transaction_start(&self) -> Arc<TransactionStart> {
+        let (start, mut starts) = (Arc::default(), self.transaction_starts.lock());
+        starts.retain(|start| start.strong_count() > 0);
+        starts.push(Arc::downgrade(&start));
+        start
+    }
+
+    /// Returns whether a transaction is about to begin, or is within `TRANSACTION_GRACE_PERIOD`.
+    pub fn has_recent_transaction(&self) -> bool {
+        let starts = self.transaction_starts.lock();
+        starts
+            .iter()
+            .filter_map(Weak::upgrade)
+            .any(|start| start.is_recent())
+    }
+
+    /// Until the result is dropped, a stream that holds the write lock after
+    /// `TRANSACTION_GRACE_PERIOD` expires between its requests.
+    pub fn expire_writers(&self) -> Arc<()> {
+        self.writer_expiries.clone()
+    }
+
+    fn is_expiring_writers(&self) -> bool {
+        Arc::strong_count(&self.writer_expiries) > 1
+    }
+
+    fn is_expired_writer(&self, stream: &Stream) -> bool {
+        self.is_expiring_writers()
+            && stream.connection.holds_write_lock()
+            && !stream
+                .transaction_start
+                .as_ref()
+                .is_some_and(|start| start.is_recent())
+    }
+
+    /// Returns the response of the request that left a stream open. If it was too large to keep,
+    /// no client can continue the stream, and it expires.
+    pub fn find_response(&self, request_id: RequestId) -> Option<Bytes> {
+        let mut streams = self.suspended.lock();
+        let stream = streams.get_mut(&request_id)?;
+        if stream.response.is_none() {
+            stream.expires_at = Instant::now();
+        }
+        stream.response.clone()
+    }
+
+    pub fn check_capacity(&self) -> Result<(), RequestError> {
+        let message = || format!("the tenant has {MAX_STREAM_COUNT} open streams");
+        (self.suspended.lock().len() < MAX_STREAM_COUNT)
+            .then_some(())
+            .ok_or_else(|| ErrorKind::Overloaded.with_message(message()))
+    }
+
+    /// Keeps `connection` for the request whose baton has `stream_id`.
+    pub fn suspend(
+        &self,
+        stream_id: RequestId,
+        connection: Connection,
+        response: &Bytes,
+        lease: Option<Arc<RequestLease>>,
+        transaction_timeout: Duration,
+        transaction_start: Option<Arc<TransactionStart>>,
+    ) {
+        // A cursor that has committed cannot run again, so a handover waits for it as for a transaction.
+        let is_unfinished =
+            connection.session.is_in_transaction() || connection.session.has_spool();
+        let mut transaction_start = transaction_start.filter(|_| is_unfinished);
+        if let Some(start) = &mut transaction_start {
+            let begin_time = connection.session.get_transaction_begin_time();
+            // The request has ended one transaction and begun another. That passes no gate, so once
+            // writers expire, a new start for each would keep the write lock from a handover for good.
+            if (start.begin_time.get()).is_some_and(|previous| *previous != begin_time)
+                && !self.is_expiring_writers()
+            {
+                *start = self.create_transaction_start();
+            }
+            start.begin_time.get_or_init(|| begin_time);
+            start.answered_at.get_or_init(Instant::now);
+        }
+        let timeout = if connection.session.is_in_transaction() {
+            transaction_timeout
+        } else {
+            STREAM_IDLE_TIMEOUT
+        };
+        let stream = Stream {
+            connection,
+            transaction_start,
+            response: (response.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| response.clone()),
+            lease,
+            expires_at: Instant::now() + timeout,
+        };
+        self.suspended.lock().insert(stream_id, stream);
+    }
+
+    /// Removes the streams that have been idle too long, or whose baton is lost. Dropping them rolls back.
+    pub fn take_expired(&self) -> Vec<Connection> {
+        let now = Instant::now();
+        self.suspended
+            .lock()
+            .extract_if(.., |_, stream| {
+                stream.expires_at <= now
+                    || (stream.lease.as_ref()).is_some_and(|lease| lease.is_cancelled())
+                    || self.is_expired_writer(stream)
+            })
+            .map(|(_, stream)| stream.connection)
+            .collect()
+    }
+
+    pub fn has_open_transaction(&self) -> bool {
+        Arc::strong_count(&self.running_transactions) > 1
+            || self
+                .suspended
+                .lock()
+                .values()
+                .any(|stream| stream.connection.session.is_in_transaction())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.suspended.lock().is_empty()
+    }
+}

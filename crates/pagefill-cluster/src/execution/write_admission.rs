@@ -1,0 +1,134 @@
+//! The checks that every write transaction passes, however its SQL reached the connection.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use pagefill_format::{Receipt, RequestId};
+use pagefill_sqlite::{FileError, WriteAdmission, WriteStage};
+use pagefill_volume::Change;
+
+use crate::{
+    ErrorKind, Grant, RequestError,
+    peers::request_lease::RequestLease,
+    replication::{owner::Owner, replica::Replica},
+};
+
+/// Admits the write transactions of one run of a pipeline. It is called with the write lock held,
+/// and so never waits.
+pub(crate) struct WriteChecks {
+    replica: Arc<Replica>,
+    owner: Arc<Owner>,
+    request_id: RequestId,
+    grant: Grant,
+    lease: Option<Arc<RequestLease>>,
+    has_submitted_changes: AtomicBool,
+    /// Set once `Owner::committing_lease` is this request's.
+    has_begun_commit: AtomicBool,
+    /// As of the request's first write. Its own commits cannot leave memory before it ends.
+    page_memory: OnceLock<Result<(), RequestError>>,
+    refusal: OnceLock<RequestError>,
+}
+
+impl WriteChecks {
+    pub fn new(
+        replica: Arc<Replica>,
+        owner: Arc<Owner>,
+        request_id: RequestId,
+        grant: Grant,
+        lease: Option<Arc<RequestLease>>,
+    ) -> Self {
+        Self {
+            replica,
+            owner,
+            request_id,
+            grant,
+            lease,
+            has_submitted_changes: false.into(),
+            has_begun_commit: false.into(),
+            page_memory: OnceLock::new(),
+            refusal: OnceLock::new(),
+        }
+    }
+
+    /// Returns why a write was refused. Every later write of the request was refused too.
+    pub fn get_refusal(&self) -> Option<RequestError> {
+        self.refusal.get().cloned()
+    }
+
+    /// Returns whether the request's commits were submitted while it was overdue.
+    pub fn has_submitted_changes(&self) -> bool {
+        self.has_submitted_changes.load(Relaxed)
+    }
+
+    /// Fails if the lease has ended before the request's first commit.
+    fn check_lease(&self, stage: WriteStage) -> Result<(), RequestError> {
+        let Some(lease) = (self.lease.as_ref()).filter(|_| !self.has_begun_commit.load(Relaxed))
+        else {
+            return Ok(());
+        };
+        if stage == WriteStage::Commit {
+            // First, so that a read which follows the lease's end waits for a commit that passes.
+            self.owner
+                .committing_lease
+                .send_replace(Some(lease.clone()));
+            self.has_begun_commit.store(true, Relaxed);
+        }
+        lease.check_validity()
+    }
+
+    fn check_write(&self, stage: WriteStage) -> Result<(), RequestError> {
+        self.grant.check_revocation(&self.replica)?;
+        self.check_lease(stage)?;
+        let page_memory = (self.page_memory).get_or_init(|| self.replica.check_page_memory());
+        match stage {
+            WriteStage::Begin => {
+                (self.owner.check_write_backlog(&self.replica)).and(page_memory.clone())
+            }
+            WriteStage::Commit => Ok(()),
+        }
+    }
+
+    /// Ends other requests' wait for this one, which will commit nothing more.
+    fn clear_committing_lease(&self) {
+        if let Some(lease) = (self.lease.as_ref()).filter(|_| self.has_begun_commit.load(Relaxed)) {
+            // The next writer may have replaced it.
+            let is_own = |other: &mut Arc<RequestLease>| Arc::ptr_eq(other, lease);
+            (self.owner.committing_lease).send_if_modified(|value| value.take_if(is_own).is_some());
+        }
+    }
+}
+
+impl Drop for WriteChecks {
+    fn drop(&mut self) {
+        self.clear_committing_lease();
+    }
+}
+
+impl WriteAdmission for WriteChecks {
+    fn admit_write(&self, stage: WriteStage) -> Result<(), FileError> {
+        let result = (self.get_refusal()).map_or_else(|| self.check_write(stage), Err);
+        result.map_err(|error| FileError::Refused(self.refusal.get_or_init(|| error).to_string()))
+    }
+
+    fn get_size_quota(&self) -> Option<u64> {
+        self.replica.log.lock_head().manifest.size_quota_bytes
+    }
+
+    fn submit_overdue_changes(&self, changes: Vec<Arc<Change>>) {
+        // A request has one receipt, which must enter the log with all of its commits.
+        self.refusal.get_or_init(|| {
+            ErrorKind::Overloaded.with_message(
+                "an earlier statement of the request ran past statement-timeout or stalled in TMPDIR, and lost the write lock",
+            )
+        });
+        self.has_submitted_changes.store(true, Relaxed);
+        let receipt = Receipt {
+            request_id: self.request_id,
+            response: None,
+        };
+        self.owner.submit_changes(changes, receipt);
+        self.clear_committing_lease();
+    }
+}

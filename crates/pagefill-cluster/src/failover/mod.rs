@@ -1,0 +1,7 @@
+//! Changes of a tenant's owner and of its group.
+
+pub(crate) mod group_change;
+pub(crate) mod overload;
+pub(crate) mod owner_lookup;
+pub(crate) mod store_access;
+pub(crate) mod takeover;

@@ -1,0 +1,171 @@
+//! Schedules the deletion of unreachable objects: by each owner, and by a sweep for deleted tenants.
+
+use std::{collections::BTreeMap, fmt::Display, future::ready, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use pagefill_format::TenantName;
+use pagefill_storage::{
+    StorageError, TenantBucket, collect_closed_tenant, finish_deletion, list_deleted_tenants,
+    list_registered_tenants, repair_listings, sweep_deleted_tenant,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Node, RequestError,
+    placement::rank_members,
+    replication::{owner::Owner, replica::Replica},
+};
+
+const MIN_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);
+const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+/// The longest pause in the sweeps of a name that only waits for forks. It skips none at `MAX_SWEEP_INTERVAL`.
+const MAX_SWEEP_BACKOFF: Duration = Duration::from_secs(300);
+/// A live owner compacts an idle tail well within this time.
+const ABANDONED_TAIL_AGE: Duration = Duration::from_secs(300);
+const TOMBSTONE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const SWEEP_CONCURRENCY: usize = 16;
+
+fn report_failure(tenant: &TenantName, error: &impl Display) {
+    tracing::warn!(%tenant, %error, "garbage collection failed");
+    metrics::counter!("pagefill_collection_failures_total").increment(1);
+}
+
+impl Owner {
+    pub async fn collect_garbage(&self) -> Result<usize, StorageError> {
+        self.compactor.find_garbage().await?.delete().await
+    }
+
+    pub async fn run_collection(&self, node: &Node, replica: &Replica) {
+        let mut collected_revision = 0;
+        loop {
+            node.wait_for_collection(MAX_COLLECTION_INTERVAL).await;
+            let revision = replica.log.lock_head().manifest.revision;
+            let settings = node.settings.borrow().clone();
+            if revision > collected_revision || self.compactor.has_expired_references(&settings) {
+                match self.collect_garbage().await {
+                    // The collection's own change of the manifest is one revision.
+                    Ok(_) => collected_revision = revision + 1,
+                    Err(error) => report_failure(&replica.tenant, &error),
+                }
+            }
+        }
+    }
+}
+
+impl Node {
+    /// Waits for about a quarter of the retention, or about `max_interval` if that is less.
+    async fn wait_for_collection(&self, max_interval: Duration) {
+        let mut settings = self.settings.subscribe();
+        loop {
+            let retention_ms = settings.borrow().retention_ms;
+            let interval = retention_ms
+                .map_or(max_interval, |ms| Duration::from_millis(ms / 4))
+                .clamp(MIN_COLLECTION_INTERVAL, max_interval)
+                .mul_f64(0.5 + fastrand::f64());
+            let change = settings.wait_for(|settings| settings.retention_ms != retention_ms);
+            if timeout(interval, change).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Deletes what a deleted tenant no longer retains, and logs a failure. Returns whether the
+    /// name only waits for forks.
+    async fn sweep_tenant(&self, tenant: &TenantName) -> bool {
+        match sweep_deleted_tenant(&TenantBucket::new(&self.store, tenant)).await {
+            Ok(is_waiting) => return is_waiting,
+            // The name was created again, or another sweep has taken over.
+            Err(StorageError::Superseded(_)) => {}
+            Err(error) => report_failure(tenant, &error),
+        }
+        false
+    }
+
+    /// Writes the tombstone of a deleted tenant once the store takes it, and sweeps the tenant.
+    pub(crate) async fn complete_deletion(self: Arc<Self>, tenant: TenantName) {
+        let bucket = TenantBucket::new(&self.store, &tenant);
+        let retry = async {
+            while finish_deletion(&bucket).await.is_err() {
+                sleep(TOMBSTONE_RETRY_DELAY).await;
+            }
+        };
+        // After that, the periodic sweep writes it.
+        _ = timeout(MAX_SWEEP_INTERVAL, retry).await;
+        self.sweep_tenant(&tenant).await;
+    }
+
+    /// Returns those of `tenants` for which this server ranks first.
+    fn select_own_tenants(
+        &self,
+        tenants: Result<Vec<TenantName>, StorageError>,
+    ) -> Vec<TenantName> {
+        let mut tenants = tenants
+            .inspect_err(|error| tracing::warn!(%error, "cannot list the tenants to sweep"))
+            .unwrap_or_default();
+        let members = self.get_members();
+        tenants.retain(|tenant| rank_members(&members, tenant)[0] == &self.identity);
+        tenants
+    }
+
+    /// Collects for the tenants that no server has opened, such as the source of many forks.
+    pub(crate) async fn run_closed_tenant_collection(self: Arc<Self>) {
+        loop {
+            // Every server lists every tenant, so a short retention does not shorten this interval.
+            sleep(MAX_COLLECTION_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+            for tenant in self.select_own_tenants(list_registered_tenants(&self.store).await) {
+                let owner = (self.get_route(&tenant)).and_then(|route| route.get_owner().cloned());
+                if owner.is_none_or(|owner| !self.get_members().contains(&owner))
+                    && let Err(error) = self.collect_without_owner(&tenant).await
+                {
+                    report_failure(&tenant, &error);
+                }
+            }
+        }
+    }
+
+    /// Also requests an owner if the last one has died with commits that it had not compacted.
+    async fn collect_without_owner(&self, tenant: &TenantName) -> Result<(), RequestError> {
+        let bucket = TenantBucket::new(&self.store, tenant);
+        collect_closed_tenant(&bucket).await?;
+        let has_retention = self.settings.borrow().retention_ms.is_some();
+        if has_retention && bucket.has_abandoned_commits(ABANDONED_TAIL_AGE).await? {
+            self.request_owner(tenant, None, false).await?;
+        }
+        Ok(())
+    }
+
+    /// Finishes deletions whose server died, whose retention has ended or whose layers a fork was using.
+    pub(crate) async fn run_sweeps(self: Arc<Self>) {
+        // A fork can keep its source for ever, so those sweeps pause for as long as they have waited.
+        // The values are the start of the wait and the time of the next sweep.
+        let mut waits = BTreeMap::<TenantName, (Instant, Instant)>::new();
+        loop {
+            self.wait_for_collection(MAX_SWEEP_INTERVAL).await;
+            let members = self.get_members();
+            // A first key segment is a valid name, so servers share them as they share tenants.
+            let is_own = |segment: &str| {
+                (segment.parse())
+                    .is_ok_and(|name| rank_members(&members, &name)[0] == &self.identity)
+            };
+            if let Err(error) = repair_listings(&self.store, is_own).await {
+                tracing::warn!(%error, "cannot repair the listings of tenants");
+            }
+            let tenants = self.select_own_tenants(list_deleted_tenants(&self.store).await);
+            let sweeps = tenants.into_iter().map(|tenant| {
+                let (node, wait, now) = (&self, waits.get(&tenant).copied(), Instant::now());
+                async move {
+                    if let Some(wait) = wait.filter(|(_, due_at)| now < *due_at) {
+                        return Some((tenant, wait));
+                    }
+                    let started_at = wait.map_or(now, |(started_at, _)| started_at);
+                    let due_at = now + (now - started_at).min(MAX_SWEEP_BACKOFF);
+                    let is_waiting = node.sweep_tenant(&tenant).await;
+                    is_waiting.then_some((tenant, (started_at, due_at)))
+                }
+            });
+            let results = stream::iter(sweeps).buffer_unordered(SWEEP_CONCURRENCY);
+            waits = results.filter_map(ready).collect().await;
+        }
+    }
+}

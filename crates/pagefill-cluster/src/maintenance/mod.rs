@@ -1,0 +1,4 @@
+//! Background work on a tenant's file and its backup.
+
+pub(crate) mod collection;
+pub(crate) mod owner_tasks;

@@ -1,0 +1,281 @@
+//! Who is in the cluster, according to the records in the bucket. It performs no I/O and reads no clock.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use pagefill_format::{NodeIdentity, compute_checksum};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{VersionRange, message::wire::encode_message};
+
+pub(crate) const RECORD_PREFIX: &str = pagefill_storage::MEMBER_RECORD_PREFIX;
+/// A server that has deleted its record still routes requests while it shuts down.
+const STANDING_TIMEOUT: Duration = Duration::from_secs(3600);
+
+pub(crate) fn format_record_prefix(incarnation: u64) -> String {
+    format!("{RECORD_PREFIX}{incarnation:016x}/")
+}
+
+/// A server's registration. It is encoded in its key, so one listing reads them all.
+/// A listing has no checksum, so one follows `versions`. Fields may only be appended after it,
+/// as older servers ignore trailing bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MemberRecord {
+    pub identity: NodeIdentity,
+    pub versions: VersionRange,
+}
+
+impl MemberRecord {
+    pub fn format_key(&self) -> String {
+        let fields = encode_message(self);
+        let checksum = compute_checksum(&[&fields]).to_le_bytes();
+        let encoded = BASE64_URL_SAFE_NO_PAD.encode([&fields[..], &checksum].concat());
+        let prefix = format_record_prefix(self.identity.incarnation);
+        format!("{prefix}{},2,{encoded}", self.identity.id)
+    }
+
+    /// A corrupt key can look like one without a checksum, so `Registry` verifies those in the bucket.
+    pub fn parse_key(key: &str) -> Option<Self> {
+        let [_, format, encoded] = key.split(',').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?;
+        match format {
+            "1" => Some(Self {
+                identity: postcard::from_bytes(&bytes).ok()?,
+                versions: VersionRange::UNNEGOTIATED,
+            }),
+            "2" => {
+                let (record, trailer) = postcard::take_from_bytes(&bytes).ok()?;
+                let fields = &bytes[..bytes.len() - trailer.len()];
+                let expected = compute_checksum(&[fields]).to_le_bytes();
+                // Earlier releases write no checksum.
+                let is_intact =
+                    (trailer.first_chunk()).is_none_or(|checksum| *checksum == expected);
+                is_intact.then_some(record)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Each listed record with its key.
+pub(crate) type Listing = Vec<(String, MemberRecord)>;
+
+/// Whether a sender serves this server's bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Unknown,
+    Verified,
+    /// A listing that began after its message arrived did not have its record.
+    Foreign,
+}
+
+/// Servers are identified by incarnation.
+pub(crate) struct Membership {
+    identity: NodeIdentity,
+    listing: Listing,
+    standings: HashMap<u64, (Standing, Instant)>,
+    /// The records that were read one by one since the last listing, each with its time.
+    additions: Vec<((String, MemberRecord), Instant)>,
+    /// Listed servers that have left, or that serve the bucket of which this one is a copy.
+    excluded: BTreeSet<u64>,
+}
+
+impl Membership {
+    pub fn new(identity: NodeIdentity) -> Self {
+        Self {
+            identity,
+            listing: Vec::new(),
+            standings: HashMap::new(),
+            additions: Vec::new(),
+            excluded: BTreeSet::new(),
+        }
+    }
+
+    pub fn get_listing(&self) -> &Listing {
+        &self.listing
+    }
+
+    pub fn has_node_id(&self, node_id: &str) -> bool {
+        (self.listing.iter()).any(|(_, record)| record.identity.id == node_id)
+    }
+
+    /// Adds the record of one server, in place of those of its earlier incarnations.
+    pub fn add_record(&mut self, entry: (String, MemberRecord), now: Instant) {
+        let identity = &entry.1.identity;
+        // A duplicate of this server is about to exit, and a sender that is leaving may be another's.
+        if identity.id != self.identity.id && !self.is_excluded(identity.incarnation) {
+            (self.listing).retain(|(_, record)| record.identity.id != identity.id);
+            self.listing.push(entry.clone());
+            self.additions.push((entry, now));
+        }
+    }
+
+    /// Applies a listing that was requested at `started_at`, and so may lack later additions.
+    pub fn apply_listing(&mut self, listing: Listing, started_at: Instant, now: Instant) {
+        let listed: BTreeSet<_> = (listing.iter())
+            .map(|(_, record)| record.identity.incarnation)
+            .collect();
+        self.excluded.retain(|member| listed.contains(member));
+        self.standings
+            .retain(|_, (_, time)| now - *time < STANDING_TIMEOUT);
+        let verify = |member| (member, (Standing::Verified, now));
+        self.standings.extend(listed.into_iter().map(verify));
+        self.listing = listing;
+        for (entry, added_at) in std::mem::take(&mut self.additions) {
+            if added_at > started_at && !self.listing.contains(&entry) {
+                self.add_record(entry, added_at);
+            }
+        }
+    }
+
+    pub fn get_standing(&self, sender: u64) -> Standing {
+        (self.standings.get(&sender)).map_or(Standing::Unknown, |(standing, _)| *standing)
+    }
+
+    /// Records whether a listing that began after a message of `sender` arrived had its record.
+    pub fn decide_standing(&mut self, sender: u64, is_listed: bool, now: Instant) -> Standing {
+        let (standing, _) = self
+            .standings
+            .entry(sender)
+            .or_insert((Standing::Foreign, now));
+        if is_listed {
+            *standing = Standing::Verified;
+        }
+        *standing
+    }
+
+    pub fn is_excluded(&self, member: u64) -> bool {
+        self.excluded.contains(&member)
+    }
+
+    /// Returns whether that changed anything.
+    pub fn set_excluded(&mut self, member: u64, is_excluded: bool) -> bool {
+        match is_excluded {
+            true => self.excluded.insert(member),
+            false => self.excluded.remove(&member),
+        }
+    }
+
+    /// Returns the members in order, this server included.
+    pub fn list_members(&self) -> Vec<NodeIdentity> {
+        let mut members: Vec<_> = (self.listing.iter())
+            .filter(|(_, record)| record.versions != VersionRange::UNNEGOTIATED)
+            .map(|(_, record)| &record.identity)
+            .filter(|member| member.id != self.identity.id && !self.is_excluded(member.incarnation))
+            .chain([&self.identity])
+            .cloned()
+            .collect();
+        members.sort();
+        members
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_identity(id: &str, incarnation: u64) -> NodeIdentity {
+        NodeIdentity {
+            id: id.to_owned(),
+            incarnation,
+            rack: "r".to_owned(),
+            address: "h:1".to_owned(),
+        }
+    }
+
+    fn create_listing(identities: &[&NodeIdentity]) -> Listing {
+        let create_entry = |identity: &&NodeIdentity| {
+            let (identity, versions) = ((*identity).clone(), VersionRange::default());
+            let key = MemberRecord { identity, versions }.format_key();
+            (key.clone(), MemberRecord::parse_key(&key).unwrap())
+        };
+        identities.iter().map(create_entry).collect()
+    }
+
+    #[test]
+    fn keys_of_both_formats_are_parsed() {
+        let identity = create_identity("a", 1);
+        for (key, min, max) in [
+            ("nodes/a,1,AWEBAXIDaDox", 1, 1),
+            ("nodes/0000000000000001/a,2,AWEBAXIDaDoxAgM", 2, 3),
+            ("nodes/0000000000000001/a,2,AWEBAXIDaDoxAgME", 2, 3),
+        ] {
+            let (identity, versions) = (identity.clone(), VersionRange { min, max });
+            let expected = MemberRecord { identity, versions };
+            assert_eq!(MemberRecord::parse_key(key), Some(expected), "{key}");
+        }
+    }
+
+    #[test]
+    fn key_with_a_flipped_bit_names_no_other_identity_for_its_process() {
+        let identity = create_identity("server", u64::MAX);
+        let (key, _) = create_listing(&[&identity]).remove(0);
+        for bit_index in 0..8 * key.len() {
+            let mut bytes = key.clone().into_bytes();
+            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            let corrupt_key = String::from_utf8_lossy(&bytes);
+            if let Some(MemberRecord {
+                identity: other, ..
+            }) = MemberRecord::parse_key(&corrupt_key)
+                && (other.incarnation, &other.address) == (identity.incarnation, &identity.address)
+            {
+                assert_eq!(other, identity, "{corrupt_key}");
+            }
+        }
+    }
+
+    #[test]
+    fn added_record_replaces_its_predecessor_and_outlasts_only_an_earlier_listing() {
+        let [own, old, new] = [("a", 1), ("b", 2), ("b", 3)]
+            .map(|(id, incarnation)| create_identity(id, incarnation));
+        let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
+        let [added_at, later] = [1, 2].map(|seconds| now + Duration::from_secs(seconds));
+        membership.apply_listing(create_listing(&[&own, &old]), now, now);
+        membership.add_record(create_listing(&[&new]).remove(0), added_at);
+        assert_eq!(membership.list_members(), [own.clone(), new.clone()]);
+        membership.apply_listing(create_listing(&[&own, &old]), now, later);
+        assert_eq!(membership.list_members(), [own.clone(), new]);
+        membership.apply_listing(create_listing(&[&own]), later, later);
+        assert_eq!(membership.list_members(), [own]);
+    }
+
+    #[test]
+    fn duplicate_that_is_leaving_does_not_replace_the_running_server() {
+        let [own, running, duplicate] = [("a", 1), ("b", 2), ("b", 3)]
+            .map(|(id, incarnation)| create_identity(id, incarnation));
+        let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
+        membership.apply_listing(create_listing(&[&own, &running]), now, now);
+        membership.set_excluded(duplicate.incarnation, true);
+        membership.add_record(create_listing(&[&duplicate]).remove(0), now);
+        assert_eq!(membership.list_members(), [own, running]);
+    }
+
+    #[test]
+    fn sender_is_foreign_until_listed_and_stays_verified_after_leaving() {
+        let (own, peer) = (create_identity("a", 1), create_identity("b", 2));
+        let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
+        assert_eq!(membership.get_standing(2), Standing::Unknown);
+        assert_eq!(membership.decide_standing(2, false, now), Standing::Foreign);
+
+        membership.apply_listing(create_listing(&[&own, &peer]), now, now);
+        assert_eq!(
+            membership.decide_standing(2, false, now),
+            Standing::Verified
+        );
+        assert_eq!(membership.list_members(), [own.clone(), peer.clone()]);
+
+        // A listing that was in flight when the peer left must not bring it back.
+        membership.set_excluded(2, true);
+        for listed in [&[&own, &peer][..], &[&own]] {
+            membership.apply_listing(create_listing(listed), now, now);
+            assert_eq!(membership.list_members(), std::slice::from_ref(&own));
+            assert_eq!(membership.get_standing(2), Standing::Verified);
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! Keeps a `Membership` current with the bucket.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use pagefill_format::NodeIdentity;
+use pagefill_storage::StorageError;
+use pagefill_store::{Priority, Store, StoreError};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+
+use crate::{
+    membership::records::{
+        Listing, MemberRecord, Membership, RECORD_PREFIX, Standing, format_record_prefix,
+    },
+    message::wire::Rejection,
+};
+
+/// How long a request waits for the bucket to show whether its sender is a member.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// An incomplete listing is repeated, as the corruption may have happened in transit.
+const MAX_LISTING_COUNT: usize = 4;
+const KEY_READ_CONCURRENCY: usize = 64;
+
+/// An error if a corrupt key hides a record of a listing.
+type Completeness = Result<(), StoreError>;
+type ListingOutcome = Result<Completeness, StoreError>;
+
+pub(crate) struct Registry {
+    pub store: Store,
+    pub members: watch::Sender<Arc<[NodeIdentity]>>,
+    membership: Mutex<Membership>,
+    /// The last listing's result, and before when a call must have begun to share it. It is locked during a listing.
+    last_listing: tokio::sync::Mutex<Option<(ListingOutcome, Instant)>>,
+    /// A lock for each sender that is being verified, so that its messages share one request.
+    verifications: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+impl Registry {
+    pub fn new(store: Store, identity: NodeIdentity) -> Self {
+        Self {
+            store,
+            members: watch::Sender::new([identity.clone()].into()),
+            membership: Membership::new(identity).into(),
+            last_listing: Default::default(),
+            verifications: Mutex::default(),
+        }
+    }
+
+    fn publish_members(&self, membership: &Membership) {
+        let members = membership.list_members();
+        self.store.set_server_count(members.len());
+        self.members.send_if_modified(|current| {
+            let is_changed = **current != members;
+            if is_changed {
+                *current = members.into();
+            }
+            is_changed
+        });
+    }
+
+    /// Returns those of `keys` that name an object.
+    async fn find_stored_keys(&self, keys: Vec<String>) -> Result<HashSet<String>, StoreError> {
+        let read_key = |key: String| async move {
+            match self.store.get(&key, Priority::Commit).await {
+                Ok(object) => Ok(object.map(|_| key)),
+                Err(error @ StoreError::Unavailable { .. }) => Err(error),
+                // A rejection, such as HTTP 403, does not prove that a well-formed record is absent.
+                Err(error)
+                    if key.starts_with(RECORD_PREFIX)
+                        && MemberRecord::parse_key(&key).is_some() =>
+                {
+                    Err(error)
+                }
+                // A corrupt key may be invalid, or outside the permitted prefix.
+                Err(_) => Ok(None),
+            }
+        };
+        let reads = stream::iter(keys)
+            .map(read_key)
+            .buffered(KEY_READ_CONCURRENCY);
+        reads.try_filter_map(future::ok).try_collect().await
+    }
+
+    /// A listed key counts if it is the exact encoding of its record with the checksum, was verified
+    /// earlier, or names an object. Any other is corrupt, and stands for a record that is missing.
+    async fn list_records_once(&self, prefix: &str) -> Result<(Listing, Completeness), StoreError> {
+        let mut known_records: BTreeMap<_, _> = (self.membership.lock().get_listing().iter())
+            .filter(|(key, _)| key.starts_with(prefix))
+            .cloned()
+            .collect();
+        let started_at = Instant::now();
+        let entries = self.store.list(prefix, Priority::Commit).await?;
+        // The key of a record has two commas. One without any is unrelated, such as a directory marker.
+        let keys = (entries.into_iter().map(|entry| entry.key)).filter(|key| key.contains(','));
+        let (mut keys, mut suspect_keys): (Vec<_>, Vec<_>) = keys.partition(|key| {
+            known_records.remove(key).is_some()
+                || MemberRecord::parse_key(key).is_some_and(|record| record.format_key() == *key)
+        });
+        let stored_keys = self.find_stored_keys(suspect_keys.clone()).await?;
+        suspect_keys.retain(|key| !stored_keys.contains(key));
+        keys.extend(stored_keys);
+        let mut completeness = Ok(());
+        if !suspect_keys.is_empty() {
+            tracing::warn!(keys = ?suspect_keys, "the listing of servers has keys that name no object");
+            let recovered_keys = self
+                .find_stored_keys(known_records.into_keys().collect())
+                .await?;
+            if recovered_keys.len() < suspect_keys.len() {
+                completeness = Err(StoreError::Unavailable {
+                    key: prefix.to_owned(),
+                    elapsed: started_at.elapsed(),
+                    cause: format!("the listing is corrupt: keys {suspect_keys:?} name no object"),
+                });
+            }
+            keys.extend(recovered_keys);
+        }
+        keys.sort();
+        let parse_entry = |key: String| MemberRecord::parse_key(&key).map(|record| (key, record));
+        Ok((
+            keys.into_iter().filter_map(parse_entry).collect(),
+            completeness,
+        ))
+    }
+
+    async fn list_records(&self, prefix: &str) -> Result<(Listing, Completeness), StoreError> {
+        for _ in 1..MAX_LISTING_COUNT {
+            if let complete @ (_, Ok(())) = self.list_records_once(prefix).await? {
+                return Ok(complete);
+            }
+        }
+        self.list_records_once(prefix).await
+    }
+
+    /// Applies a listing that began after this call. Concurrent calls share one, or its failure.
+    async fn refresh_records(&self) -> Result<(Listing, Completeness), StoreError> {
+        let called_at = Instant::now();
+        let mut last_listing = self.last_listing.lock().await;
+        let shared_listing = (last_listing.as_ref()).filter(|(_, time)| called_at < *time);
+        let completeness = if let Some((result, _)) = shared_listing {
+            result.clone()?
+        } else {
+            let started_at = Instant::now();
+            let (listing, completeness) =
+                self.list_records(RECORD_PREFIX)
+                    .await
+                    .inspect_err(|error| {
+                        *last_listing = Some((Err(error.clone()), Instant::now()));
+                    })?;
+            let mut membership = self.membership.lock();
+            membership.apply_listing(listing, started_at, Instant::now());
+            self.publish_members(&membership);
+            *last_listing = Some((Ok(completeness.clone()), started_at));
+            completeness
+        };
+        Ok((self.membership.lock().get_listing().clone(), completeness))
+    }
+
+    /// Returns every record as of a listing that began after this call. Fails if a corrupt key hides one.
+    pub async fn read_records(&self) -> Result<Listing, StoreError> {
+        let (listing, completeness) = self.refresh_records().await?;
+        completeness.map(|()| listing)
+    }
+
+    /// Like `read_records`, but omits an unknown record whose key stays corrupt, so that servers still start and run.
+    pub async fn read_intact_records(&self) -> Result<Listing, StoreError> {
+        Ok(self.refresh_records().await?.0)
+    }
+
+    /// Returns the members, with every server that had registered before this call. `members` may
+    /// lack one for as long as the interval between listings.
+    pub async fn read_members(&self) -> Result<Arc<[NodeIdentity]>, StorageError> {
+        self.read_records().await?;
+        Ok(self.members.borrow().clone())
+    }
+
+    pub fn get_standing(&self, sender: u64) -> Standing {
+        self.membership.lock().get_standing(sender)
+    }
+
+    /// Lists only the record of `sender`, since every member does this when a rack returns.
+    async fn read_standing(&self, sender: u64, is_joining: bool) -> Result<Standing, StoreError> {
+        let lock = self.verifications.lock().entry(sender).or_default().clone();
+        let _verifying = lock.lock().await;
+        let standing = self.get_standing(sender);
+        if standing != Standing::Unknown && !is_joining {
+            return Ok(standing);
+        }
+        let (mut listing, completeness) = self.list_records(&format_record_prefix(sender)).await?;
+        let entry = listing.pop();
+        let is_listed = entry.is_some();
+        if !is_listed {
+            completeness?;
+            tracing::warn!(
+                incarnation = sender,
+                "refusing a peer that has the cluster key but no record in this bucket; it serves another bucket, such as a copy"
+            );
+        }
+        let mut membership = self.membership.lock();
+        // A server that has not joined may be a duplicate, which must not displace the running one.
+        let is_addable = |(_, record): &(_, MemberRecord)| {
+            is_joining || !membership.has_node_id(&record.identity.id)
+        };
+        if let Some(entry) = entry.filter(is_addable) {
+            membership.add_record(entry, Instant::now());
+            self.publish_members(&membership);
+        }
+        Ok(membership.decide_standing(sender, is_listed, Instant::now()))
+    }
+
+    /// Fails unless the bucket has the record of `sender`, which is then a member. If `is_joining`, an earlier result does not count.
+    pub async fn verify_sender(&self, sender: u64, is_joining: bool) -> Result<(), Rejection> {
+        let verify = self.read_standing(sender, is_joining);
+        let result = timeout(VERIFICATION_TIMEOUT, verify).await;
+        (self.verifications.lock()).retain(|_, lock| Arc::strong_count(lock) > 1);
+        match result {
+            Ok(Ok(Standing::Verified)) => Ok(()),
+            Ok(Ok(_)) => Err(Rejection::OtherBucket),
+            Ok(Err(_)) | Err(_) => Err(Rejection::Unverified),
+        }
+    }
+
+    pub fn is_excluded(&self, member: u64) -> bool {
+        self.membership.lock().is_excluded(member)
+    }
+
+    pub fn set_excluded(&self, member: u64, is_excluded: bool) {
+        let mut membership = self.membership.lock();
+        if membership.set_excluded(member, is_excluded) {
+            self.publish_members(&membership);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

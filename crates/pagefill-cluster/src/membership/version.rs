@@ -1,0 +1,235 @@
+//! Rolling upgrades. A version covers the peer messages and the stored formats of a release.
+//!
+//! Two peers exchange messages in the highest version that both support. Objects are written in the
+//! cluster's *write version*, which rises once every registered server supports a higher one.
+
+use std::{fmt, sync::atomic::Ordering::Relaxed};
+
+use pagefill_store::{Priority, Store, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{ErrorKind, Node, RequestError, StartError, membership::records::Listing};
+
+const KEY: &str = "cluster/version";
+
+/// The versions that a build can read, write and exchange. The default is that of this build.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRange {
+    pub min: u32,
+    pub max: u32,
+}
+
+impl Default for VersionRange {
+    fn default() -> Self {
+        Self { min: 2, max: 3 }
+    }
+}
+
+impl VersionRange {
+    /// The release that had no negotiation.
+    pub(crate) const UNNEGOTIATED: Self = Self { min: 1, max: 1 };
+
+    pub fn contains(self, version: u32) -> bool {
+        (self.min..=self.max).contains(&version)
+    }
+
+    /// Returns the highest version in both ranges.
+    pub(crate) fn negotiate(self, other: Self) -> Option<u32> {
+        Some(self.max.min(other.max)).filter(|version| *version >= self.min.max(other.min))
+    }
+}
+
+impl fmt::Display for VersionRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} to {}", self.min, self.max)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VersionError {
+    #[error(
+        "this release is too old for the cluster: the write version is {write_version}, and it supports versions {supported}; upgrade this server"
+    )]
+    TooOld {
+        write_version: u32,
+        supported: VersionRange,
+    },
+    #[error(
+        "this release is too new for the cluster: the write version is {write_version}, and it supports versions {supported}; first upgrade every server to a release that supports both {write_version} and {}",
+        supported.min
+    )]
+    TooNew {
+        write_version: u32,
+        supported: VersionRange,
+    },
+}
+
+/// The object at `KEY`, in JSON so that every release can read it.
+///
+/// A raise is proposed, checked against a listing, and then committed. A joining server registers
+/// and then reads this. So the listing has the server, or the server sees the proposal and
+/// withdraws it, or it sees the raise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct VersionRecord {
+    /// Increases with every change, so that no contents recur.
+    revision: u64,
+    write_version: u32,
+    proposed_version: Option<u32>,
+}
+
+impl VersionRecord {
+    fn create_next(self, write_version: u32, proposed_version: Option<u32>) -> Self {
+        Self {
+            revision: self.revision + 1,
+            write_version,
+            proposed_version,
+        }
+    }
+
+    /// Returns the record under which a server that supports `supported` may join.
+    fn admit(self, supported: VersionRange) -> Result<Self, VersionError> {
+        let write_version = self.write_version;
+        if write_version > supported.max {
+            Err(VersionError::TooOld {
+                write_version,
+                supported,
+            })
+        } else if write_version < supported.min {
+            Err(VersionError::TooNew {
+                write_version,
+                supported,
+            })
+        } else if self.proposed_version > Some(supported.max) {
+            Ok(self.create_next(write_version, None))
+        } else {
+            Ok(self)
+        }
+    }
+}
+
+async fn read_record(store: &Store) -> Result<Option<(VersionRecord, Version)>, StartError> {
+    let Some(object) = store.get(KEY, Priority::Commit).await? else {
+        return Ok(None);
+    };
+    let record = serde_json::from_slice(&object.bytes)
+        .map_err(|cause| StartError::MalformedObject { key: KEY, cause })?;
+    Ok(Some((record, object.version)))
+}
+
+/// Returns `None` if the object's tag was not `expected`.
+async fn replace_record(
+    store: &Store,
+    record: VersionRecord,
+    expected: Option<&Version>,
+) -> Result<Option<Version>, StartError> {
+    let bytes = serde_json::to_vec(&record).expect("the record has only numbers");
+    Ok((store.replace(KEY, bytes.into(), expected, Priority::Commit)).await?)
+}
+
+fn find_common_version(listing: &Listing) -> u32 {
+    let versions = listing.iter().map(|(_, record)| record.versions.max);
+    versions.min().unwrap_or_default()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionStatus {
+    pub write_version: u32,
+    /// Each registered server's node id and versions.
+    pub nodes: std::collections::BTreeMap<String, VersionRange>,
+}
+
+impl Node {
+    /// Returns the version in which to write. It may lag the bucket's by a few seconds, which is safe.
+    pub fn get_write_version(&self) -> u32 {
+        self.write_version.load(Relaxed)
+    }
+
+    pub async fn get_version_status(&self) -> Result<VersionStatus, RequestError> {
+        let listing = self.peers.registry.read_records().await;
+        let records = listing.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
+        Ok(VersionStatus {
+            write_version: self.get_write_version(),
+            nodes: (records.into_iter())
+                .map(|(_, record)| (record.identity.id, record.versions))
+                .collect(),
+        })
+    }
+
+    fn adopt_write_version(&self, write_version: u32) {
+        if self.write_version.fetch_max(write_version, Relaxed) < write_version {
+            tracing::info!(write_version, "adopted the cluster's write version");
+        }
+    }
+
+    /// Fails unless this server supports the write version. Its record is already in the bucket.
+    pub(crate) async fn join_write_version(&self) -> Result<(), StartError> {
+        let supported = self.options.versions;
+        loop {
+            let (current, tag) = read_record(&self.store).await?.unzip();
+            let initial = VersionRecord {
+                revision: 0,
+                write_version: supported.min,
+                proposed_version: None,
+            };
+            let record = current.unwrap_or(initial).admit(supported)?;
+            if current == Some(record)
+                || (replace_record(&self.store, record, tag.as_ref()).await?).is_some()
+            {
+                self.adopt_write_version(record.write_version);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Raises the write version to the highest that every server of `listing` supports.
+    pub(crate) async fn raise_write_version(&self, listing: &Listing) -> Result<(), StartError> {
+        let target = find_common_version(listing);
+        if target <= self.get_write_version() {
+            return Ok(());
+        }
+        let Some((current, tag)) = read_record(&self.store).await? else {
+            return self.join_write_version().await;
+        };
+        current.admit(self.options.versions)?;
+        self.adopt_write_version(current.write_version);
+        if current.write_version >= target {
+            return Ok(());
+        }
+        // Servers share one proposal, or each would invalidate the others' before they commit.
+        let (proposal, tag) = if current.proposed_version == Some(target) {
+            (current, Some(tag))
+        } else {
+            let proposal = current.create_next(current.write_version, Some(target));
+            let tag = replace_record(&self.store, proposal, Some(&tag)).await?;
+            (proposal, tag)
+        };
+        if let Some(tag) = tag
+            && find_common_version(&self.peers.registry.read_records().await?) >= target
+        {
+            let raised = proposal.create_next(target, None);
+            if (replace_record(&self.store, raised, Some(&tag)).await?).is_some() {
+                self.adopt_write_version(target);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn joining_server_withdraws_only_a_proposal_that_it_does_not_support() {
+        let record = VersionRecord {
+            revision: 5,
+            write_version: 2,
+            proposed_version: Some(3),
+        };
+        let admit = |min, max| record.admit(VersionRange { min, max });
+        assert_eq!(admit(2, 3), Ok(record));
+        assert_eq!(admit(2, 2), Ok(record.create_next(2, None)));
+        assert!(matches!(admit(1, 1), Err(VersionError::TooOld { .. })));
+        assert!(matches!(admit(3, 4), Err(VersionError::TooNew { .. })));
+    }
+}

@@ -1,0 +1,259 @@
+//! Messages between servers.
+
+pub(crate) mod status;
+pub(crate) mod wire;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use pagefill_format::{
+    Durability, Epoch, LayerId, LogState, NodeIdentity, Ownership, PageNumber, Position, RequestId,
+    TenantName, Txid,
+};
+use pagefill_protocol::{MemberId, Tail};
+use pagefill_volume::PageBatch;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Failover, Grant, RequestError, TenantStatus,
+    execution::streams::Baton,
+    placement::Load,
+    replication::{
+        commit_notice::CommitNotice,
+        group::{GroupReply, GroupRequest, Payload},
+    },
+};
+
+/// Who owned a tenant at a durable position of its log. It is a hint, and may be out of date.
+///
+/// A successor that executes writes before its seal has won has the last slot of the epoch that it ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Route {
+    pub position: Position,
+    /// A durable transaction.
+    pub txid: Txid,
+    pub ownership: Option<Ownership>,
+}
+
+impl From<&LogState> for Route {
+    fn from(state: &LogState) -> Self {
+        Self {
+            position: state.position,
+            txid: state.txid,
+            ownership: state.ownership.clone(),
+        }
+    }
+}
+
+impl Route {
+    pub fn get_owner(&self) -> Option<&NodeIdentity> {
+        self.ownership.as_ref().map(|ownership| &ownership.owner)
+    }
+
+    pub fn get_standby(&self) -> Option<&NodeIdentity> {
+        self.ownership.as_ref()?.standby.as_ref()
+    }
+
+    /// Returns whether this route is newer than `other` and sends requests elsewhere.
+    pub fn supersedes(&self, other: Option<&Self>) -> bool {
+        other.is_none_or(|other| {
+            self.position > other.position
+                && (self.position.epoch > other.position.epoch || self.ownership != other.ownership)
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    Checkpoint,
+    Compact,
+    Snapshot,
+    Gc,
+    PauseFill,
+    ResumeFill,
+    SetDurability(Durability),
+}
+
+/// A client's pipeline.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Pipeline {
+    /// The JSON encoding of its stream requests.
+    pub requests: Bytes,
+    pub baton: Baton,
+    pub grant: Grant,
+}
+
+/// One delivery of a request that only the owner of `epoch` may execute.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub epoch: Epoch,
+    pub request_id: RequestId,
+    pub retry: Option<Retry>,
+}
+
+/// The earlier attempts of a request that may have been executed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Retry {
+    /// How many attempts were sent since the first of them, which orders the attempts.
+    pub attempt_count: u32,
+    /// The epoch and a durable txid of the route that the first one took.
+    pub first_epoch: Epoch,
+    pub durable_txid: Txid,
+}
+
+/// What an owner tells its standby.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Update {
+    pub route: Route,
+    /// Durable log records, which save the standby from reading them in the bucket.
+    pub records: Vec<(Position, Bytes)>,
+    pub in_flight_count: u64,
+    pub manifest_revision: u64,
+    pub hot_pages: Option<PageBatch>,
+    /// The standby is to become the owner, and so fills its whole file.
+    pub is_move_planned: bool,
+    pub is_owner_complete: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StandbyReport {
+    /// It has the route's position, so it can check hot pages.
+    pub is_current: bool,
+    /// It has loaded the indexes, interior pages and hints.
+    pub is_ready: bool,
+    pub disk_bytes: u64,
+    pub missing_page_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum WorkingSetRead {
+    /// A byte range of a layer, within its index or its hints.
+    Blocks(LayerId, Range<u64>),
+    Pages(Vec<PageNumber>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum TenantRequest {
+    /// Any server may answer this, or name a route that supersedes `known_route`.
+    Read {
+        pipeline: Pipeline,
+        known_route: Option<Route>,
+    },
+    Execute {
+        pipeline: Pipeline,
+        attempt: Attempt,
+    },
+    /// Asks for a route to a live owner, and takes over if there is none.
+    /// The pages that `prefetch` needs are fetched meanwhile.
+    Acquire {
+        prefetch: Option<Bytes>,
+        known_route: Option<Route>,
+    },
+    /// The owner of `epoch` asks the receiver to succeed it.
+    TakeOver {
+        epoch: Epoch,
+    },
+    /// Sent only by servers of version 2, and always refused.
+    AcceptDataLoss,
+    Group(MemberId, GroupRequest),
+    /// Asks for the entries that `member`, an earlier process of the receiver, logged in `epoch`.
+    Donate {
+        epoch: Epoch,
+        member: MemberId,
+    },
+    Follow(Update),
+    AnnounceRoute(Route),
+    CountLocalPages,
+    GetStatus,
+    Operate(Operation),
+    /// It is valid in one epoch, so a late message cannot delete a later tenant of that name.
+    Delete(Attempt),
+    Restore(Attempt, pagefill_storage::RestoreTarget),
+    GetRoute,
+    ReadWorkingSet(WorkingSetRead),
+    /// Asks whether the store takes the receiver's writes to the tenant's prefix promptly.
+    ProbeWrite,
+    /// Asks the target of a move to load the working set, before it replaces the standby.
+    LoadWorkingSet {
+        hot_pages: Vec<PageNumber>,
+    },
+    /// From version 3: whether the owner's peers may confirm reads.
+    NoteCommit(CommitNotice),
+    /// From version 3: like `ProbeWrite`, for a GET and a listing.
+    ProbePrefixReads,
+    /// From version 3: like `ProbeWrite`, below `layers/`.
+    ProbeLayerWrite,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Asks for a request to be passed to a server that the sender cannot reach.
+    Relay(NodeIdentity, TenantName, Box<TenantRequest>),
+    DescribeNode,
+    ListOwnedTenants,
+    Drain,
+    /// Asks the receiver to take a draining server out of the groups that it owns.
+    ReplacePeer(NodeIdentity),
+    Tenant(TenantName, Box<TenantRequest>),
+    /// Asks for the routes of the tenants that the receiver owns.
+    ListRoutes,
+    /// Asks whether the store promptly answers a GET of the receiver.
+    ProbeRead,
+    /// From version 3: asks for the reply of a server that the sender cannot reach to `ListOwnedTenants`.
+    RelayListOwnedTenants(NodeIdentity),
+}
+
+impl Request {
+    /// Returns whether a late or abandoned delivery could undo what clients or operators did since.
+    pub fn needs_lease(&self) -> bool {
+        use TenantRequest::{Delete, Execute, Operate, Restore};
+        match self {
+            Self::Tenant(_, request) => {
+                matches!(
+                    **request,
+                    Execute { .. } | Operate(_) | Restore(..) | Delete(_)
+                )
+            }
+            _ => matches!(self, Self::Drain),
+        }
+    }
+}
+
+impl TenantRequest {
+    pub fn address(self, tenant: &TenantName) -> Request {
+        Request::Tenant(tenant.clone(), Box::new(self))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done,
+    /// The receiver does not do this: it is draining, lacks the store, or does not own the tenant.
+    Refused,
+    Failed(RequestError),
+    /// The JSON encoding of a pipeline response.
+    Response {
+        body: Bytes,
+        route: Route,
+    },
+    /// Nothing was executed.
+    Route(Route),
+    /// The owner stepped down after it submitted the request's commit, which may be in the log.
+    Interrupted,
+    /// The read left stream state, or depends on a commit that is not known to be durable.
+    NeedsOwner,
+    Group(GroupReply),
+    Donation(Tail<Payload>),
+    Standby(StandbyReport),
+    PageCount(u64),
+    Restored(crate::Restoration),
+    Tenants(Vec<TenantStatus>),
+    Node {
+        load: Load,
+        failover_count: u64,
+        recent_failovers: Vec<Failover>,
+    },
+    Routes(Vec<(TenantName, Route)>),
+    Blocks(Bytes),
+    Pages(PageBatch),
+}

@@ -1,0 +1,156 @@
+//! Tells a peer's outage from a delay, by pinging other servers at the same time.
+//!
+//! A silence counts only while a host in another rack answers: otherwise this server's own link, or
+//! the whole network, may be slow. Hosts stall independently, so if another host of the peer's rack
+//! falls silent with it, the rack is lost, and there is no need to wait out the network's jitter.
+
+use std::{future::pending, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use pagefill_format::NodeIdentity;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Liveness, Node,
+    peers::{PING_TIMEOUT, failure_detector::FAILURE_TIMEOUT},
+    placement::Load,
+};
+
+const RACK_FAILURE_TIMEOUT: Duration = Duration::from_millis(30);
+/// How many other hosts are asked, in the rack and outside it.
+const SAMPLED_HOST_COUNT: usize = 2;
+
+fn get_host(server: &NodeIdentity) -> &str {
+    (server.address.rsplit_once(':')).map_or(&server.address, |(host, _)| host)
+}
+
+/// The servers whose pings explain the silence of a peer. None is on its host or on this server's.
+#[derive(Default)]
+struct Sample<'a> {
+    /// Servers of the peer's rack.
+    neighbours: Vec<&'a NodeIdentity>,
+    /// Servers of other racks, one from each.
+    controls: Vec<&'a NodeIdentity>,
+}
+
+impl Node {
+    fn sample_hosts<'a>(
+        &self,
+        peer: &NodeIdentity,
+        members: &'a [NodeIdentity],
+        silent_owner: Option<&NodeIdentity>,
+    ) -> Sample<'a> {
+        // Each server starts at its own index, so that the fleet does not ping the same few.
+        let (before, after) =
+            members.split_at(members.partition_point(|member| *member < self.identity));
+        let others = (after.iter().chain(before)).filter(|member| {
+            ![get_host(peer), get_host(&self.identity)].contains(&get_host(member))
+        });
+        // A server that has been down for long says nothing about this moment.
+        let is_recent = |member| match self.peers.get_silence(member) {
+            Duration::MAX => self.peers.get_failure_duration(member) < FAILURE_TIMEOUT,
+            silence => silence < FAILURE_TIMEOUT,
+        };
+        let mut sample = Sample::default();
+        for member in others {
+            if member.rack == peer.rack {
+                if sample.neighbours.len() < SAMPLED_HOST_COUNT && is_recent(member) {
+                    sample.neighbours.push(member);
+                }
+            } else if sample.controls.len() < SAMPLED_HOST_COUNT
+                && (sample.controls.iter()).all(|control| control.rack != member.rack)
+                && self.peers.get_liveness(member) != Liveness::Dead
+                && Some(member) != silent_owner
+            {
+                sample.controls.push(member);
+            }
+        }
+        sample
+    }
+
+    /// Returns whether the ping of any of `servers` has the expected outcome within `threshold`.
+    async fn has_ping_outcome(
+        &self,
+        servers: &[&NodeIdentity],
+        threshold: Duration,
+        is_answer_expected: bool,
+    ) -> bool {
+        let pings: FuturesUnordered<_> = (servers.iter())
+            .map(|server| self.peers.probe(server, threshold))
+            .collect();
+        pings
+            .any(async |load| load.is_some() == is_answer_expected)
+            .await
+    }
+
+    /// Returns once `peer` has been silent for `threshold`, or for 30 ms together with its rack,
+    /// and for twice as long as another rack took to answer. It never returns if `peer` answers sooner.
+    async fn wait_for_confirmed_silence(
+        &self,
+        peer: &NodeIdentity,
+        threshold: Duration,
+        silent_owner: Option<&NodeIdentity>,
+    ) {
+        let members = self.get_members();
+        let sample = self.sample_hosts(peer, &members, silent_owner);
+        let wait_for_control = async {
+            let started_at = Instant::now();
+            let limit = FAILURE_TIMEOUT + self.peers.get_jitter_margin();
+            if self.has_ping_outcome(&sample.controls, limit, true).await {
+                sleep(started_at.elapsed()).await;
+            }
+        };
+        let has_rack_failed = async {
+            let (load, is_neighbour_silent) = tokio::join!(
+                biased;
+                self.peers.probe(peer, RACK_FAILURE_TIMEOUT),
+                self.has_ping_outcome(&sample.neighbours, RACK_FAILURE_TIMEOUT, false),
+            );
+            load.is_none() && is_neighbour_silent && !sample.controls.is_empty()
+        };
+        let wait_for_silence = async {
+            tokio::select! {
+                biased;
+                None = self.peers.probe(peer, threshold) => {}
+                true = has_rack_failed => self.store.yield_background(),
+                else => pending().await,
+            }
+        };
+        tokio::join!(biased; wait_for_silence, wait_for_control);
+    }
+
+    /// Pings `peer`. Returns its load, or `None` once the ping fails or its silence shows an outage.
+    /// The caller has already passed over `silent_owner`, so its ping is not awaited as a control.
+    pub(crate) async fn probe_for_outage(
+        &self,
+        peer: &NodeIdentity,
+        threshold: Duration,
+        silent_owner: Option<&NodeIdentity>,
+    ) -> Option<Load> {
+        tokio::select! {
+            biased;
+            load = self.peers.probe(peer, PING_TIMEOUT) => load,
+            () = self.wait_for_confirmed_silence(peer, threshold, silent_owner) => None,
+        }
+    }
+
+    /// Returns once `peer` has an outage. Other servers are pinged only while it is suspected.
+    pub(crate) async fn wait_for_outage(
+        &self,
+        peer: &NodeIdentity,
+        threshold: Duration,
+        silent_owner: Option<&NodeIdentity>,
+    ) {
+        loop {
+            self.peers.wait_for_suspicion(peer).await;
+            if self.peers.get_liveness(peer) == Liveness::Dead
+                || self
+                    .probe_for_outage(peer, threshold, silent_owner)
+                    .await
+                    .is_none()
+            {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,474 @@
+//! Lets a request change something only while its sender waits for the result.
+//!
+//! A message can be delivered long after its sender has given up, and a request can wait or run for
+//! minutes. So each request that changes something carries a lease: a deadline on the receiver's
+//! clock, which the sender renews while it waits. Before the sender answers for a request with a
+//! lost reply, it waits until the last deadline has passed.
+//!
+//! The clocks need not agree. Each response carries a reading of the receiver's clock, from which
+//! the sender computes a lower bound of its present value.
+
+mod challenge;
+mod confirmation;
+
+use std::{
+    collections::{BTreeMap, HashMap, hash_map::Entry},
+    future::pending,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::future::{BoxFuture, OptionFuture};
+use pagefill_format::{NodeIdentity, RequestId};
+use pagefill_storage::LeaseStart;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+pub(crate) use self::confirmation::ForwardedWrites;
+use self::{
+    challenge::Challenges,
+    confirmation::{ReturnPath, RouterProbe},
+};
+use crate::{
+    CallError, ErrorKind, Lane, RequestError,
+    message::{
+        Reply, Request,
+        wire::{Message, Response},
+    },
+    peers::{FAILURE_TIMEOUT, PING_TIMEOUT, Peers},
+};
+
+const LEASE_DURATION: Duration = Duration::from_secs(2);
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A sender polls for challenges once it has waited this long for a reply.
+const CHALLENGE_POLL_DELAY: Duration = Duration::from_millis(20);
+
+pub(crate) fn report_expired_lease() -> RequestError {
+    ErrorKind::Unavailable.with_message(
+        "the request was not applied: its client or the server that forwarded it had stopped waiting",
+    )
+}
+
+/// What a sender grants with one message.
+#[derive(Clone, Debug)]
+pub(crate) struct LeaseOffer {
+    pub request_id: RequestId,
+    /// On the sender's clock.
+    pub expires_at: Instant,
+    return_path: ReturnPath,
+}
+
+/// A `LeaseOffer` as it is sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LeaseTerm {
+    request_id: RequestId,
+    /// On the receiver's `LeaseClock`.
+    deadline: Duration,
+    /// Absent in a call of a server to itself.
+    return_path: Option<ReturnPath>,
+}
+
+/// The time since the server's start, including any suspension of its host. It never decreases.
+struct LeaseClock(Mutex<(LeaseStart, Duration)>);
+
+impl LeaseClock {
+    fn read_time(&self) -> Duration {
+        let (last_reading, time) = &mut *self.0.lock();
+        *time += std::mem::replace(last_reading, LeaseStart::now()).get_age();
+        *time
+    }
+}
+
+/// A reading of a peer's `LeaseClock`, and when it arrived.
+#[derive(Clone, Copy)]
+struct ClockReading(Duration, Instant);
+
+impl ClockReading {
+    /// Returns a value that the peer's clock has reached at `instant`.
+    fn get_min_time(self, instant: Instant) -> Duration {
+        // The rates of two clocks differ by less than 10%.
+        self.0 + instant.saturating_duration_since(self.1) * 9 / 10
+    }
+}
+
+/// A server's clock, its readings of other servers' clocks, and the leases of its running requests.
+pub(crate) struct LeaseTable {
+    clock: LeaseClock,
+    /// Keyed by incarnation.
+    readings: Mutex<HashMap<u64, ClockReading>>,
+    leases: Mutex<HashMap<RequestId, Weak<RequestLease>>>,
+    delivery_count: AtomicU64,
+    /// One for each return path of a lease.
+    probes: Mutex<Vec<Weak<RouterProbe>>>,
+    pub challenges: Challenges,
+}
+
+impl LeaseTable {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            clock: LeaseClock((LeaseStart::now(), Duration::ZERO).into()),
+            readings: Mutex::default(),
+            leases: Mutex::default(),
+            delivery_count: AtomicU64::new(0),
+            probes: Mutex::default(),
+            challenges: Challenges::default(),
+        })
+    }
+
+    pub fn read_time(&self) -> Duration {
+        self.clock.read_time()
+    }
+
+    pub fn record_peer_time(&self, incarnation: u64, time: Duration) {
+        let (mut readings, now) = (self.readings.lock(), Instant::now());
+        let known = readings.get(&incarnation);
+        if known.is_none_or(|known| known.get_min_time(now) <= time) {
+            readings.insert(incarnation, ClockReading(time, now));
+        }
+    }
+
+    pub fn retain_peers(&self, is_retained: impl Fn(u64) -> bool) {
+        (self.readings.lock()).retain(|incarnation, _| is_retained(*incarnation));
+        self.challenges.remove_unused_states();
+    }
+
+    /// Without a reading of the receiver's clock, the term has expired and waits for a renewal.
+    pub fn create_term(&self, incarnation: u64, offer: LeaseOffer) -> LeaseTerm {
+        let reading = self.readings.lock().get(&incarnation).copied();
+        let reading = reading.filter(|reading| reading.1 < offer.expires_at);
+        LeaseTerm {
+            request_id: offer.request_id,
+            deadline: reading.map_or(Duration::ZERO, |reading| {
+                reading.get_min_time(offer.expires_at)
+            }),
+            return_path: Some(offer.return_path),
+        }
+    }
+
+    fn find_lease(&self, request_id: RequestId) -> Option<Arc<RequestLease>> {
+        self.leases.lock().get(&request_id)?.upgrade()
+    }
+
+    /// Registers the arrival of a request. Its attempts share one lease. Without `term`, as from a
+    /// server of version 2, the lease lasts as long as the result.
+    pub fn begin_delivery(self: &Arc<Self>, sender: u64, term: Option<LeaseTerm>) -> Delivery {
+        let create_lease = || {
+            Arc::new(RequestLease {
+                table: self.clone(),
+                request_id: term.as_ref().map(|term| term.request_id),
+                state: watch::Sender::default(),
+            })
+        };
+        let lease = term.as_ref().map_or_else(create_lease, |term| {
+            let mut leases = self.leases.lock();
+            let entry = leases.entry(term.request_id).or_default();
+            let lease = entry.upgrade().unwrap_or_else(create_lease);
+            *entry = Arc::downgrade(&lease);
+            lease
+        });
+        let deadline = term.as_ref().map_or(Duration::MAX, |term| term.deadline);
+        let probe = term.and_then(|term| Some(self.get_probe(term.return_path?)));
+        let delivery_index = self.delivery_count.fetch_add(1, Relaxed);
+        lease.state.send_modify(|state| {
+            state.deadline = state.deadline.max(deadline);
+            state.senders.insert(delivery_index, sender);
+            state.probe = probe;
+        });
+        Delivery(lease, delivery_index)
+    }
+
+    pub fn renew_lease(&self, term: LeaseTerm) {
+        if let Some(lease) = self.find_lease(term.request_id) {
+            (lease.state).send_modify(|state| state.deadline = state.deadline.max(term.deadline));
+        }
+    }
+
+    pub fn cancel_lease(&self, request_id: RequestId) {
+        if let Some(lease) = self.find_lease(request_id) {
+            lease.state.send_modify(|state| state.is_cancelled = true);
+        }
+    }
+
+    /// Ends the attempts from the incarnation `sender`, as the closing of its connection would.
+    pub fn end_deliveries(&self, sender: u64, request_id: RequestId) {
+        if let Some(lease) = self.find_lease(request_id) {
+            (lease.state).send_modify(|state| state.senders.retain(|_, other| *other != sender));
+        }
+    }
+}
+
+#[derive(Default)]
+struct LeaseState {
+    deadline: Duration,
+    /// The sender's incarnation for each attempt that can still be answered, by delivery index.
+    senders: BTreeMap<u64, u64>,
+    is_cancelled: bool,
+    /// For the return path of the last attempt, if it has one.
+    probe: Option<Arc<RouterProbe>>,
+    /// The number of this lease's entries in `ForwardedWrites`.
+    run_count: usize,
+    /// A read has relied on the lease's end, so nothing renews it until `run_count` is 0, or
+    /// `Owner::wait_for_abandoned_writer` finds that the router has outlived that read's start.
+    is_revoked: bool,
+}
+
+impl LeaseState {
+    /// Returns the deadline, which is in the past if no sender waits.
+    fn get_effective_deadline(&self) -> Duration {
+        match self.is_cancelled || self.is_revoked || self.senders.is_empty() {
+            true => Duration::ZERO,
+            false => self.deadline,
+        }
+    }
+}
+
+/// A request's right to change something, on the server that runs it.
+pub(crate) struct RequestLease {
+    table: Arc<LeaseTable>,
+    /// Its key in `table`, if it has a term.
+    request_id: Option<RequestId>,
+    state: watch::Sender<LeaseState>,
+}
+
+impl Drop for RequestLease {
+    fn drop(&mut self) {
+        if let Some(request_id) = self.request_id
+            && let Entry::Occupied(entry) = self.table.leases.lock().entry(request_id)
+            && entry.get().strong_count() == 0
+        {
+            entry.remove();
+        }
+    }
+}
+
+impl RequestLease {
+    fn get_remaining_time(&self) -> Duration {
+        let deadline = self.state.borrow().get_effective_deadline();
+        deadline.saturating_sub(self.table.read_time())
+    }
+
+    pub fn is_valid(&self) -> bool {
+        !self.get_remaining_time().is_zero()
+    }
+
+    /// Returns whether the sender has stopped waiting for good, as when its client has disconnected.
+    pub fn is_cancelled(&self) -> bool {
+        self.state.borrow().is_cancelled
+    }
+
+    pub fn check_validity(&self) -> Result<(), RequestError> {
+        self.is_valid()
+            .then_some(())
+            .ok_or_else(report_expired_lease)
+    }
+
+    /// Returns whether the lease is valid. One that has expired, as during the transfer of a large
+    /// request, first gets time for a renewal.
+    pub async fn wait_until_valid(&self) -> bool {
+        let mut state = self.state.subscribe();
+        let is_decided = |state: &LeaseState| {
+            state.is_cancelled || state.get_effective_deadline() > self.table.read_time()
+        };
+        _ = timeout(LEASE_DURATION, state.wait_for(is_decided)).await;
+        self.is_valid()
+    }
+
+    /// Returns once the lease is cancelled, or the connections of all attempts have closed.
+    async fn wait_for_abandonment(&self) {
+        let is_abandoned = |state: &LeaseState| state.is_cancelled || state.senders.is_empty();
+        _ = self.state.subscribe().wait_for(is_abandoned).await;
+    }
+
+    /// Returns once the lease is not valid, and no renewal has come in time.
+    pub async fn wait_for_expiry(&self) -> RequestError {
+        let mut state = self.state.subscribe();
+        while self.wait_until_valid().await {
+            let delay = self.get_remaining_time().min(LEASE_DURATION);
+            _ = timeout(delay, state.changed()).await;
+        }
+        report_expired_lease()
+    }
+}
+
+/// One attempt of a request, until it is answered or its connection closes.
+pub(crate) struct Delivery(pub Arc<RequestLease>, u64);
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        (self.0.state).send_modify(|state| _ = state.senders.remove(&self.1));
+    }
+}
+
+/// Sends the attempts of one request, and renews their leases. Dropping it cancels those that have
+/// not been answered.
+pub(crate) struct LeaseGrantor {
+    peers: Arc<Peers>,
+    pub request_id: RequestId,
+    /// On a relay, the lease that it has received. No lease that it grants lasts longer.
+    received: Option<Arc<RequestLease>>,
+    /// The receivers of the attempts that may be running or on their way, by call index.
+    receivers: Mutex<BTreeMap<u64, NodeIdentity>>,
+    call_count: AtomicU64,
+    last_expiry: Mutex<Instant>,
+    /// Whether this server was the relay of an attempt. `last_expiry` omits that relay's offers.
+    has_local_relay: AtomicBool,
+}
+
+impl LeaseGrantor {
+    pub fn new(peers: &Arc<Peers>) -> Self {
+        Self {
+            peers: peers.clone(),
+            request_id: RequestId::generate(),
+            received: None,
+            receivers: Mutex::default(),
+            call_count: AtomicU64::new(0),
+            last_expiry: Instant::now().into(),
+            has_local_relay: false.into(),
+        }
+    }
+
+    pub fn for_relay(peers: &Arc<Peers>, received: Arc<RequestLease>) -> Self {
+        let mut grantor = Self::new(peers);
+        grantor.request_id = received.request_id.unwrap_or(grantor.request_id);
+        grantor.received = Some(received);
+        grantor
+    }
+
+    fn create_offer(&self) -> LeaseOffer {
+        // Read first, so that a pause in between shortens a relay's offer.
+        let now = Instant::now();
+        let duration = self.received.as_ref().map_or(LEASE_DURATION, |received| {
+            received.get_remaining_time().min(LEASE_DURATION)
+        });
+        *self.last_expiry.lock() = now + duration;
+        let received_probe = self.received.as_ref().and_then(|lease| lease.get_probe());
+        LeaseOffer {
+            return_path: ReturnPath::new(&self.peers.identity, received_probe.as_deref()),
+            request_id: self.request_id,
+            expires_at: now + duration,
+        }
+    }
+
+    async fn renew_leases(&self, peer: &NodeIdentity) {
+        let first_renewal = Instant::now() + RENEWAL_INTERVAL;
+        sleep(CHALLENGE_POLL_DELAY).await;
+        if self.peers.may_support_leases(peer) {
+            self.peers.start_challenge_poll(peer);
+        }
+        sleep_until(first_renewal).await;
+        while self.peers.may_support_leases(peer) {
+            self.peers.start_challenge_poll(peer);
+            let offer = Some(self.create_offer());
+            let renewal =
+                (self.peers).exchange_with_lease(peer, &Message::RenewLease, Lane::Control, offer);
+            _ = tokio::join!(biased; timeout(RENEWAL_INTERVAL, renewal), sleep(RENEWAL_INTERVAL));
+        }
+    }
+
+    /// Like `Peers::call`, except that `peer` changes nothing for `request` once its lease has ended.
+    pub async fn call(&self, peer: &NodeIdentity, request: Request) -> Result<Reply, CallError> {
+        let call_index = self.call_count.fetch_add(1, Relaxed);
+        self.receivers.lock().insert(call_index, peer.clone());
+        let (message, peers) = (Message::Request(request), &self.peers);
+        let response = if peers.is_self(peer) {
+            let is_relay = matches!(message, Message::Request(Request::Relay(..)));
+            self.has_local_relay.fetch_or(is_relay, Relaxed);
+            // The lease ends when this call is dropped.
+            let term = LeaseTerm {
+                request_id: self.request_id,
+                deadline: Duration::MAX,
+                return_path: None,
+            };
+            peers.send_to_self(message, Some(term)).await
+        } else {
+            let offer = Some(self.create_offer());
+            let renewals = async {
+                self.renew_leases(peer).await;
+                pending().await
+            };
+            tokio::select! {
+                biased;
+                result = peers.exchange_with_lease(peer, &message, Lane::Data, offer) => {
+                    result.and_then(|result| result.map_err(|_| CallError::NotSent))
+                }
+                never = renewals => never,
+            }
+        };
+        let result = response.and_then(Response::into_reply);
+        if matches!(result, Ok(Reply::Response { .. })) {
+            // The owner's request table or its epoch excludes the earlier attempts. They share this
+            // one's lease, so cancelling them would end the stream that the response leaves open.
+            // A later attempt can be in flight if this response is late, and it is not excluded.
+            self.receivers.lock().retain(|index, _| *index > call_index);
+        } else if !matches!(result, Ok(Reply::Interrupted) | Err(CallError::Lost)) {
+            self.receivers.lock().remove(&call_index);
+        }
+        result
+    }
+
+    /// Calls `peer` for another server, and tells it whether the request may have been delivered.
+    pub fn relay<'a>(&'a self, peer: &'a NodeIdentity, request: Request) -> BoxFuture<'a, Reply> {
+        let received = self.received.as_ref();
+        let abandonment = OptionFuture::from(received.map(|lease| lease.wait_for_abandonment()));
+        Box::pin(async move {
+            tokio::select! {
+                biased;
+                reply = self.call(peer, request) => match reply {
+                    Ok(reply) => reply,
+                    Err(CallError::NotSent) => Reply::Refused,
+                    Err(CallError::Lost) => Reply::Interrupted,
+                },
+                () = self.peers.wait_for_failure(peer, FAILURE_TIMEOUT) => Reply::Interrupted,
+                Some(()) = abandonment => Reply::Interrupted,
+            }
+        })
+    }
+
+    /// Returns once no attempt that went unanswered can change anything any more.
+    pub async fn wait_for_expiry(self) {
+        let has_local_relay = self.has_local_relay.load(Relaxed);
+        let is_pending = (self.receivers.lock().values())
+            .any(|peer| has_local_relay || !self.peers.is_self(peer));
+        let last_expiry = match has_local_relay {
+            true => Instant::now() + LEASE_DURATION,
+            false => *self.last_expiry.lock(),
+        };
+        drop(self);
+        if is_pending {
+            sleep_until(last_expiry).await;
+        }
+    }
+}
+
+impl Drop for LeaseGrantor {
+    fn drop(&mut self) {
+        let request_id = self.request_id;
+        let message = match &self.received {
+            // A relay's sender may retry an attempt for which it still waits.
+            Some(lease) if lease.is_valid() => return,
+            // It may also have retried through another server, and all attempts share one lease.
+            Some(lease) if !lease.is_cancelled() => Message::EndDeliveries(request_id),
+            _ => Message::CancelLease(request_id),
+        };
+        for peer in std::mem::take(self.receivers.get_mut()).into_values() {
+            let (peers, message) = (self.peers.clone(), message.clone());
+            if peers.is_self(&peer) {
+                // Its delivery has ended with the call.
+                if let Message::CancelLease(_) = message {
+                    peers.leases.cancel_lease(request_id);
+                }
+            } else if peers.may_support_leases(&peer) {
+                // It follows the request on the data lane, so it cannot arrive first.
+                let cancel = async move { peers.send(&peer, message).await };
+                tokio::spawn(timeout(PING_TIMEOUT, cancel));
+            }
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! Joining and leaving the cluster, and the checks that a server must pass to be a member.
+
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+
+use futures::future::{join_all, try_join_all};
+use pagefill_format::NodeIdentity;
+use pagefill_storage::Notice;
+use pagefill_store::{Priority, StoreError};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Lane, Node, StartError, VersionRange,
+    membership::records::{Listing, MemberRecord},
+    message::wire::{Message, Rejection},
+    peers::FAILURE_TIMEOUT,
+    placement::are_partners,
+};
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// Every member lists every record on one prefix. So while the members do not change, the interval
+/// between listings grows by `REFRESH_INTERVAL` for each so many of them.
+const MEMBERS_PER_REFRESH_INTERVAL: usize = 100;
+/// A joining or leaving server tells this many members at once. The rest find out from the bucket.
+const NOTIFIED_MEMBER_COUNT: usize = 32;
+const MEMBER_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// The record of a server of another bucket is deleted after this.
+const FOREIGN_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// An earlier incarnation that is silent for this long is taken for dead.
+const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A server of any version empties its revocation prefix every 0.8 s.
+const NOTICE_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+
+impl Node {
+    pub(crate) fn get_members(&self) -> Arc<[NodeIdentity]> {
+        self.members.borrow().clone()
+    }
+
+    /// Returns whether another process of the server of `peer` is a member. Either may be the later one.
+    pub(crate) fn has_other_process(&self, peer: &NodeIdentity) -> bool {
+        (self.get_members().iter()).any(|member| member.id == peer.id && member != peer)
+    }
+
+    /// Returns up to `count` other members, in random order.
+    pub(crate) fn sample_peers(&self, count: usize) -> Vec<NodeIdentity> {
+        let mut peers = self.get_members().to_vec();
+        peers.retain(|member| *member != self.identity);
+        fastrand::shuffle(&mut peers);
+        peers.truncate(count);
+        peers
+    }
+
+    fn format_record_key(&self) -> String {
+        let (identity, versions) = (self.identity.clone(), self.options.versions);
+        MemberRecord { identity, versions }.format_key()
+    }
+
+    pub(crate) async fn notify_members(&self, message: Message) {
+        let peers = self.sample_peers(NOTIFIED_MEMBER_COUNT);
+        let notify = |peer| timeout(FAILURE_TIMEOUT, self.peers.send(peer, message.clone()));
+        join_all(peers.iter().map(notify)).await;
+    }
+
+    /// Returns the node ids of those of `servers` that are running on this bucket.
+    ///
+    /// It is for servers that cannot be called, and whose records may be copies from another bucket.
+    /// So the test is whether each deletes an object that it would list in its own bucket.
+    pub(crate) async fn find_running_servers(
+        &self,
+        servers: &[&NodeIdentity],
+    ) -> Result<BTreeSet<String>, StoreError> {
+        self.probe_notices(servers, NOTICE_PROBE_TIMEOUT).await
+    }
+
+    /// Returns the node ids of those of `servers` that delete a notice within `probe_timeout`.
+    pub(crate) async fn probe_notices(
+        &self,
+        servers: &[&NodeIdentity],
+        probe_timeout: Duration,
+    ) -> Result<BTreeSet<String>, StoreError> {
+        let nonce = fastrand::u64(..);
+        let format_key = |server: &&NodeIdentity| {
+            let prefix = Notice::format_prefix(server.incarnation);
+            format!("{prefix}probe-{nonce}")
+        };
+        let keys: Vec<_> = servers.iter().map(format_key).collect();
+        let is_deleted = async |key: &String| {
+            (self.store.put(key, Default::default(), Priority::Commit)).await?;
+            sleep(probe_timeout).await;
+            Ok::<_, StoreError>(self.store.get(key, Priority::Commit).await?.is_none())
+        };
+        let results = try_join_all(keys.iter().map(is_deleted)).await?;
+        self.store.delete(&keys, Priority::Commit).await?;
+        let running = (servers.iter().zip(results)).filter(|(_, is_running)| *is_running);
+        Ok(running.map(|(server, _)| server.id.clone()).collect())
+    }
+
+    /// Returns `servers` without those whose address refuses connections or belongs to a newer server.
+    async fn exclude_stopped_servers<'a>(
+        &self,
+        servers: &[&'a NodeIdentity],
+    ) -> Result<Vec<&'a NodeIdentity>, StoreError> {
+        let listing = self.peers.registry.read_intact_records().await?;
+        let check_server = async |server: &&'a NodeIdentity| {
+            let is_replaced = listing.iter().any(|(_, record)| {
+                record.versions != VersionRange::UNNEGOTIATED
+                    && record.identity.address == server.address
+            });
+            let connect = timeout(DUPLICATE_TIMEOUT, TcpStream::connect(&server.address));
+            let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
+            let is_stopped =
+                is_replaced || (connect.await).is_ok_and(|result| result.is_err_and(is_refused));
+            (!is_stopped).then_some(*server)
+        };
+        let results = join_all(servers.iter().map(check_server)).await;
+        Ok(results.into_iter().flatten().collect())
+    }
+
+    /// Fails unless every registered server of version 1 has stopped, and deletes their records.
+    async fn check_version_1_servers(&self, listing: &Listing) -> Result<(), StartError> {
+        let (keys, servers): (Vec<_>, Vec<_>) = (listing.iter())
+            .filter(|(_, record)| record.versions == VersionRange::UNNEGOTIATED)
+            .map(|(key, record)| (key.clone(), &record.identity))
+            .unzip();
+        let node_ids = self.find_running_servers(&servers).await?;
+        if !node_ids.is_empty() {
+            return Err(StartError::Version1Running { node_ids });
+        }
+        if !servers.is_empty() {
+            // A server that is frozen, or cut off from the store, misses a probe of any duration.
+            let silent_servers = self.exclude_stopped_servers(&servers).await?;
+            let record_keys: Vec<_> = (keys.iter().zip(&servers))
+                .filter(|(_, server)| silent_servers.contains(server))
+                .map(|(key, _)| key.clone())
+                .collect();
+            if !record_keys.is_empty() {
+                return Err(StartError::Version1Silent { record_keys });
+            }
+        }
+        Ok(self.store.delete(&keys, Priority::Commit).await?)
+    }
+
+    /// Fails if another incarnation of this node id serves this bucket, and deletes the records of the others.
+    async fn check_node_id(&self, listing: &Listing) -> Result<(), StartError> {
+        let others = listing.iter().filter(|(_, record)| {
+            record.identity.id == self.identity.id
+                && record.identity != self.identity
+                && record.versions != VersionRange::UNNEGOTIATED
+        });
+        let check = async |(key, record): &(String, MemberRecord)| {
+            let other = &record.identity;
+            let result = tokio::select! {
+                biased;
+                result = self.peers.exchange(other, &Message::Join, Lane::Data) => result.ok(),
+                () = self.peers.wait_for_failure(other, DUPLICATE_TIMEOUT) => None,
+            };
+            match result {
+                None | Some(Err(Rejection::WrongIncarnation | Rejection::OtherBucket)) => {
+                    Ok(key.clone())
+                }
+                Some(_) => Err(StartError::DuplicateNodeId {
+                    node_id: other.id.clone(),
+                    address: other.address.clone(),
+                }),
+            }
+        };
+        let keys = try_join_all(others.map(check)).await?;
+        Ok(self.store.delete(&keys, Priority::Commit).await?)
+    }
+
+    /// Writes this server's record, in place of those of its earlier incarnations.
+    /// After an error the caller deletes the record.
+    pub(crate) async fn register(&self) -> Result<(), StartError> {
+        let key = self.format_record_key();
+        (self.store.put(&key, Default::default(), Priority::Commit)).await?;
+        // The record precedes these reads, so of two conflicting servers at least one sees the other.
+        let mut listing = self.peers.registry.read_intact_records().await?;
+        while (listing.iter()).any(|(_, record)| record.versions == VersionRange::UNNEGOTIATED) {
+            self.check_version_1_servers(&listing).await?;
+            // One may have restarted during the probe, with another record and address.
+            listing = self.peers.registry.read_intact_records().await?;
+        }
+        self.check_peer_keys(&listing).await?;
+        tokio::try_join!(biased; self.join_write_version(), self.check_node_id(&listing))?;
+        Ok(())
+    }
+
+    pub(crate) async fn deregister(&self) {
+        self.draining.cancel();
+        self.notify_members(Message::Leave).await;
+        let keys = [self.format_record_key()];
+        if let Err(error) = self.store.delete(&keys, Priority::Commit).await {
+            tracing::warn!(%error, "cannot remove this server's membership record");
+        }
+    }
+
+    /// Deletes the record at `key`, unless `member` still uses the bucket. It can then answer reads,
+    /// so a revocation must find its record.
+    async fn expire_silent_member(
+        &self,
+        key: String,
+        member: &NodeIdentity,
+    ) -> Result<(), StoreError> {
+        if self.find_running_servers(&[member]).await?.is_empty() {
+            self.store.delete(&[key], Priority::Commit).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the records of servers of other buckets, and that of one dead server.
+    async fn expire_records(self: &Arc<Self>, mut listing: Listing) -> Result<(), StoreError> {
+        fastrand::shuffle(&mut listing);
+        let (mut keys, mut silent_member) = (Vec::new(), None);
+        for (key, MemberRecord { identity, versions }) in listing {
+            let failure_duration = self.peers.get_failure_duration(&identity);
+            if versions == VersionRange::UNNEGOTIATED {
+                tracing::error!(
+                    node_id = identity.id,
+                    "a server of protocol version 1 has registered in this bucket and cannot take part; stop it and upgrade it"
+                );
+                // It registers again for as long as it runs.
+                keys.push(key);
+            } else if self.peers.registry.is_excluded(identity.incarnation) {
+                self.peers.start_ping(&identity, Duration::ZERO);
+                keys.extend((failure_duration > FOREIGN_EXPIRY_TIMEOUT).then_some(key));
+            } else if failure_duration > MEMBER_EXPIRY_TIMEOUT {
+                // One a round, since to a server that is cut off from its peers all of them seem
+                // down. One that is alive after all registers again.
+                silent_member = Some((key, identity));
+            }
+        }
+        if let Some((key, identity)) = silent_member {
+            let node = self.clone();
+            // After an error, the next round tries again.
+            self.spawn(async move { node.expire_silent_member(key, &identity).await });
+        }
+        self.store.delete(&keys, Priority::Commit).await
+    }
+
+    fn ping_partners(&self) {
+        let members = self.get_members();
+        for member in members.iter() {
+            if are_partners(&self.identity, member, members.len()) {
+                self.peers.start_ping(member, REFRESH_INTERVAL / 2);
+            }
+        }
+        self.peers.forget_idle_peers(4 * MEMBER_EXPIRY_TIMEOUT);
+    }
+
+    async fn refresh_membership(self: &Arc<Self>) -> Result<(), StartError> {
+        let listing = self.peers.registry.read_intact_records().await?;
+        if (listing.iter()).any(|(_, record)| record.identity == self.identity) {
+            self.raise_write_version(&listing).await?;
+            self.expire_records(listing).await?;
+        } else if !self.is_draining() {
+            self.register().await?;
+            self.notify_members(Message::Join).await;
+        }
+        Ok(())
+    }
+
+    /// Returns once this server can no longer be a member. It must then shut down.
+    pub async fn wait_for_eviction(&self) -> Arc<StartError> {
+        self.eviction.wait().await.clone()
+    }
+
+    pub(crate) async fn run_membership(self: Arc<Self>) {
+        let mut rounds_to_skip = 0;
+        loop {
+            sleep(REFRESH_INTERVAL.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
+            self.ping_partners();
+            if rounds_to_skip > 0 {
+                rounds_to_skip -= 1;
+                continue;
+            }
+            let members = self.get_members();
+            match self.refresh_membership().await {
+                Ok(()) if members == self.get_members() => {
+                    rounds_to_skip = (members.len() - 1) / MEMBERS_PER_REFRESH_INTERVAL
+                }
+                Ok(()) => {}
+                Err(error @ (StartError::DuplicateNodeId { .. } | StartError::Version(_))) => {
+                    self.deregister().await;
+                    return drop(self.eviction.set(error.into()));
+                }
+                Err(error) => tracing::warn!(%error, "cannot refresh the membership"),
+            }
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! Steps the machine, and performs its actions.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use pagefill_format::{Epoch, NodeIdentity, Ownership, Successor, TenantName};
+use pagefill_protocol::{Action, Event, MemberId};
+use pagefill_storage::{Layer, LogHead};
+use pagefill_volume::DecodedChanges;
+use tokio::time::{Instant, sleep_until};
+
+use super::{ConfirmationError, GroupDriver, GroupReply, GroupRequest, LogEntry, Payload, State};
+use crate::{
+    Node,
+    message::{Reply, TenantRequest},
+    peers::failure_detector::FAILURE_TIMEOUT,
+    replication::replica::Replica,
+};
+
+impl Node {
+    /// Sends `request` to `member`. If it is a fence and `member` has restarted, asks for its log instead.
+    async fn call_member(
+        self: Arc<Self>,
+        tenant: TenantName,
+        member: NodeIdentity,
+        request: GroupRequest,
+    ) -> Option<GroupReply> {
+        let (epoch, is_fence) = (
+            request.get_epoch(),
+            matches!(request, GroupRequest::Fence { .. }),
+        );
+        if self.peers.get_silence(&member) < FAILURE_TIMEOUT {
+            let request = TenantRequest::Group(MemberId(self.identity.incarnation), request);
+            if let Ok(Reply::Group(reply)) = self
+                .peers
+                .call_live(&member, request.address(&tenant))
+                .await
+            {
+                return Some(reply);
+            }
+        }
+        self.peers.start_ping(&member, FAILURE_TIMEOUT / 4);
+        match is_fence {
+            true => self.request_donation(&tenant, epoch, &member).await,
+            false => None,
+        }
+    }
+
+    /// Asks the later processes of the server of `member` for the entries that it logged in `epoch`.
+    /// Returns `None` if none answers. The record of a dead process may be listed beside the running one's.
+    pub(crate) async fn request_donation(
+        &self,
+        tenant: &TenantName,
+        epoch: Epoch,
+        member: &NodeIdentity,
+    ) -> Option<GroupReply> {
+        let request = TenantRequest::Donate {
+            epoch,
+            member: MemberId(member.incarnation),
+        }
+        .address(tenant);
+        let members = self.get_members();
+        let mut calls: FuturesUnordered<_> = (members.iter())
+            .filter(|other| other.id == member.id && *other != member)
+            .map(|other| self.peers.call_live(other, request.clone()))
+            .collect();
+        let mut answer = None;
+        while let Some(reply) = calls.next().await {
+            match reply {
+                Ok(Reply::Donation(tail)) => return Some(GroupReply::Donated(tail)),
+                Ok(Reply::Refused) => answer = Some(GroupReply::LogMissing),
+                _ => {}
+            }
+        }
+        answer
+    }
+}
+
+/// Lays `entries` over the volume. Returns false if one of them is damaged.
+fn apply_entries(replica: &Replica, entries: &[LogEntry]) -> bool {
+    let (volume, txid) = (&replica.volume, replica.volume.get_head_txid());
+    let new_entries = entries.iter().filter(|entry| entry.txid > txid);
+    new_entries
+        .filter_map(|entry| entry.payload.layer.clone())
+        .all(|image| {
+            Layer::new(&replica.log.bucket, volume.page_size, image)
+                .is_ok_and(|layer| volume.accept_announced_layer(&layer))
+        })
+}
+
+impl GroupDriver {
+    pub(super) fn step(
+        self: &Arc<Self>,
+        state: &mut State,
+        event: Event<Payload>,
+        head: Option<(&LogHead, &DecodedChanges)>,
+    ) {
+        let Some(node) = self.node.upgrade() else {
+            return;
+        };
+        let replica = state.replica.upgrade();
+        let mut is_damaged = false;
+        for action in state.machine.step(event, node.read_clock(&state.members)) {
+            match (action, &replica) {
+                (Action::ApplyEntries(entries), Some(replica)) => {
+                    is_damaged |= !apply_entries(replica, &entries)
+                }
+                (Action::Confirmed { .. } | Action::Activate { .. }, _) if is_damaged => {}
+                (action, _) => self.perform_action(&node, state, action, replica.as_ref(), head),
+            }
+        }
+        if let Some(owner) = replica.as_ref().and_then(|replica| replica.get_owner()) {
+            let status = state.machine.get_status();
+            if status.is_refused {
+                owner.group_check_due.notify_one();
+            }
+            let is_settled = status.is_settled;
+            (owner.is_settled)
+                .send_if_modified(|value| std::mem::replace(value, is_settled) != is_settled);
+        }
+        if let Some(replica) = replica.filter(|_| is_damaged) {
+            tracing::error!(tenant = %self.tenant, "an announced commit cannot be applied; closing the tenant");
+            self.step(state, Event::Closed, None);
+            (state.replica, state.readers) = Default::default();
+            node.spawn_closure(replica);
+        }
+    }
+
+    fn perform_action(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        state: &mut State,
+        action: Action<Payload>,
+        replica: Option<&Arc<Replica>>,
+        head: Option<(&LogHead, &DecodedChanges)>,
+    ) {
+        let driver = self.clone();
+        match action {
+            Action::WakeAt(time) if state.timer.is_some_and(|timer| timer <= time) => {}
+            Action::WakeAt(time) => {
+                state.timer = Some(time);
+                node.spawn(driver.run_timer(time, node.started_at + time));
+            }
+            Action::Call {
+                token,
+                request: GroupRequest::Query { epoch, .. },
+                ..
+            } if state.may_lack_commit(epoch) => {
+                let reply = Some(GroupReply::Refused);
+                node.spawn(async move { driver.handle_event(Event::Reply { token, reply }) });
+            }
+            Action::Call {
+                token,
+                member,
+                request,
+            } => {
+                let call = node.clone().call_member(
+                    self.tenant.clone(),
+                    state.find_member(member),
+                    request,
+                );
+                node.spawn(async move {
+                    let reply = call.await;
+                    driver.handle_event(Event::Reply { token, reply });
+                });
+            }
+            Action::Reply { token, reply } => {
+                _ = state
+                    .requests
+                    .remove(&token)
+                    .map(|sender| sender.send(reply))
+            }
+            Action::Persist {
+                epoch,
+                first_index,
+                entries,
+            } => node.wal.append_entries(driver, epoch, first_index, entries),
+            Action::Release { epoch, entry_count } => {
+                node.wal.release_entries(&self.tenant, epoch, entry_count)
+            }
+            Action::RequestOwner => {
+                let (node, epoch) = (node.clone(), state.machine.get_status().epoch);
+                node.clone()
+                    .spawn(async move { node.request_successor(&driver.tenant, epoch).await });
+            }
+            Action::Unconfirmed { round } => {
+                state.answer_readers(round, &Err(ConfirmationError::NeedsOwner))
+            }
+            Action::SealEnded { nonce, has_won } => {
+                for pending in state
+                    .seals
+                    .extract_if(.., |pending| pending.seal.nonce == nonce)
+                {
+                    if let Some(takeover) = pending.takeover.filter(|_| has_won) {
+                        node.record_takeover(&self.tenant, takeover);
+                    }
+                    _ = pending.outcome.send(has_won);
+                }
+                replica.inspect(|replica| replica.role_changed.notify_waiters());
+            }
+            action => {
+                if let Some(replica) = replica {
+                    self.perform_replica_action(node, state, action, replica, head);
+                }
+            }
+        }
+    }
+
+    fn perform_replica_action(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        state: &mut State,
+        action: Action<Payload>,
+        replica: &Arc<Replica>,
+        head: Option<(&LogHead, &DecodedChanges)>,
+    ) {
+        let driver = self.clone();
+        match action {
+            Action::PutCommit { position, entries } => {
+                replica.spawn(replica.clone().put_commit(position, entries))
+            }
+            Action::PutSeal {
+                position,
+                nonce,
+                entries,
+            } => replica.spawn(
+                replica
+                    .clone()
+                    .put_seal(position, state.find_seal(nonce), entries),
+            ),
+            Action::ClaimSlots { epoch, nonce } => {
+                replica.spawn(replica.clone().claim_slots(epoch, state.find_seal(nonce)))
+            }
+            Action::Probe { round } => {
+                metrics::counter!("pagefill_reads_without_lease_total")
+                    .increment(u64::from(round > 0));
+                let probe = replica.probe_log();
+                replica.spawn(async move {
+                    match probe.await {
+                        Ok(()) => driver.handle_event(Event::Probed { round }),
+                        Err(error) => (driver.state.lock())
+                            .answer_readers(round, &Err(ConfirmationError::Storage(error))),
+                    }
+                });
+            }
+            Action::Revoke { epoch, member } => {
+                let node = node.clone();
+                replica.spawn(async move {
+                    node.revoke_member(&driver.tenant, epoch, member).await;
+                    driver.handle_event(Event::RevocationStored { epoch, member });
+                });
+            }
+            Action::DiscardUnstored => replica.volume.discard_undurable_changes(),
+            Action::ApplyHead => {
+                let (head, decoded) = head.expect("the event was a head");
+                replica.volume.apply_head(head, decoded)
+            }
+            Action::Activate { epoch } => {
+                let pending = state
+                    .seals
+                    .iter()
+                    .find_map(|pending| Some((&pending.seal, pending.takeover.as_ref()?)));
+                let ownership = pending.and_then(|(seal, _)| match &seal.successor {
+                    Successor::Owned(ownership) => Some(Ownership::clone(ownership)),
+                    _ => None,
+                });
+                let predecessor = pending.and_then(|(_, takeover)| takeover.previous_owner.clone());
+                node.activate_owner(
+                    replica,
+                    epoch,
+                    ownership,
+                    predecessor,
+                    state.stored,
+                    state.durable_txid,
+                );
+            }
+            Action::StepDown => replica.remove_owner(),
+            Action::Durable(txid) => {
+                state.durable_txid = txid;
+                if let Some(owner) = replica.get_owner() {
+                    owner.durable_txid.send_replace(txid);
+                }
+            }
+            Action::Confirmed { round } => {
+                state.answer_readers(round, &Ok(replica.volume.get_generation()))
+            }
+            action => unreachable!("{action:?} needs no replica"),
+        }
+    }
+
+    async fn run_timer(self: Arc<Self>, time: Duration, deadline: Instant) {
+        sleep_until(deadline).await;
+        let mut state = self.state.lock();
+        if state.timer.take_if(|timer| *timer == time).is_some() {
+            self.step(&mut state, Event::Tick, None);
+        }
+    }
+}

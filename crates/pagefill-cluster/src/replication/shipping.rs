@@ -1,0 +1,209 @@
+//! Writes entries and seals to the bucket's log, for as long as that takes.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use pagefill_format::{
+    Commit, Epoch, LayerId, LayerImage, LayerKind, LogRecord, PageNumber, PageSize, Position, Seal,
+    Txid, encode_resident_layer, envelope::Envelope,
+};
+use pagefill_storage::{Layer, StorageError, run_blocking};
+use pagefill_store::Priority;
+use tokio::time::{Instant, sleep};
+
+use crate::replication::{group::LogEntry, replica::Replica};
+
+/// A tenant that writes less than about 10 times a second rarely has this many records in flight.
+const MIN_EARLIER_COUNT_FOR_HEDGING: u64 = 2;
+/// Entries that are shipped together stay separate restore points unless they are this close in time.
+const RESTORE_POINT_INTERVAL_MS: u64 = 250;
+/// A takeover that has just read the log does not read it again before its seal.
+const MAX_LOG_END_AGE: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The newest version of each page that consecutive transactions wrote.
+pub(crate) struct PageSet {
+    pub first_txid: Txid,
+    pub last_txid: Txid,
+    pub page_count: u32,
+    pub pages: BTreeMap<PageNumber, Bytes>,
+}
+
+impl PageSet {
+    pub fn new(first_txid: Txid) -> Self {
+        Self {
+            first_txid,
+            last_txid: first_txid,
+            page_count: 0,
+            pages: BTreeMap::new(),
+        }
+    }
+
+    /// Adds the transactions up to `txid`, after which the database has `page_count` pages.
+    pub fn add_pages(
+        &mut self,
+        txid: Txid,
+        page_count: u32,
+        pages: impl IntoIterator<Item = (PageNumber, Bytes)>,
+    ) {
+        (self.last_txid, self.page_count) = (txid, page_count);
+        self.pages.extend(pages);
+        self.pages.split_off(&(page_count + 1));
+    }
+
+    pub fn encode_resident_layer(&self, epoch: Epoch, page_size: PageSize) -> LayerImage {
+        encode_resident_layer(
+            LayerId::generate(LayerKind::Commit, epoch, self.last_txid),
+            self.first_txid,
+            self.page_count,
+            page_size,
+            self.pages.iter().map(|(number, page)| (*number, &page[..])),
+        )
+    }
+}
+
+impl Replica {
+    /// Calls `attempt` until it succeeds. A commit that is submitted cannot be cancelled.
+    pub async fn retry_forever<T, F: Future<Output = Result<T, StorageError>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> T {
+        loop {
+            let result = attempt().await;
+            *self.last_store_error.lock() = result.as_ref().err().map(ToString::to_string);
+            match result {
+                Ok(output) => return output,
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Returns one commit with the effect of `entries`, which are resident if there are several.
+    async fn merge_entries(
+        self: &Arc<Self>,
+        epoch: Epoch,
+        entries: &[LogEntry],
+    ) -> Result<Commit, StorageError> {
+        let (replica, entries) = match entries {
+            [entry] => return Ok(Commit::clone(&entry.payload)),
+            _ => (self.clone(), entries.to_vec()),
+        };
+        run_blocking(move || {
+            let (mut merged, mut page_set) = (Commit::default(), None);
+            let page_size = replica.volume.page_size;
+            for commit in entries.iter().map(|entry| &entry.payload) {
+                merged.timestamp_ms = merged.timestamp_ms.max(commit.timestamp_ms);
+                merged.entry_count += commit.entry_count;
+                merged.receipts.extend_from_slice(&commit.receipts);
+                let Some(image) = &commit.layer else { continue };
+                let layer = Layer::new(&replica.log.bucket, page_size, image.clone())?;
+                let frames = layer.get_resident_frames().expect("the entry is resident");
+                let descriptor = &image.descriptor;
+                page_set
+                    .get_or_insert(PageSet::new(descriptor.first_txid))
+                    .add_pages(
+                        descriptor.id.last_txid,
+                        descriptor.database_page_count,
+                        frames.decode(|_| true)?,
+                    );
+            }
+            merged.layer =
+                page_set.map(|page_set| page_set.encode_resident_layer(epoch, page_size));
+            Ok(merged)
+        })
+        .await
+    }
+
+    /// Returns once the log head is past `position`, whichever record is there.
+    async fn put_record(&self, position: Position, record: LogRecord, priority: Priority) {
+        let (bytes, sent_at) = (record.encode(), Instant::now());
+        let append =
+            self.retry_forever(|| self.log.append_record(position, &record, &bytes, priority));
+        let is_own_record = tokio::select! {
+            biased;
+            is_own_record = append => is_own_record,
+            () = self.log.wait_past(position) => false,
+        };
+        if is_own_record {
+            let (byte_count, put_us) = (bytes.len(), sent_at.elapsed().as_micros());
+            tracing::debug!(target: "pagefill_cluster::shipping", tenant = %self.tenant, %position, byte_count, put_us, "a record is in the bucket");
+            metrics::counter!("pagefill_log_bytes_total").increment(byte_count as u64);
+            if let Some(owner) = self.get_owner() {
+                owner.replication.queue_record(position, bytes);
+            }
+        }
+    }
+
+    /// Merges the entries of each `RESTORE_POINT_INTERVAL_MS`.
+    async fn merge_intervals(self: &Arc<Self>, epoch: Epoch, entries: &[LogEntry]) -> Vec<Commit> {
+        let get_interval =
+            |entry: &LogEntry| entry.payload.timestamp_ms / RESTORE_POINT_INTERVAL_MS;
+        let can_merge = |first: &LogEntry, second: &LogEntry| {
+            first.is_resident && second.is_resident && get_interval(first) == get_interval(second)
+        };
+        let mut commits = Vec::new();
+        for run in entries.chunk_by(can_merge) {
+            commits.push(self.retry_forever(|| self.merge_entries(epoch, run)).await);
+        }
+        commits
+    }
+
+    pub async fn put_commit(self: Arc<Self>, position: Position, entries: Vec<LogEntry>) {
+        let mut commits = self.merge_intervals(position.epoch, &entries).await;
+        let durable_slot_count = self.log.count_durable_slots(position.epoch);
+        for commit in &mut commits {
+            commit.durable_slot_count = durable_slot_count;
+        }
+        // A commit waits for the slowest record before it. See `journal/commit-latency.md`.
+        let priority = match position.slot.get().saturating_sub(durable_slot_count) {
+            MIN_EARLIER_COUNT_FOR_HEDGING.. => Priority::Urgent,
+            _ => Priority::Commit,
+        };
+        let record = match <[Commit; 1]>::try_from(commits) {
+            Ok([commit]) => LogRecord::Commit(commit),
+            Err(commits) => LogRecord::Batch(commits),
+        };
+        self.put_record(position, record, priority).await;
+    }
+
+    /// Returns once the head is at the end of the log, and not at the slot of a lost record. A seal
+    /// there would discard every later record.
+    async fn verify_log_end(self: &Arc<Self>) {
+        if !self.log.has_found_end_within(MAX_LOG_END_AGE) {
+            self.retry_forever(|| self.log.probe_until_end(|| self.probe_log()))
+                .await;
+        }
+    }
+
+    pub async fn put_seal(
+        self: Arc<Self>,
+        position: Position,
+        mut seal: Seal,
+        entries: Vec<LogEntry>,
+    ) {
+        // A server that executes writes has every announced entry.
+        if self.get_owner().is_none() {
+            self.verify_log_end().await;
+        }
+        // The seal's own commit, the receipt of a restore, follows the tail.
+        let tail = self.merge_intervals(position.epoch, &entries).await;
+        seal.commits.splice(..0, tail);
+        self.put_record(position, LogRecord::Seal(seal), Priority::Urgent)
+            .await;
+    }
+
+    pub async fn claim_slots(self: Arc<Self>, epoch: Epoch, seal: Seal) {
+        self.verify_log_end().await;
+        let window = self.probe_window.load(Relaxed);
+        if window > 1 {
+            // A commit in a slot of the window costs the seal a second round trip, unless a probe reads it meanwhile.
+            drop(self.probe_log());
+        }
+        self.retry_forever(|| self.log.seal(epoch, seal.clone(), window))
+            .await;
+    }
+}

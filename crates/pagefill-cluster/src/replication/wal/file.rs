@@ -1,0 +1,476 @@
+//! The write-ahead log on disk: numbered batches in two files that take turns.
+//!
+//! A file starts with a snapshot of every entry that is still needed, so the other file is free
+//! from then on. One batch is written at a time, and starts on a block boundary. A crash can
+//! therefore tear only the last batch, and a gap in the numbers proves damage. A third file names
+//! the last synced batch, which tells damage to that batch from a torn write.
+//!
+//! A process writes only to files that it has read or created.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use pagefill_format::{Epoch, TenantName, envelope::Envelope};
+use serde::{Deserialize, Serialize};
+
+use super::mark::LogPosition;
+use crate::replication::group::LogEntry;
+
+const BLOCK_BYTES: usize = 4096;
+const LENGTH_BYTES: usize = 8;
+
+/// Consecutive entries of one tenant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Run {
+    pub tenant: TenantName,
+    pub epoch: Epoch,
+    pub first_index: u64,
+    pub entries: Vec<LogEntry>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Batch {
+    /// Random, so that no client's data can pass for a batch.
+    pub log_id: u64,
+    pub sequence: u64,
+    /// Present in a snapshot: the processes of which the log has lost no entry.
+    pub incarnations: Option<Vec<u64>>,
+    pub runs: Vec<Run>,
+}
+
+impl Envelope for Batch {
+    const NAME: &'static str = "write-ahead log batch";
+    const MAGIC: [u8; 4] = *b"PFWL";
+    const VERSION: u8 = 1;
+}
+
+/// Written after the sync of the batch at its position, and not synced itself.
+#[derive(Serialize, Deserialize)]
+struct SyncRecord {
+    /// Fixed-size encodings, so that each record overwrites the whole of the previous one.
+    incarnation: [u8; 8],
+    sequence: [u8; 8],
+}
+
+impl Envelope for SyncRecord {
+    const NAME: &'static str = "write-ahead log sync record";
+    const MAGIC: [u8; 4] = *b"PFWS";
+    const VERSION: u8 = 1;
+}
+
+/// Returns `None` if the record is absent or torn, as it may be after a power loss.
+fn read_synced_position(path: &Path) -> Option<LogPosition> {
+    let record = SyncRecord::decode(&fs::read(path).ok()?).ok()?;
+    Some(LogPosition {
+        incarnation: u64::from_le_bytes(record.incarnation),
+        sequence: u64::from_le_bytes(record.sequence),
+    })
+}
+
+/// The device and inode number of a file.
+type FileId = (u64, u64);
+
+fn get_file_id(file: &File) -> io::Result<FileId> {
+    let metadata = file.metadata()?;
+    Ok((metadata.dev(), metadata.ino()))
+}
+
+/// Returns no id and no contents if the file does not exist.
+fn read_file(path: &Path) -> io::Result<(Option<FileId>, Vec<u8>)> {
+    let mut file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok((None, Vec::new())),
+        result => result?,
+    };
+    let mut contents = Vec::new();
+    file.read_to_end(&mut contents)?;
+    Ok((Some(get_file_id(&file)?), contents))
+}
+
+/// Returns the valid batches of `log_id` in `contents`, current and stale.
+fn parse_batches(contents: &[u8], log_id: u64) -> Vec<Batch> {
+    let parse_batch = |bytes: &[u8]| {
+        let (length, bytes) = bytes.split_first_chunk::<LENGTH_BYTES>()?;
+        let bytes = bytes.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
+        let batch = bytes
+            .starts_with(&Batch::MAGIC)
+            .then(|| Batch::decode(bytes))?;
+        batch.ok().filter(|batch| batch.log_id == log_id)
+    };
+    let offsets = (0..contents.len()).step_by(BLOCK_BYTES);
+    offsets
+        .filter_map(|offset| parse_batch(&contents[offset..]))
+        .collect()
+}
+
+pub(super) struct LogFiles {
+    paths: [PathBuf; 2],
+    /// The files at `paths` that this process has read or created.
+    file_ids: [Option<FileId>; 2],
+    sync_record_path: PathBuf,
+    sync_record_file: Option<File>,
+    /// Whether a file could not be read, and so may hold entries that were not recovered.
+    pub has_read_error: bool,
+    pub log_id: u64,
+    /// The process that writes the batches.
+    incarnation: u64,
+    file_bytes: u64,
+    /// The number of the last batch that was written, or was attempted.
+    pub sequence: u64,
+    /// The file that holds the last durable snapshot.
+    active_index: usize,
+    /// That file, its end, and the length at which it is replaced. `None` after an error.
+    active: Option<(File, u64, u64)>,
+    is_reserved: bool,
+    /// False until this process has synced the file at `active_index`, which the previous one may not have.
+    is_active_synced: bool,
+}
+
+impl LogFiles {
+    /// Also returns the batches from the last snapshot on, unless some are missing.
+    ///
+    /// After a read error it returns none, and `write_batch` fails for as long as either file exists.
+    pub fn open(
+        directory: &Path,
+        log_id: u64,
+        byte_count: u64,
+        incarnation: u64,
+    ) -> (Self, Option<Vec<Batch>>) {
+        let [first_path, second_path, sync_record_path] =
+            ["0", "1", "synced"].map(|suffix| directory.join(format!("{log_id:016x}.{suffix}")));
+        let paths = [first_path, second_path];
+        let (mut batches, mut file_ids, mut is_readable) = (BTreeMap::new(), [None; 2], true);
+        for (index, path) in paths.iter().enumerate() {
+            let contents;
+            (file_ids[index], contents) = read_file(path).unwrap_or_else(|error| {
+                tracing::error!(path = %path.display(), %error, "cannot read the write-ahead log; restart this server when the file is readable");
+                is_readable = false;
+                Default::default()
+            });
+            let parsed = parse_batches(&contents, log_id).into_iter();
+            batches.extend(parsed.map(|batch| (batch.sequence, (index, batch))));
+        }
+        let sequence = batches
+            .last_key_value()
+            .map_or(0, |(sequence, _)| *sequence);
+        let snapshot = (batches.values().rev()).find(|(_, batch)| batch.incarnations.is_some());
+        let incarnations = snapshot.and_then(|(_, batch)| batch.incarnations.as_ref());
+        let synced_sequence = read_synced_position(&sync_record_path)
+            .filter(|synced| incarnations.is_some_and(|known| known.contains(&synced.incarnation)))
+            .map_or(0, |synced| synced.sequence);
+        let (active_index, first_sequence) =
+            snapshot.map_or((0, 0), |(index, batch)| (*index, batch.sequence));
+        let batches = batches.split_off(&first_sequence);
+        let is_intact = is_readable
+            && first_sequence > 0
+            && synced_sequence <= sequence
+            && first_sequence + batches.len() as u64 == sequence + 1;
+        let files = Self {
+            paths,
+            file_ids: if is_readable { file_ids } else { [None; 2] },
+            sync_record_path,
+            sync_record_file: None,
+            has_read_error: !is_readable,
+            log_id,
+            incarnation,
+            file_bytes: byte_count / 2,
+            sequence: sequence.max(synced_sequence),
+            active_index,
+            active: None,
+            is_reserved: false,
+            is_active_synced: false,
+        };
+        let batches = batches.into_values().map(|(_, batch)| batch);
+        (files, is_intact.then(|| batches.collect()))
+    }
+
+    /// Returns whether the next batch must be a snapshot.
+    pub fn needs_snapshot(&self) -> bool {
+        (self.active.as_ref()).is_none_or(|(_, length, max_length)| length >= max_length)
+    }
+
+    /// Fails for a file that may hold entries which this process has not recovered.
+    fn open_known_file(&mut self, index: usize) -> io::Result<File> {
+        let path = &self.paths[index];
+        let file = match File::create_new(path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                File::options().write(true).open(path)?
+            }
+            result => {
+                let file = result?;
+                self.file_ids[index] = Some(get_file_id(&file)?);
+                file
+            }
+        };
+        match self.file_ids[index] == Some(get_file_id(&file)?) {
+            true => Ok(file),
+            false => Err(io::Error::other(format!(
+                "{} was unreadable or not mounted at this server's start, and is left unchanged; \
+                 restart the server to read it",
+                path.display()
+            ))),
+        }
+    }
+
+    /// Opens both files, since a snapshot in one would supersede the batches in the other.
+    fn open_files(&mut self) -> io::Result<[File; 2]> {
+        let directory = self.paths[0].parent().expect("the path has a directory");
+        let directory = directory.to_owned();
+        fs::create_dir_all(&directory)?;
+        let files = [self.open_known_file(0)?, self.open_known_file(1)?];
+        for directory in directory.ancestors().take(2) {
+            File::open(directory)?.sync_all()?;
+        }
+        Ok(files)
+    }
+
+    fn write_sync_record(&mut self) -> io::Result<()> {
+        let file = match self.sync_record_file.take() {
+            Some(file) => file,
+            None => File::create(&self.sync_record_path)?,
+        };
+        let record = SyncRecord {
+            incarnation: self.incarnation.to_le_bytes(),
+            sequence: self.sequence.to_le_bytes(),
+        };
+        (self.sync_record_file.insert(file)).write_all_at(&record.encode(), 0)
+    }
+
+    /// Allocates both files, so that a disk which fills later still takes the log.
+    fn reserve_space(&mut self) -> io::Result<()> {
+        for (index, file) in self.open_files()?.into_iter().enumerate() {
+            let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
+            if let Err(error) = rustix::fs::fallocate(file, flags, 0, self.file_bytes) {
+                tracing::warn!(path = %self.paths[index].display(), %error, "cannot reserve the write-ahead log's space");
+            }
+        }
+        self.is_reserved = true;
+        Ok(())
+    }
+
+    /// Writes and syncs one batch. It is a snapshot if `incarnations` is given.
+    pub fn write_batch(
+        &mut self,
+        incarnations: Option<Vec<u64>>,
+        runs: Vec<Run>,
+    ) -> io::Result<()> {
+        // After a failed sync the file's state is unknown, so only a snapshot in the other may follow.
+        let active = self.active.take().filter(|_| incarnations.is_none());
+        if !self.is_reserved && !runs.is_empty() {
+            self.reserve_space()?;
+        }
+        self.sequence += 1;
+        let batch = Batch {
+            log_id: self.log_id,
+            sequence: self.sequence,
+            incarnations,
+            runs,
+        };
+        let body = batch.encode();
+        let length = (LENGTH_BYTES + body.len()).next_multiple_of(BLOCK_BYTES);
+        let mut bytes = Vec::with_capacity(length);
+        bytes.extend((body.len() as u64).to_le_bytes());
+        bytes.extend_from_slice(&body);
+        bytes.resize(length, 0);
+        let length = length as u64;
+        let (index, (file, offset, max_length)) = match active {
+            Some(active) => (self.active_index, active),
+            None => {
+                assert!(
+                    batch.incarnations.is_some(),
+                    "batch {} must be a snapshot",
+                    batch.sequence
+                );
+                let (index, max_length) = (1 - self.active_index, self.file_bytes.max(4 * length));
+                let files = self.open_files()?;
+                if !self.is_active_synced {
+                    files[self.active_index].sync_data()?;
+                    self.is_active_synced = true;
+                }
+                let [first_file, second_file] = files;
+                let file = if index == 0 { first_file } else { second_file };
+                // A backlog has grown the file, and its batches are all superseded.
+                if file.metadata()?.len() > 2 * max_length {
+                    file.set_len(max_length)?;
+                }
+                (index, (file, 0, max_length))
+            }
+        };
+        file.write_all_at(&bytes, offset)?;
+        file.sync_data()?;
+        (self.active_index, self.active) = (index, Some((file, offset + length, max_length)));
+        // The batch is durable without it.
+        if let Err(error) = self.write_sync_record() {
+            tracing::debug!(path = %self.sync_record_path.display(), %error, "cannot write the sync record");
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOG_ID: u64 = 7;
+    const INCARNATION: u64 = 11;
+
+    /// Each file takes four blocks.
+    fn open_log(directory: &Path) -> LogFiles {
+        LogFiles::open(directory, LOG_ID, 8 * BLOCK_BYTES as u64, INCARNATION).0
+    }
+
+    fn write_empty_batch(files: &mut LogFiles) -> io::Result<()> {
+        let incarnations = files.needs_snapshot().then(|| vec![INCARNATION]);
+        files.write_batch(incarnations, Vec::new())
+    }
+
+    /// Writes `batch_count` batches, and returns the path of the last.
+    fn write_batches(directory: &Path, batch_count: u64) -> PathBuf {
+        let mut files = open_log(directory);
+        (0..batch_count).for_each(|_| write_empty_batch(&mut files).unwrap());
+        files.paths[files.active_index].clone()
+    }
+
+    /// Like `write_batches`, but the process stops before the sync of the last batch returns.
+    fn write_batches_until_crash(directory: &Path, batch_count: u64) -> PathBuf {
+        let mut files = open_log(directory);
+        (1..batch_count).for_each(|_| write_empty_batch(&mut files).unwrap());
+        let sync_record = fs::read(&files.sync_record_path).unwrap();
+        write_empty_batch(&mut files).unwrap();
+        fs::write(&files.sync_record_path, sync_record).unwrap();
+        files.paths[files.active_index].clone()
+    }
+
+    fn read_sequences(directory: &Path, log_id: u64) -> Option<Vec<u64>> {
+        let (_, batches) = LogFiles::open(directory, log_id, 0, INCARNATION + 1);
+        Some(batches?.iter().map(|batch| batch.sequence).collect())
+    }
+
+    #[test]
+    fn damage_before_the_last_batch_is_detected() {
+        for (block_index, expected) in [(0, None), (1, None), (2, Some(vec![9, 10]))] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = write_batches_until_crash(directory.path(), 11);
+            assert_eq!(
+                read_sequences(directory.path(), LOG_ID),
+                Some(vec![9, 10, 11])
+            );
+            let file = File::options().write(true).open(path).unwrap();
+            file.write_all_at(&[0xff], (block_index * BLOCK_BYTES + 14) as u64)
+                .unwrap();
+            assert_eq!(read_sequences(directory.path(), LOG_ID), expected);
+        }
+    }
+
+    #[test]
+    fn damage_to_the_last_synced_batch_is_detected() {
+        let damages: [fn(&File) -> io::Result<()>; 2] = [
+            |file| file.write_all_at(&[0xff], (2 * BLOCK_BYTES + 14) as u64),
+            |file| file.set_len(2 * BLOCK_BYTES as u64),
+        ];
+        for damage_file in damages {
+            let directory = tempfile::tempdir().unwrap();
+            let path = write_batches(directory.path(), 11);
+            damage_file(&File::options().write(true).open(path).unwrap()).unwrap();
+            assert_eq!(read_sequences(directory.path(), LOG_ID), None);
+            write_batches(directory.path(), 1);
+            assert_eq!(read_sequences(directory.path(), LOG_ID), Some(vec![12]));
+        }
+    }
+
+    #[test]
+    fn torn_snapshot_leaves_the_other_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = File::options()
+            .write(true)
+            .open(write_batches_until_crash(directory.path(), 9));
+        file.unwrap().write_all_at(&[0xff], 14).unwrap();
+        assert_eq!(
+            read_sequences(directory.path(), LOG_ID),
+            Some(vec![5, 6, 7, 8])
+        );
+    }
+
+    #[test]
+    fn older_snapshot_is_not_overwritten_before_the_recovered_one_is_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        write_batches_until_crash(directory.path(), 9);
+        let mut files = open_log(directory.path());
+        let (index, older_path) = (
+            files.active_index,
+            files.paths[1 - files.active_index].clone(),
+        );
+        let older_contents = fs::read(&older_path).unwrap();
+        // A sync of this device fails with EINVAL.
+        files.paths[index] = "/dev/null".into();
+        files.file_ids[index] = read_file(&files.paths[index]).unwrap().0;
+        let result = write_empty_batch(&mut files);
+        assert!(fs::read(&older_path).unwrap() == older_contents);
+        assert_eq!(result.unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    }
+
+    #[test]
+    fn missing_log_is_not_an_empty_one() {
+        let directory = tempfile::tempdir().unwrap();
+        write_batches(directory.path(), 1);
+        assert_eq!(read_sequences(directory.path(), LOG_ID + 1), None);
+    }
+
+    #[test]
+    fn log_with_a_read_error_is_not_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, moved_path) = (
+            write_batches(directory.path(), 3),
+            directory.path().join("moved"),
+        );
+        // Reading a directory fails with EISDIR.
+        fs::rename(&path, &moved_path).unwrap();
+        fs::create_dir(&path).unwrap();
+        let mut files = open_log(directory.path());
+        fs::remove_dir(&path).unwrap();
+        fs::rename(&moved_path, &path).unwrap();
+        let error = write_empty_batch(&mut files).unwrap_err();
+        assert!(error.to_string().contains("left unchanged"), "{error}");
+        assert_eq!(
+            read_sequences(directory.path(), LOG_ID),
+            Some(vec![1, 2, 3])
+        );
+    }
+
+    #[test]
+    fn log_that_is_mounted_after_the_start_is_not_overwritten() {
+        let root = tempfile::tempdir().unwrap();
+        let [directory, disk, hidden] =
+            ["wal", "disk", "hidden"].map(|name| root.path().join(name));
+        write_batches(&disk, 3);
+        let mut files = open_log(&directory);
+        write_empty_batch(&mut files).unwrap();
+        fs::rename(&directory, hidden).unwrap();
+        fs::rename(&disk, &directory).unwrap();
+        let success_count = (0..12)
+            .filter(|_| write_empty_batch(&mut files).is_ok())
+            .count();
+        assert_eq!(read_sequences(&directory, LOG_ID), Some(vec![1, 2, 3]));
+        assert_eq!(success_count, 3);
+    }
+
+    #[test]
+    fn file_that_a_backlog_has_grown_shrinks_when_it_is_reused() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut files = open_log(directory.path());
+        let large_snapshot = vec![u64::MAX; 4 * BLOCK_BYTES];
+        files.write_batch(Some(large_snapshot), Vec::new()).unwrap();
+        for _ in 0..2 {
+            files.write_batch(Some(Vec::new()), Vec::new()).unwrap();
+        }
+        let length = fs::metadata(&files.paths[files.active_index])
+            .unwrap()
+            .len();
+        assert_eq!(length, files.file_bytes);
+        assert_eq!(read_sequences(directory.path(), LOG_ID), Some(vec![3]));
+    }
+}

@@ -1,0 +1,164 @@
+//! A standby's reads of its working set from the owner. See `journal/standby-reload.md`.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use pagefill_format::{LayerId, NodeIdentity, PageNumber, TenantName};
+use pagefill_storage::{BlockSource, run_blocking};
+use pagefill_store::Priority;
+use pagefill_volume::{PageBatch, VolumeError, WorkingSetPeer};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Liveness, Node, RequestError,
+    message::{Reply, TenantRequest, WorkingSetRead},
+    replication::replica::Replica,
+};
+
+/// How many reads of 256 KiB a server has in flight, for all its standbys. They fill a link of
+/// 1 Gbit/s at a round trip of 2 ms, and delay other messages on it by 4 ms at most.
+pub(crate) const MAX_PEER_READ_COUNT: usize = 2;
+/// An owner whose disk has stalled holds one of those reads for this long.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// Reads from an owner until a call fails.
+struct OwnerReader<'a> {
+    node: &'a Node,
+    tenant: &'a TenantName,
+    owner: NodeIdentity,
+    has_failed: AtomicBool,
+}
+
+impl OwnerReader<'_> {
+    async fn send_read(&self, read: WorkingSetRead) -> Option<Reply> {
+        let (peers, _permit) = (&self.node.peers, self.node.peer_reads.acquire().await);
+        if self.has_failed.load(Relaxed) || peers.get_liveness(&self.owner) == Liveness::Dead {
+            return None;
+        }
+        let request = TenantRequest::ReadWorkingSet(read).address(self.tenant);
+        let reply = timeout(READ_TIMEOUT, peers.call_live(&self.owner, request)).await;
+        let reply = reply.ok().and_then(Result::ok);
+        self.has_failed.fetch_or(reply.is_none(), Relaxed);
+        reply
+    }
+}
+
+impl BlockSource for OwnerReader<'_> {
+    fn read_blocks(&self, layer_id: LayerId, range: Range<u64>) -> BoxFuture<'_, Option<Bytes>> {
+        let reply = self.send_read(WorkingSetRead::Blocks(layer_id, range));
+        Box::pin(reply.map(|reply| match reply? {
+            Reply::Blocks(bytes) => Some(bytes),
+            _ => None,
+        }))
+    }
+}
+
+impl WorkingSetPeer for OwnerReader<'_> {
+    fn read_pages(&self, page_numbers: Vec<PageNumber>) -> BoxFuture<'_, Option<PageBatch>> {
+        let reply = self.send_read(WorkingSetRead::Pages(page_numbers));
+        Box::pin(reply.map(|reply| match reply? {
+            Reply::Pages(batch) => Some(batch),
+            _ => None,
+        }))
+    }
+}
+
+pub(crate) fn record_sent_bytes(byte_count: usize) {
+    metrics::counter!("pagefill_working_set_sent_bytes_total").increment(byte_count as u64);
+}
+
+impl Replica {
+    /// Brings the working set up to date, from the owner as far as it has it.
+    pub async fn maintain_working_set(&self, node: &Node) -> Result<(), VolumeError> {
+        let owner = self.get_route().get_owner().cloned();
+        let reader = owner.map(|owner| OwnerReader {
+            node,
+            tenant: &self.tenant,
+            owner,
+            has_failed: false.into(),
+        });
+        let peer = reader.as_ref().map(|reader| reader as _);
+        self.volume.maintain_working_set_from(peer).await
+    }
+
+    /// Starts to download the snapshot's index and hints as `task`, if the file is complete and lacks them.
+    /// Only the next standby needs them, which would otherwise read them from the bucket after a failure.
+    pub fn keep_snapshot_sections(&self, task: &mut Option<AbortOnDropHandle<()>>) {
+        if task.as_ref().is_some_and(|task| !task.is_finished())
+            || self.volume.has_snapshot_sections()
+            || self.volume.count_missing_pages() > 0
+        {
+            return;
+        }
+        let (volume, tenant) = (self.volume.clone(), self.tenant.clone());
+        *task = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            if let Err(error) = volume.download_snapshot_sections().await {
+                tracing::warn!(%tenant, %error, "cannot download the snapshot's index and hints");
+                sleep(DOWNLOAD_RETRY_DELAY).await;
+            }
+        })));
+    }
+}
+
+impl Node {
+    pub(crate) async fn load_working_set(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        hot_pages: Vec<PageNumber>,
+    ) -> Result<Reply, RequestError> {
+        if !self.is_ready() {
+            return Ok(Reply::Refused);
+        }
+        let replica = self.open_replica(tenant, Priority::Commit).await?;
+        let load = async {
+            replica.probe_log().await?;
+            replica.volume.record_hot_pages(hot_pages);
+            replica.maintain_working_set(self).await?;
+            Ok(Reply::Done)
+        };
+        // A large working set takes longer than the timeouts of an unused replica and of a move.
+        let renew_timeouts = async {
+            loop {
+                replica.follower.lock().last_use = Instant::now();
+                self.confirm_move(tenant);
+                sleep(RENEWAL_INTERVAL).await;
+            }
+        };
+        tokio::select! { biased; never = renew_timeouts => never, result = load => result }
+    }
+
+    /// Answers from this server's disk, and never makes a store request.
+    pub(crate) async fn read_working_set(
+        &self,
+        tenant: &TenantName,
+        read: WorkingSetRead,
+    ) -> Reply {
+        let Some(replica) = self.find_replica(tenant) else {
+            return Reply::Refused;
+        };
+        run_blocking(move || match read {
+            WorkingSetRead::Blocks(layer_id, range) => {
+                (replica.volume.read_local_blocks(layer_id, range))
+                    .inspect(|bytes| record_sent_bytes(bytes.len()))
+                    .map_or(Reply::Refused, Reply::Blocks)
+            }
+            WorkingSetRead::Pages(page_numbers) => {
+                let batch = replica.volume.read_page_batch(page_numbers);
+                record_sent_bytes(batch.count_bytes());
+                Reply::Pages(batch)
+            }
+        })
+        .await
+    }
+}

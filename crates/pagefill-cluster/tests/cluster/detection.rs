@@ -1,0 +1,168 @@
+//! What is and is not taken for the failure of an owner. Time is virtual.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use pagefill_cluster::Node;
+use pagefill_format::TenantName;
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+
+use crate::support::{Network, execute_sql, start_cluster};
+
+const INSERT: &str = "INSERT INTO item VALUES (0)";
+
+/// Four racks of two servers, and one tenant with a whole group.
+struct Fixture {
+    network: Arc<Network>,
+    nodes: BTreeMap<String, Arc<Node>>,
+    tenant: TenantName,
+    owner: String,
+    standby: String,
+    _directory: TempDir,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let (network, mut nodes) = (Arc::new(Network::default()), BTreeMap::new());
+        for id in (0..8).map(|index| format!("{}.{}", index / 2, index % 2)) {
+            let node = network.start_node(directory.path(), &id, Default::default());
+            nodes.insert(id.clone(), node.await.unwrap());
+        }
+        let (node, tenant) = (&nodes["0.0"], "app".parse().unwrap());
+        node.create_tenant(&tenant).await.unwrap();
+        let creation = execute_sql(node, &tenant, "CREATE TABLE item (body)");
+        creation.await.unwrap();
+        sleep(Duration::from_secs(14)).await;
+        let status = node.get_tenant_status(&tenant).await.unwrap();
+        // Faults begin at 15 s, before the pings that every server sends each second.
+        sleep(Duration::from_secs(1)).await;
+        Self {
+            network,
+            nodes,
+            tenant,
+            owner: status.owner.unwrap(),
+            standby: status.standby.unwrap(),
+            _directory: directory,
+        }
+    }
+
+    /// Cuts the racks of the servers `ids` off from their peers and the store, and returns a server of another rack.
+    fn silence_racks(&self, ids: &[&str]) -> &Node {
+        let is_lost = |id: &str| ids.iter().any(|lost_id| lost_id[..1] == id[..1]);
+        for id in self.nodes.keys().filter(|id| is_lost(id)) {
+            self.network.silent_ids.lock().insert(id.clone());
+            self.network.stores.lock()[id].config_mut(|config| {
+                let delay = Duration::from_secs(3600);
+                (config.wait_get_per_call, config.wait_put_per_call) = (delay, delay);
+                config.wait_list_per_call = delay;
+            });
+        }
+        self.nodes.iter().find(|(id, _)| !is_lost(id)).unwrap().1
+    }
+
+    fn stall_server(&self, id: &str, duration: Duration) {
+        (self.network.stall_ends.lock()).insert(id.to_owned(), Instant::now() + duration);
+    }
+
+    async fn time_statement(&self, node: &Node, sql: &str) -> Duration {
+        let started_at = Instant::now();
+        execute_sql(node, &self.tenant, sql).await.unwrap();
+        started_at.elapsed()
+    }
+
+    async fn get_owner(&self) -> String {
+        let status = self.nodes[&self.standby].get_tenant_status(&self.tenant);
+        status.await.unwrap().owner.unwrap()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_whose_own_link_stalls_leaves_the_tenant_with_its_owner() {
+    for stall_ms in [40, 60, 150, 380] {
+        let fixture = Fixture::start().await;
+        fixture.stall_server(&fixture.standby, Duration::from_millis(stall_ms));
+        let standby = &fixture.nodes[&fixture.standby];
+        fixture.time_statement(standby, INSERT).await;
+        assert_eq!(fixture.get_owner().await, fixture.owner, "{stall_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_that_stalls_under_a_write_is_replaced() {
+    let fixture = Fixture::start().await;
+    fixture.stall_server(&fixture.owner, Duration::from_millis(300));
+    let standby = &fixture.nodes[&fixture.standby];
+    let duration = fixture.time_statement(standby, INSERT).await;
+    assert!(duration < Duration::from_millis(100), "{duration:?}");
+    assert_eq!(fixture.get_owner().await, fixture.standby);
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_rack_is_replaced_sooner_than_a_silent_server() {
+    let fixture = Fixture::start().await;
+    let router = fixture.silence_racks(&[&fixture.owner]);
+    let duration = fixture.time_statement(router, INSERT).await;
+    assert!(duration < Duration::from_millis(45), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn witness_answers_soon_after_the_racks_of_owner_and_standby_fall_silent() {
+    for (sql, limit_ms) in [("SELECT * FROM item", 50), (INSERT, 2180)] {
+        let fixture = Fixture::start().await;
+        let router = fixture.silence_racks(&[&fixture.owner, &fixture.standby]);
+        let duration = fixture.time_statement(router, sql).await;
+        assert!(duration.as_millis() < limit_ms, "{sql}: {duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_control_connection_causes_no_failover() {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 4).await;
+    let tenant = "app".parse().unwrap();
+    nodes[0].create_tenant(&tenant).await.unwrap();
+    execute_sql(&nodes[0], &tenant, "CREATE TABLE item (body)")
+        .await
+        .unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let before = nodes[0].get_tenant_status(&tenant).await.unwrap();
+    assert!(before.standby.is_some());
+
+    // A commit outlasts the takeover timeout, and a ping takes TCP's minimum retransmission timeout.
+    for store in network.stores.lock().values() {
+        store.config_mut(|config| config.wait_put_per_call = Duration::from_millis(80));
+    }
+    *network.control_delay.lock() = Duration::from_millis(200);
+    for node in &nodes {
+        execute_sql(node, &tenant, "INSERT INTO item VALUES (0)")
+            .await
+            .unwrap();
+    }
+    let after = nodes[0].get_tenant_status(&tenant).await.unwrap();
+    assert_eq!((after.owner, after.epoch), (before.owner, before.epoch));
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_write_after_a_rack_loss_waits_for_one_store_request() {
+    const STORE_LATENCY: Duration = Duration::from_millis(55);
+    let fixture = Fixture::start().await;
+    for store in fixture.network.stores.lock().values() {
+        store.config_mut(|config| {
+            (config.wait_get_per_call, config.wait_put_per_call) = (STORE_LATENCY, STORE_LATENCY)
+        });
+    }
+    let router = fixture.silence_racks(&[&fixture.owner]);
+    let duration = fixture.time_statement(router, INSERT).await;
+    assert!(
+        (STORE_LATENCY..2 * STORE_LATENCY).contains(&duration),
+        "{duration:?}"
+    );
+    for (destination, message) in fixture.network.messages.lock().iter() {
+        let is_expected = [&fixture.owner, &fixture.standby].contains(&destination);
+        assert!(
+            is_expected || !String::from_utf8_lossy(message).contains(INSERT),
+            "{destination}"
+        );
+    }
+}

@@ -1,0 +1,96 @@
+//! A server whose disk stalls or has no scratch space.
+
+use std::{fs, path::Path, sync::Arc, time::Duration};
+
+use pagefill_cluster::{Node, Operation};
+use pagefill_format::TenantName;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    faulty_disk::{DiskFault, inject_fault},
+    support::{Network, execute_sql},
+};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Starts one server in `directory`, and creates a tenant.
+async fn start_server(directory: &Path) -> (Arc<Node>, TenantName) {
+    let (network, tenant) = (Arc::new(Network::default()), "app".parse().unwrap());
+    let start = network.start_process(directory, "0", "0", Default::default());
+    let node = start.await.unwrap();
+    node.create_tenant(&tenant).await.unwrap();
+    (node, tenant)
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_opens_while_the_deletion_of_its_unused_directory_stalls() {
+    let directory = tempfile::tempdir().unwrap();
+    let (node, _) = start_server(directory.path()).await;
+    let tenant_directory = directory
+        .path()
+        .canonicalize()
+        .unwrap()
+        .join("tenants/shop");
+    let old_path = tenant_directory.join("old");
+    fs::create_dir(&tenant_directory).unwrap();
+    fs::write(&old_path, "").unwrap();
+    let fault = inject_fault(&tenant_directory, DiskFault::StallUnlink);
+    // The cleanup is due after 600 s. Virtual time would not advance during a stalled call.
+    sleep(Duration::from_secs(599)).await;
+    tokio::time::resume();
+    (timeout(TIMEOUT, fault.wait_for_stalled_call()).await).unwrap();
+
+    let tenant = "shop".parse().unwrap();
+    let write = async {
+        node.create_tenant(&tenant).await?;
+        execute_sql(&node, &tenant, "CREATE TABLE item AS SELECT 1 AS body").await
+    };
+    let result = timeout(TIMEOUT, write).await;
+    result.expect("the open has waited for the disk").unwrap();
+    // The deletion could remove whatever the new volume wrote.
+    assert!((node.run_operation(&tenant, Operation::Checkpoint).await).is_err());
+
+    drop(fault);
+    let wait_for_file = async {
+        while (node.run_operation(&tenant, Operation::Checkpoint).await).is_err() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIMEOUT, wait_for_file).await.unwrap();
+    let status = node.get_tenant_status(&tenant).await.unwrap();
+    assert!(status.database_path.unwrap().exists() && !old_path.exists());
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_without_scratch_space_is_reported_and_stops_no_merge_in_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    let (node, tenant) = start_server(directory.path()).await;
+    let insert_rows = async |row_count: u64, byte_count: u64| {
+        let sql = format!(
+            "WITH RECURSIVE series(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM series LIMIT {row_count}) \
+             INSERT INTO item SELECT randomblob({byte_count}) FROM series"
+        );
+        let response = execute_sql(&node, &tenant, &sql).await.unwrap();
+        assert!(!response.contains("error"), "{response}");
+        sleep(Duration::from_secs(5)).await;
+        node.get_tenant_status(&tenant).await.unwrap()
+    };
+    (execute_sql(&node, &tenant, "CREATE TABLE item (body)").await).unwrap();
+    (node.run_operation(&tenant, Operation::Compact).await).unwrap();
+    let scratch_directory = directory.path().join("scratch");
+    fs::remove_dir(&scratch_directory).unwrap();
+    let blocked = insert_rows(18, 1 << 20).await;
+    insert_rows(1, 1).await;
+    // This compacts the tail, and then fails to merge all change files.
+    assert!((node.run_operation(&tenant, Operation::Compact).await).is_err());
+    // A merge of this commit with the previous one is due, and fits in memory.
+    let status = insert_rows(9, 1 << 20).await;
+    assert_eq!(status.layer_count, blocked.layer_count + 1);
+    let error = status.fill_error.unwrap();
+    assert!(error.contains("scratch space"), "{error}");
+
+    fs::create_dir(&scratch_directory).unwrap();
+    sleep(Duration::from_secs(16)).await;
+    let status = node.get_tenant_status(&tenant).await.unwrap();
+    assert_eq!((status.layer_count, status.fill_error), (1, None));
+}

@@ -1,0 +1,192 @@
+//! The pacing of a busy tenant's entries, in virtual time, and the length of its batches of writers.
+
+use std::{cell::Cell, time::Duration};
+
+use pagefill_cluster::Operation;
+use pagefill_format::{Durability, TenantName};
+use pagefill_sql::Access;
+use serde_json::{Value, json};
+use tokio::{
+    sync::{Notify, oneshot},
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, advance, sleep},
+};
+
+use crate::{
+    crashes::Cluster,
+    streams::Stream,
+    support::{execute_sql, start_cluster},
+};
+
+const PUT_LATENCY: Duration = Duration::from_millis(50);
+const COMMIT_COUNT: u64 = 300;
+
+/// Commits once a millisecond while the witness is silent. Returns each commit's latency, ascending.
+async fn measure_latencies(durability: Durability) -> Vec<Duration> {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 3).await;
+    let tenant: TenantName = "app".parse().unwrap();
+    nodes[0].create_tenant(&tenant).await.unwrap();
+    let create_table = execute_sql(&nodes[0], &tenant, "CREATE TABLE item (value)");
+    create_table.await.unwrap();
+    let set_level = nodes[0].run_operation(&tenant, Operation::SetDurability(durability));
+    set_level.await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let status = nodes[0].get_tenant_status(&tenant).await.unwrap();
+    assert_eq!(status.is_replicating, durability == Durability::Replicated);
+    let owner_id = status.owner.unwrap();
+    network.stores.lock()[&owner_id].config_mut(|config| config.wait_put_per_call = PUT_LATENCY);
+    network.silent_ids.lock().insert(status.witness.unwrap());
+
+    let mut commits = JoinSet::new();
+    for _ in 0..COMMIT_COUNT {
+        let (owner, tenant) = (
+            nodes[owner_id.parse::<usize>().unwrap()].clone(),
+            tenant.clone(),
+        );
+        commits.spawn(async move {
+            let started_at = Instant::now();
+            let response = execute_sql(&owner, &tenant, "INSERT INTO item VALUES (1)").await;
+            assert!(response.unwrap().contains(r#""affected_row_count":1"#));
+            started_at.elapsed()
+        });
+        sleep(Duration::from_millis(1)).await;
+    }
+    let mut latencies = commits.join_all().await;
+    latencies.sort();
+    latencies
+}
+
+/// Without pacing, the first 12 commits would take every record in flight, and the next would wait for them.
+#[tokio::test(start_paused = true)]
+async fn replicated_tenant_that_lacks_a_peer_commits_as_fast_as_a_bucket_tenant() {
+    for durability in [Durability::Bucket, Durability::Replicated] {
+        let latencies = measure_latencies(durability).await;
+        let percentile_80 = latencies[latencies.len() * 4 / 5];
+        let expected = PUT_LATENCY..=PUT_LATENCY + Duration::from_millis(10);
+        assert!(
+            expected.contains(&percentile_80),
+            "{durability:?}: {latencies:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn page_that_one_entry_changes_many_times_counts_once_toward_the_lag() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    cluster.insert_rows(owner, 1).await;
+    cluster.set_put_delay(owner, Duration::from_secs(5));
+    // These commits write over 8 MB of page versions, of which the record holds only the last.
+    let updates = ["UPDATE item SET body = body + 1"; 2000];
+    let mut stream = Stream::new(cluster.get_node(owner), &cluster.tenant);
+    let started_at = Instant::now();
+    stream.execute(&updates).await.unwrap();
+    let duration = started_at.elapsed();
+    assert!(duration < Duration::from_secs(1), "{duration:?}");
+}
+
+/// Time is real, as virtual time stops during a statement. Only the order of the commits is asserted.
+#[tokio::test]
+async fn consecutive_slow_writes_release_the_write_lock_to_a_write_by_sql_id() {
+    /// The writes of both clients fit into one batch of 64.
+    const MAX_WRITE_COUNT_PER_CLIENT: usize = 30;
+    const SLOW_WRITE: &str = "INSERT INTO item
+        WITH RECURSIVE series(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM series LIMIT 300000)
+        SELECT sum(x) FROM series";
+    let directory = tempfile::tempdir().unwrap();
+    let (_network, nodes) = start_cluster(directory.path(), 1).await;
+    let (node, tenant) = (&nodes[0], &"app".parse::<TenantName>().unwrap());
+    node.create_tenant(tenant).await.unwrap();
+    let create_table = execute_sql(node, tenant, "CREATE TABLE item (value)");
+    create_table.await.unwrap();
+    let (write_count, is_stopped, write_notification) =
+        (Cell::new(0), Cell::new(false), Notify::new());
+    let send_writes = async || {
+        for _ in (0..MAX_WRITE_COUNT_PER_CLIENT).take_while(|_| !is_stopped.get()) {
+            let response = execute_sql(node, tenant, SLOW_WRITE).await.unwrap();
+            assert!(response.contains(r#""affected_row_count":1"#), "{response}");
+            write_count.set(write_count.get() + 1);
+            write_notification.notify_one();
+        }
+    };
+    let write_by_sql_id = async {
+        write_notification.notified().await;
+        let mut baton = Value::Null;
+        for request in [
+            json!({"type": "store_sql", "sql_id": 1, "sql": "INSERT INTO item VALUES (0)"}),
+            json!({"type": "execute", "stmt": {"sql_id": 1}}),
+        ] {
+            let pipeline = serde_json::from_value(json!({"baton": baton, "requests": [request]}));
+            let body = node.execute(tenant, pipeline.unwrap(), Access::ReadWrite);
+            let response: Value = serde_json::from_slice(&body.await.unwrap()).unwrap();
+            assert_eq!(response["results"][0]["type"], "ok", "{response}");
+            baton = response["baton"].clone();
+        }
+        is_stopped.set(true);
+    };
+    tokio::join!(send_writes(), send_writes(), write_by_sql_id);
+    assert!(
+        write_count.get() < 2 * MAX_WRITE_COUNT_PER_CLIENT,
+        "the write by sql_id waited for every later write"
+    );
+}
+
+/// Occupies the only blocking thread, after the work that is queued, until the result is dropped.
+/// `previous` is the previous result.
+async fn occupy_blocking_thread(previous: Option<oneshot::Sender<()>>) -> oneshot::Sender<()> {
+    let ((start_sender, started), (sender, released)) = (oneshot::channel(), oneshot::channel());
+    spawn_blocking(move || {
+        _ = start_sender.send(());
+        _ = released.blocking_recv();
+    });
+    drop(previous);
+    started.await.unwrap();
+    sender
+}
+
+/// Each batch of 64 writers holds the write lock for 3 s, while it waits for the blocking thread.
+#[test]
+fn expected_failure_of_bug_272_write_queue_of_over_8_seconds_fails_a_deletion() {
+    let delete_behind_writers = async |batch_count: usize| {
+        let directory = tempfile::tempdir().unwrap();
+        let (_network, nodes) = start_cluster(directory.path(), 1).await;
+        let (node, tenant) = (&nodes[0], &"app".parse::<TenantName>().unwrap());
+        node.create_tenant(tenant).await.unwrap();
+        let create_table = execute_sql(node, tenant, "CREATE TABLE item (value)");
+        create_table.await.unwrap();
+        let mut guard = occupy_blocking_thread(None).await;
+        let mut writes = JoinSet::new();
+        for _ in 0..64 * batch_count {
+            let (node, tenant) = (node.clone(), tenant.clone());
+            writes.spawn(async move {
+                execute_sql(&node, &tenant, "INSERT INTO item VALUES (1)").await
+            });
+        }
+        let run_batches = async move {
+            for _ in 0..batch_count {
+                for _ in 0..300 {
+                    advance(Duration::from_millis(10)).await;
+                }
+                guard = occupy_blocking_thread(Some(guard)).await;
+            }
+            drop(guard);
+        };
+        let deletion = async {
+            sleep(Duration::from_millis(500)).await;
+            node.delete_tenant(tenant).await
+        };
+        tokio::join!(deletion, run_batches, writes.join_all()).0
+    };
+    let [short_queue_result, long_queue_result] = [2, 3].map(|batch_count| {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder
+            .enable_all()
+            .start_paused(true)
+            .max_blocking_threads(1);
+        (builder.build().unwrap()).block_on(delete_behind_writers(batch_count))
+    });
+    short_queue_result.unwrap();
+    let error = long_queue_result.expect_err("bug 272 has changed; require success if it is fixed");
+    assert!(error.to_string().contains("write lock for 8s"), "{error}");
+}

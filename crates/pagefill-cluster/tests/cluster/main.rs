@@ -1,0 +1,45 @@
+//! Tests of a cluster in one process. Those that change the state of the whole process are in `tests/*.rs`.
+
+#[path = "support/call_counts.rs"]
+mod call_counts;
+#[path = "support/crashes.rs"]
+mod crashes;
+#[path = "../../../pagefill-volume/tests/volume/faulty_disk.rs"]
+#[allow(dead_code, reason = "these tests use a part")]
+mod faulty_disk;
+#[path = "support/fixture.rs"]
+mod fixture;
+#[path = "support/small_server.rs"]
+mod small_server;
+#[path = "support/streams.rs"]
+mod streams;
+mod support;
+
+mod backpressure;
+mod bounded_waits;
+mod closed_tenant;
+mod cold_requests;
+mod detection;
+mod discarded_transaction;
+mod disk_faults;
+mod group_commit;
+mod group_health;
+mod handover;
+mod idle_tenant;
+mod late_activation;
+mod late_requests;
+mod leases;
+mod log_probes;
+mod placement;
+mod recovery;
+mod registration;
+mod restore_in_place;
+mod revocation;
+mod routing;
+mod short_faults;
+mod slow_open;
+mod standby;
+mod store_bill;
+mod upgrade;
+mod usage;
+mod write_admission;

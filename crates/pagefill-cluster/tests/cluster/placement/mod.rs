@@ -1,0 +1,77 @@
+//! The balance of a simulated fleet of 600 servers through the loss and return of a rack.
+
+mod decisions;
+mod fleet;
+mod moves;
+
+use fleet::*;
+use pagefill_cluster::placement::Load;
+
+fn assert_groups_span_three_racks(fleet: &Fleet) {
+    for tenant in &fleet.tenants {
+        let [a, b, c] =
+            [tenant.owner, tenant.standby, tenant.witness].map(|server| server % RACK_COUNT);
+        assert!(a != b && b != c && a != c, "racks {a}, {b} and {c}");
+    }
+    let peer_count = fleet.count_max_group_peers();
+    assert!(
+        peer_count <= 110,
+        "a server shares groups with {peer_count} others"
+    );
+}
+
+#[test]
+fn fleet_stays_balanced_through_the_loss_and_return_of_a_rack() {
+    let mut fleet = Fleet::generate(0);
+    assert_groups_span_three_racks(&fleet);
+    let total_bytes: u64 = fleet
+        .tenants
+        .iter()
+        .map(|tenant| tenant.load.owned_bytes)
+        .sum();
+    assert!(fleet.rebalance(20).move_count < TENANT_COUNT / 50);
+    let spread = fleet.measure_spread(Load::get_owned_cost);
+    assert!(spread.max < 1.25, "{spread:?}");
+
+    let inheritances = fleet.lose_rack(0);
+    assert!(
+        fleet
+            .tenants
+            .iter()
+            .all(|tenant| tenant.owner % RACK_COUNT != 0 && tenant.standby % RACK_COUNT != 0)
+    );
+    assert_groups_span_three_racks(&fleet);
+    let heir_count = inheritances
+        .iter()
+        .filter(|share| share.tenant_count > 0)
+        .count();
+    assert!(
+        heir_count > inheritances.len() * 85 / 100,
+        "{heir_count} survivors took a tenant"
+    );
+    assert!(
+        inheritances
+            .iter()
+            .all(|share| share.tenant_count <= 15 && share.byte_count < 50_000_000_000)
+    );
+
+    fleet.restore_servers();
+    let Rebalancing {
+        round_count,
+        moved_bytes,
+        ..
+    } = fleet.rebalance(100);
+    assert!(
+        moved_bytes < total_bytes * 3 / 2 / RACK_COUNT as u64,
+        "{moved_bytes} bytes moved in {round_count} rounds"
+    );
+    let spread = fleet.measure_spread(Load::get_owned_cost);
+    assert!(spread.min > 0.79 && spread.max < 1.2, "{spread:?}");
+    let spread = fleet.measure_spread(|load| load.owned_count);
+    assert!(spread.min > 0.5, "{spread:?}");
+    assert!(
+        fleet.rebalance(100).move_count < 50,
+        "moves do not die down"
+    );
+    assert_groups_span_three_racks(&fleet);
+}
