@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagefill_hrana::{PipelineRequest, StreamRequest};
-use pagefill_sql::{Intent, StoredSql, classify_requests};
+use pagefill_sql::{ClientProfile, Intent, StoredSql, classify_requests};
 use pagefill_sqlite::Workload;
 use pagefill_storage::run_blocking;
 
@@ -39,13 +39,34 @@ fn check_sql_size(
     }
 }
 
+/// Begins the encoded requests of a native client. Peer protocol version 3 has no field for the profile,
+/// so it is a member of the first request's object, which a server that predates it ignores.
+const NATIVE_PREFIX: &[u8] = br#"[{"profile":"native","#;
+
+fn encode_json(requests: &[StreamRequest], profile: ClientProfile) -> serde_json::Result<Vec<u8>> {
+    let json = serde_json::to_vec(requests)?;
+    Ok(match (profile, json.strip_prefix(b"[{")) {
+        (ClientProfile::Native, Some(members)) => [NATIVE_PREFIX, members].concat(),
+        _ => json,
+    })
+}
+
+fn decode_json(json: &[u8]) -> serde_json::Result<(Vec<StreamRequest>, ClientProfile)> {
+    let profile = match json.starts_with(NATIVE_PREFIX) {
+        true => ClientProfile::Native,
+        false => ClientProfile::Hrana,
+    };
+    Ok((serde_json::from_slice(json)?, profile))
+}
+
 /// Returns the JSON encoding of `requests`, and their intent on a new stream.
 pub(crate) async fn encode_requests(
     requests: Vec<StreamRequest>,
+    profile: ClientProfile,
 ) -> Result<(Bytes, Intent), RequestError> {
-    let json = serde_json::to_vec(&requests)
+    let json = encode_json(&requests, profile)
         .map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
-    let workload = create_workload(requests, StoredSql::default(), json.len()).await?;
+    let workload = create_workload(requests, profile, StoredSql::default(), json.len()).await?;
     Ok((json.into(), workload.intent))
 }
 
@@ -55,15 +76,17 @@ pub(crate) async fn parse_workload(
     stored_sql: StoredSql,
 ) -> Result<Arc<Workload>, RequestError> {
     let (json_bytes, json) = (json.len(), json.clone());
-    let requests = run_parser(json_bytes, move || serde_json::from_slice(&json)).await;
-    let requests = requests.map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
-    Ok(create_workload(requests, stored_sql, json_bytes)
+    let requests = run_parser(json_bytes, move || decode_json(&json)).await;
+    let (requests, profile) =
+        requests.map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
+    Ok(create_workload(requests, profile, stored_sql, json_bytes)
         .await?
         .into())
 }
 
 async fn create_workload(
     requests: Vec<StreamRequest>,
+    profile: ClientProfile,
     stored_sql: StoredSql,
     json_bytes: usize,
 ) -> Result<Workload, RequestError> {
@@ -71,6 +94,7 @@ async fn create_workload(
     let create = move || Workload {
         intent: classify_requests(&requests),
         requests,
+        profile,
         stored_sql,
     };
     Ok(run_parser(sql_bytes.max(json_bytes), create).await)
@@ -119,6 +143,18 @@ mod tests {
         requests.into_iter().cycle().take(count).collect()
     }
 
+    #[test]
+    fn profile_is_encoded_so_that_an_older_server_ignores_it() {
+        for requests in [vec![StreamRequest::Close], create_references(3)] {
+            for profile in [ClientProfile::Hrana, ClientProfile::Native] {
+                let json = encode_json(&requests, profile).unwrap();
+                assert_eq!(decode_json(&json).unwrap(), (requests.clone(), profile));
+                let older_requests: Vec<StreamRequest> = serde_json::from_slice(&json).unwrap();
+                assert_eq!(older_requests, requests);
+            }
+        }
+    }
+
     #[tokio::test]
     async fn stored_sql_counts_once_for_each_reference() {
         let sql = format!("SELECT 1 -- {}", "x".repeat(1 << 20));
@@ -130,7 +166,11 @@ mod tests {
             let json = serde_json::to_vec(&references).unwrap().into();
             let result = parse_workload(&json, stored_sql.clone()).await;
             assert_eq!(result.is_ok(), is_accepted);
-            let result = encode_requests([vec![store.clone()], references].concat()).await;
+            let result = encode_requests(
+                [vec![store.clone()], references].concat(),
+                ClientProfile::Hrana,
+            )
+            .await;
             assert_eq!(result.is_ok(), is_accepted);
         }
     }
@@ -146,7 +186,8 @@ mod tests {
         let store = StreamRequest::StoreSql { sql_id: 1, sql };
         for (reference_count, is_inline) in [(2, true), (100, false)] {
             let requests = [vec![store.clone()], create_references(reference_count)].concat();
-            let result = futures::FutureExt::now_or_never(encode_requests(requests));
+            let result =
+                futures::FutureExt::now_or_never(encode_requests(requests, ClientProfile::Hrana));
             assert_eq!(result.is_some(), is_inline);
         }
     }

@@ -4,22 +4,50 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::result_code::{find_primary_code, format_extended_code, format_primary_code};
+
 /// SQLite quotes values in its messages, and a value can have max-value-size.
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Error {
     pub message: String,
+    /// The name of a primary SQLite result code, or a code of the server.
     pub code: String,
+    /// The name of SQLite's extended result code, such as `SQLITE_CONSTRAINT_UNIQUE`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub extended_code: Option<String>,
+    /// The value of `extended_code`. Both are present if and only if `code` is one of SQLite's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub raw_code: Option<i32>,
 }
 
 impl Error {
     pub fn new(code: impl Into<String>, message: impl Into<String>) -> Self {
+        let code = code.into();
+        let raw_code = find_primary_code(&code);
         Self {
             message: message.into(),
-            code: code.into(),
+            extended_code: raw_code.map(|_| code.clone()),
+            raw_code,
+            code,
         }
         .truncate_message(MAX_MESSAGE_BYTES)
+    }
+
+    /// `raw_code` is a primary or an extended result code of SQLite.
+    pub fn from_raw_code(raw_code: i32, message: impl Into<String>) -> Self {
+        Self {
+            extended_code: Some(format_extended_code(raw_code)),
+            raw_code: Some(raw_code),
+            ..Self::new(format_primary_code(raw_code), message)
+        }
+    }
+
+    /// Appends `cause` to the message, and keeps the codes.
+    pub fn with_cause(mut self, cause: &str) -> Self {
+        self.message.extend([": ", cause]);
+        self.truncate_message(MAX_MESSAGE_BYTES)
     }
 
     /// Replaces the part of the message after `max_bytes` with an ellipsis.

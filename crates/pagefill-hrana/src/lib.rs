@@ -1,7 +1,11 @@
-//! The messages, values and errors of the Hrana protocol in JSON, for servers and clients.
+//! The messages, values and errors of the Hrana protocol in JSON, and the classification of
+//! SQL text, for servers and clients.
 
 mod error;
+pub mod lexer;
+pub mod pragma;
 mod protocol;
+mod result_code;
 #[cfg(feature = "rusqlite")]
 mod sqlite;
 mod value;

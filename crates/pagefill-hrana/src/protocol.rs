@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CommitState, Error, Value};
 
+/// The HTTP header, with the value `NAME/VERSION`, by which a client asks for SQLite's own behavior.
+pub const CLIENT_HEADER: &str = "x-pagefill-client";
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PipelineRequest {
     pub baton: Option<String>,

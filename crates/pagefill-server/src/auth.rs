@@ -99,6 +99,7 @@ impl Authenticator {
             access,
             issued_at_ms: Some(issued_at_ms),
             key_id: Some(key_id),
+            profile: Default::default(),
         })
     }
 

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pagefill_hrana::{Error, Stmt};
-use rusqlite::OptionalExtension;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
+use rusqlite::{OptionalExtension, ffi};
 
 use crate::lexer::{classify_statement, is_any_keyword, split_tokens, starts_with_keywords};
 use crate::statement::Executor;
@@ -340,7 +340,10 @@ impl Executor {
                     "FOREIGN KEY constraint failed: with the new definition of {column}, \
                      {count} rows have no parent for {key}"
                 );
-                return Err(Error::new("SQLITE_CONSTRAINT", message));
+                return Err(Error::from_raw_code(
+                    ffi::SQLITE_CONSTRAINT_FOREIGNKEY,
+                    message,
+                ));
             }
         }
         Ok(())

@@ -7,11 +7,10 @@ use pagefill_hrana::{
 
 use crate::StoredSql;
 use crate::lexer::{
-    StatementKind, classify_statement, is_any_keyword, is_full_rollback, split_statements,
-    split_tokens, starts_with_keywords,
+    StatementKind, classify_statement, creates_temporary_object, is_any_keyword, is_full_rollback,
+    split_statements, split_tokens, starts_with_keywords,
 };
 use crate::pragma::PragmaKind;
-use crate::stream_effects::creates_temporary_object;
 
 /// Settings whose loss changes results or data without an error, with their defaults.
 const SILENT_SETTINGS: [(&str, bool); 6] = [

@@ -414,7 +414,10 @@ impl Executor {
                     let message = format!(
                         "FOREIGN KEY constraint failed: a row of {child} has no parent in {parent}"
                     );
-                    return Ok(Some(Error::new("SQLITE_CONSTRAINT", message)));
+                    return Ok(Some(Error::from_raw_code(
+                        ffi::SQLITE_CONSTRAINT_FOREIGNKEY,
+                        message,
+                    )));
                 }
                 // SQLite cannot check a table that has a key whose parent columns are not unique.
                 Err(error) if error.message.starts_with("foreign key mismatch") => {

@@ -16,11 +16,10 @@ mod expected_transaction;
 mod failure;
 mod foreign_keys;
 mod intent;
-mod lexer;
 mod limits;
 mod math;
 mod pacing;
-mod pragma;
+mod profile;
 mod quoted_names;
 mod read_log;
 mod sandbox;
@@ -33,6 +32,8 @@ mod string_functions;
 mod table;
 mod temporary_file;
 mod transaction;
+
+use pagefill_hrana::{lexer, pragma};
 
 pub use allocation_guard::{
     HeapReserveScope, SQL_THREAD_STACK_BYTES, admit_allocation, may_use_heap_reserve,
@@ -53,6 +54,7 @@ pub use intent::{
 pub use limits::Limits;
 pub use math::register_math_functions;
 pub use pagefill_scratch::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
+pub use profile::ClientProfile;
 pub use sandbox::Access;
 pub use schema_cache::SchemaSource;
 pub use session::Session;

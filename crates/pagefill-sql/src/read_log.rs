@@ -120,7 +120,7 @@ impl RowSink for ResultHasher<'_, '_> {
                 Value::Integer { value } => value.hash(&mut self.hasher),
                 Value::Float { value } => value.to_bits().hash(&mut self.hasher),
                 Value::Text { value } => value.hash(&mut self.hasher),
-                Value::Blob { value } => value.hash(&mut self.hasher),
+                Value::RawText { value } | Value::Blob { value } => value.hash(&mut self.hasher),
             }
         }
         self.sink.as_mut().map_or(Ok(()), |sink| sink.add_row(row))

@@ -21,7 +21,9 @@ use crate::cursor::{SpoolReader, SpoolWriter};
 use crate::expected_transaction::evaluate_condition;
 use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_statements};
 use crate::statement::{Executor, RowCounts, RowSink, get_single_statement};
-use crate::{Access, Counters, FileFailure, Limits, OverdueCause, SchemaSource, StoredSql};
+use crate::{
+    Access, ClientProfile, Counters, FileFailure, Limits, OverdueCause, SchemaSource, StoredSql,
+};
 
 /// What remains of each error message once the response has reached its limit.
 const SHORT_MESSAGE_BYTES: usize = 128;
@@ -73,6 +75,11 @@ impl Session {
     /// Without a `source`, every query opens a snapshot to check the schema.
     pub fn set_schema_source(&mut self, source: Arc<Mutex<dyn SchemaSource>>) {
         self.executor.schema_source = Some(source);
+    }
+
+    /// Applies to the following requests. A new session serves [`ClientProfile::Hrana`].
+    pub fn set_profile(&mut self, profile: ClientProfile) {
+        self.executor.profile = profile;
     }
 
     /// Executes every request, also after one has failed.
@@ -397,7 +404,9 @@ impl Session {
                 .iter()
                 .try_for_each(|condition| validate_condition(condition, index))?;
         }
-        check_wrapped_batch(batch, &self.stored_sql)?;
+        if self.executor.profile == ClientProfile::Hrana {
+            check_wrapped_batch(batch, &self.stored_sql)?;
+        }
         let mut outcomes = Vec::with_capacity(batch.steps.len());
         for (index, step) in batch.steps.iter().enumerate() {
             let is_enabled = step.condition.as_ref().is_none_or(|condition| {

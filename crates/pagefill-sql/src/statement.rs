@@ -28,7 +28,7 @@ use crate::sandbox::{Activity, Sandbox};
 use crate::schema_cache::{SchemaSource, has_integrity_check};
 use crate::temporary_file::take_temporary_file_error;
 use crate::transaction::{RequestState, TransactionState};
-use crate::{Access, FileFailure, Limits};
+use crate::{Access, ClientProfile, FileFailure, Limits};
 
 /// The progress handler gets this long to end a statement, which spares a read's transaction.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -61,6 +61,7 @@ pub(crate) struct Executor {
     pub counter_offsets: Arc<Mutex<CounterOffsets>>,
     pub limits: Limits,
     pub access: Access,
+    pub profile: ClientProfile,
     pub get_data_version: Option<Box<dyn Fn() -> u64 + Send>>,
     pub schema_source: Option<Arc<Mutex<dyn SchemaSource>>>,
     /// A committed schema version than which no cache of the connection is older.
@@ -99,6 +100,7 @@ impl Executor {
             sandbox,
             limits,
             access: Access::ReadOnly,
+            profile: ClientProfile::default(),
             get_data_version: None,
             schema_source: None,
             checked_schema_version: Cell::new(None),
@@ -189,7 +191,7 @@ impl Executor {
                 self.close_blob_handles()?;
             }
             let result =
-                self.run_on_current_schema(&rewrite_statement(sql, kind), kind, stmt, sink);
+                self.run_on_current_schema(&self.rewrite_statement(sql, kind), kind, stmt, sink);
             // SQLite applies this pragma while it prepares it, so also if the statement fails.
             if replaces_like {
                 self.replace_built_in_like()?;
@@ -220,6 +222,22 @@ impl Executor {
             },
             last_insert_rowid: has_rowid.then(|| rowid.to_string()),
         })
+    }
+
+    fn rewrite_statement<'a>(
+        &self,
+        sql: &'a str,
+        kind: StatementKind<'_>,
+    ) -> std::borrow::Cow<'a, str> {
+        match kind {
+            StatementKind::BeginReadOnly => "BEGIN".into(),
+            StatementKind::Pragma {
+                name,
+                kind: PragmaKind::Ignored,
+            } => format!("PRAGMA {name}").into(),
+            _ if self.profile == ClientProfile::Native => sql.into(),
+            _ => requote_result_columns(sql, kind),
+        }
     }
 
     fn run_on_current_schema(
@@ -406,7 +424,11 @@ impl Executor {
                 if stmt.want_rows == Some(false) {
                     Ok(())
                 } else {
-                    sink.add_row(get_values(row, self.limits.max_response_size)?)
+                    sink.add_row(get_values(
+                        row,
+                        self.limits.max_response_size,
+                        self.profile,
+                    )?)
                 }
             };
             if let Err(error) = emit_row() {
@@ -435,7 +457,7 @@ impl Executor {
             if kind != StatementKind::Read || !self.can_skip_refresh(sql) {
                 self.refresh_changed_schema()?;
             }
-            let sql = rewrite_statement(sql, kind);
+            let sql = self.rewrite_statement(sql, kind);
             let statement = self.prepare_with_retry(|| self.connection.prepare(&sql))?;
             let describe_parameter = |index| DescribeParam {
                 name: statement.parameter_name(index).map(str::to_owned),
@@ -613,7 +635,7 @@ impl Executor {
             _ => None,
         };
         match cause {
-            Some(cause) => Error::new(error.code, format!("{}: {cause}", error.message)),
+            Some(cause) => error.with_cause(&cause),
             None => error,
         }
     }
@@ -653,17 +675,6 @@ pub(crate) fn get_single_statement(sql: &str) -> Result<&str, Error> {
     }
 }
 
-fn rewrite_statement<'a>(sql: &'a str, kind: StatementKind<'_>) -> std::borrow::Cow<'a, str> {
-    match kind {
-        StatementKind::BeginReadOnly => "BEGIN".into(),
-        StatementKind::Pragma {
-            name,
-            kind: PragmaKind::Ignored,
-        } => format!("PRAGMA {name}").into(),
-        _ => requote_result_columns(sql, kind),
-    }
-}
-
 /// `rusqlite` panics when SQLite cannot allocate a text. Unwinding any further
 /// would lose track of the commits of the request's earlier statements.
 pub(crate) fn catch_allocation_failure<T>(read: impl FnOnce() -> T) -> Result<T, Error> {
@@ -671,11 +682,16 @@ pub(crate) fn catch_allocation_failure<T>(read: impl FnOnce() -> T) -> Result<T,
 }
 
 /// Stops at `max_size`, because one row can hold 2,000 values of max-value-size each.
-fn get_values(row: &Row<'_>, max_size: ByteSize) -> Result<Vec<Value>, Error> {
+fn get_values(
+    row: &Row<'_>,
+    max_size: ByteSize,
+    profile: ClientProfile,
+) -> Result<Vec<Value>, Error> {
     let mut row_bytes = 0;
     (0..row.as_ref().column_count())
         .map(|index| {
-            let value = Value::try_from(catch_allocation_failure(|| row.get_ref(index))??)?;
+            let value = catch_allocation_failure(|| row.get_ref(index))??;
+            let value = profile.convert_value(value.into())?;
             row_bytes += value.estimate_bytes();
             if row_bytes > max_size.as_u64() {
                 let message = format!("one row exceeds max-response-size {max_size}");

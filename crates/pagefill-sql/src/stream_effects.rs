@@ -4,14 +4,11 @@ use pagefill_hrana::StreamRequest;
 
 use crate::expected_transaction::list_boundaries;
 use crate::lexer::{
-    StatementKind, classify_statement, is_any_keyword, split_statements, split_tokens,
+    StatementKind, classify_statement, creates_temporary_object, split_statements,
     starts_with_keywords,
 };
 use crate::pragma::PragmaKind;
 use crate::{Boundary, StoredSql};
-
-/// The length of `CREATE VIRTUAL TABLE IF NOT EXISTS temp .`
-const MAX_PREFIX_TOKEN_COUNT: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StreamEffects {
@@ -54,21 +51,6 @@ impl StreamEffects {
             _ => false,
         };
     }
-}
-
-/// Matches `CREATE TEMP ...`, and `CREATE ... temp.name`.
-pub(crate) fn creates_temporary_object(statement: &str) -> bool {
-    if !starts_with_keywords(statement, &["CREATE"]) {
-        return false;
-    }
-    let tokens = split_tokens(statement)
-        .take(MAX_PREFIX_TOKEN_COUNT)
-        .take_while(|token| !is_any_keyword(token, &["AS"]));
-    (tokens.clone().zip(tokens.skip(1))).any(|(first, second)| {
-        let schema = first.trim_matches(['"', '\'', '`', '[', ']']);
-        (is_any_keyword(first, &["CREATE"]) && is_any_keyword(second, &["TEMP", "TEMPORARY"]))
-            || (is_any_keyword(schema, &["TEMP"]) && second == ".")
-    })
 }
 
 #[cfg(test)]

@@ -15,7 +15,7 @@ use crate::lexer::{
 use crate::pragma::PragmaKind;
 use crate::read_log::{ReadLog, ResultHasher};
 use crate::statement::{Executor, RowSink};
-use crate::{Access, HeapReserveScope};
+use crate::{Access, ClientProfile, HeapReserveScope};
 
 pub(crate) struct TransactionState {
     pub is_read_only: bool,
@@ -142,11 +142,18 @@ impl Executor {
             });
         match &result {
             Ok(_) => self.transaction.is_read_only |= kind == StatementKind::BeginReadOnly,
-            Err(error) => {
-                self.transaction.accepts_begin = self.transaction.abort_error.is_some()
-                    && error.code == "SQLITE_CONSTRAINT"
-                    && has_rollback_clause(sql)
+            // A write fails like this after OR ROLLBACK, ON CONFLICT ROLLBACK or RAISE(ROLLBACK).
+            Err(error) if self.transaction.abort_error.is_some() => {
+                let is_own_rollback =
+                    kind == StatementKind::RowWrite && error.code == "SQLITE_CONSTRAINT";
+                match self.profile {
+                    ClientProfile::Native if is_own_rollback => self.roll_back()?,
+                    _ => {
+                        self.transaction.accepts_begin = is_own_rollback && has_rollback_clause(sql)
+                    }
+                }
             }
+            Err(_) => {}
         }
         self.track_implicit_delete(sql, kind, result.is_ok());
         self.track_knex_transaction(stmt, result.as_ref().err());
@@ -174,7 +181,10 @@ impl Executor {
     /// COMMIT has failed: Knex sends no ROLLBACK, so its later writes would succeed and never commit.
     /// Other drivers omit the semicolon or `want_rows`, except for the `libsql` packages' prepared statements.
     fn track_knex_transaction(&mut self, stmt: &Stmt, error: Option<&Error>) {
-        if stmt.want_rows != Some(true) || self.connection.is_autocommit() {
+        if self.profile == ClientProfile::Native
+            || stmt.want_rows != Some(true)
+            || self.connection.is_autocommit()
+        {
             return;
         }
         match (stmt.source.sql.as_deref(), error) {

@@ -77,6 +77,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
                 }],
             );
             Arc::new(Workload {
+                profile: Default::default(),
                 requests: vec![StreamRequest::Execute { stmt }],
                 stored_sql: Default::default(),
                 intent: Intent::ReadOnly,

@@ -307,6 +307,7 @@ impl Database {
         }
         let _scope = TenantScope::enter(self.volume.get_tenant());
         set_temporary_file_tenant(self.volume.get_tenant().as_str().into());
+        connection.session.set_profile(workload.profile);
         let results = connection.session.execute(&workload.requests, access);
         if connection.file.lock().lock_state == LockState::Aborted {
             // An open transaction would keep the write lock.

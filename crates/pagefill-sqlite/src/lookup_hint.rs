@@ -72,7 +72,7 @@ fn list_fingerprints(sql: &str, stmt: &Stmt) -> Vec<Fingerprint> {
         |bytes: &[u8]| (bytes.len() <= MAX_KEY_BYTES).then(|| Fingerprint::from_bytes(bytes));
     let arguments = iter_arguments(stmt).filter_map(|value| match value {
         Value::Text { value } => hash_bytes(value.as_bytes()),
-        Value::Blob { value } => hash_bytes(value),
+        Value::RawText { value } | Value::Blob { value } => hash_bytes(value),
         _ => to_integer(value).map(Fingerprint::from_integer),
     });
     let strings = sql.split('\'').skip(1).step_by(2);

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Instant};
 
 use pagefill_hrana::{Stmt, StreamRequest};
-use pagefill_sql::{Intent, Session, StoredSql};
+use pagefill_sql::{ClientProfile, Intent, Session, StoredSql};
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -29,6 +29,7 @@ pub struct Workload {
     pub requests: Vec<StreamRequest>,
     pub stored_sql: StoredSql,
     pub intent: Intent,
+    pub profile: ClientProfile,
 }
 
 struct SpeculativeFile {

@@ -47,6 +47,7 @@ fn create_workload(sql: &str) -> Arc<Workload> {
         stmt: Stmt::new(sql, Vec::new()),
     }];
     Arc::new(Workload {
+        profile: Default::default(),
         intent: classify_requests(&requests),
         requests,
         stored_sql: Default::default(),

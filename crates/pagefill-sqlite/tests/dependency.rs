@@ -57,6 +57,7 @@ impl Tenant {
         };
         let requests: Vec<_> = script.split(';').map(create_request).collect();
         let workload = Arc::new(Workload {
+            profile: Default::default(),
             intent: classify_requests(&requests),
             requests,
             stored_sql: Default::default(),

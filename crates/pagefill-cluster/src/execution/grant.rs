@@ -6,7 +6,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use pagefill_format::TenantName;
-use pagefill_sql::Access;
+use pagefill_sql::{Access, ClientProfile};
 use pagefill_storage::TenantBucket;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,9 @@ pub struct Grant {
     /// The key that signed the token. Protocol version 2 lacks it, so it is sent after the message.
     #[serde(skip)]
     pub key_id: Option<KeyId>,
+    /// Set by the endpoint. It reaches other servers inside the encoded requests, as `Workload::profile`.
+    #[serde(skip)]
+    pub profile: ClientProfile,
 }
 
 impl From<Access> for Grant {
@@ -33,6 +36,7 @@ impl From<Access> for Grant {
             access,
             issued_at_ms: None,
             key_id: None,
+            profile: ClientProfile::default(),
         }
     }
 }

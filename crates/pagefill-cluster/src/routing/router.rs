@@ -595,11 +595,12 @@ impl Node {
             .map(Baton::decode)
             .transpose()?
             .unwrap_or_default();
-        let (requests, intent) = encode_requests(request.requests).await?;
+        let grant = grant.into();
+        let (requests, intent) = encode_requests(request.requests, grant.profile).await?;
         let pipeline = Pipeline {
             requests,
             baton,
-            grant: grant.into(),
+            grant,
         };
         let sql = TrackedSql::new(&pipeline.requests, &self.peers);
         let is_read = baton.stream.is_none() && intent == Intent::ReadOnly;

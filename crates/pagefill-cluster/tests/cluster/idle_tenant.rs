@@ -64,6 +64,7 @@ async fn tokens_are_revoked_at_both_levels() {
         assert_eq!(after.owner, before.witness);
         let grant = Grant {
             key_id: None,
+            profile: pagefill_sql::ClientProfile::Hrana,
             access: Access::ReadOnly,
             issued_at_ms: Some(revoked_at_ms - 1),
         };

@@ -22,6 +22,7 @@ const TOKEN_GRANT: Grant = Grant {
     access: Access::ReadWrite,
     issued_at_ms: Some(1),
     key_id: None,
+    profile: pagefill_sql::ClientProfile::Hrana,
 };
 
 /// Returns the JSON response to `sql`.

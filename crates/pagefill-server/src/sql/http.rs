@@ -12,13 +12,13 @@ use bytes::Bytes;
 use pagefill_cluster::{BatonIssuer, Grant, create_expired_baton, has_autocommit_flag};
 use pagefill_format::TenantName;
 use pagefill_hrana::{
-    Batch, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse, StreamRequest,
-    StreamResponse, StreamResult,
+    Batch, CLIENT_HEADER, CommitState, CursorEntry, Error, PipelineRequest, PipelineResponse,
+    StreamRequest, StreamResponse, StreamResult,
 };
 use pagefill_sql::{
-    ServerlessRequestKind, answer_expired_stream, answer_rollback, classify_serverless_cursor,
-    classify_serverless_pipeline, find_discarded_state, has_comma_limit, reads_last_insert_rowid,
-    restrict_lone_setting, strip_commit_semicolon,
+    ClientProfile, ServerlessRequestKind, answer_expired_stream, answer_rollback,
+    classify_serverless_cursor, classify_serverless_pipeline, find_discarded_state,
+    has_comma_limit, reads_last_insert_rowid, restrict_lone_setting, strip_commit_semicolon,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -71,13 +71,23 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<AppState> for Authorized<
             Ok(())
         });
         let body = parse_json(json.await?).await?;
-        let grant = authorize()?;
+        let grant = Grant {
+            profile: select_profile(&parts.headers),
+            ..authorize()?
+        };
         Ok(Self {
             tenant,
             grant,
             body,
             _reservations: reservations,
         })
+    }
+}
+
+fn select_profile(headers: &HeaderMap) -> ClientProfile {
+    match headers.contains_key(CLIENT_HEADER) {
+        true => ClientProfile::Native,
+        false => ClientProfile::Hrana,
     }
 }
 
@@ -318,7 +328,11 @@ async fn execute_pipeline(
     if is_libsql && let [StreamRequest::Batch { batch }, ..] = &body.requests[..] {
         check_last_insert_rowid(body.baton.as_deref(), batch)?;
     }
-    if body.baton.is_none() && answer_serverless_rollback(&body, None).is_some() {
+    let may_be_serverless = grant.profile == ClientProfile::Hrana;
+    if may_be_serverless
+        && body.baton.is_none()
+        && answer_serverless_rollback(&body, None).is_some()
+    {
         let result = state.backend.execute(&tenant, body, grant).await;
         return match result {
             Err(error) if matches!(error.code, "AUTH_JWT_INVALID" | "TENANT_NOT_FOUND") => {
@@ -327,7 +341,8 @@ async fn execute_pipeline(
             _ => Ok((JSON_HEADERS, encode_response(&report_missing_transaction()))),
         };
     }
-    let serverless_kind = classify_serverless_pipeline(&body.requests).filter(|_| !is_libsql);
+    let serverless_kind =
+        classify_serverless_pipeline(&body.requests).filter(|_| may_be_serverless && !is_libsql);
     let serverless_request = body.baton.clone().zip(serverless_kind);
     let request_count = body.requests.len();
     let discarded_state = match &body.requests[..] {

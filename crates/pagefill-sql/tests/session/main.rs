@@ -6,6 +6,7 @@ mod failures;
 mod foreign_keys;
 mod intent;
 mod knex;
+mod native;
 mod protocol;
 mod row_counts;
 mod sandbox;
@@ -48,6 +49,12 @@ impl Database {
 
     fn open_limited_session(&self, limits: Limits) -> Session {
         Session::new(self.connect(), limits, Box::new(|| None)).unwrap()
+    }
+
+    fn open_native_session(&self) -> Session {
+        let mut session = self.open_session();
+        session.set_profile(ClientProfile::Native);
+        session
     }
 
     fn count_rows(&self) -> i64 {

@@ -8,6 +8,7 @@ impl Fixture {
     async fn count_prefetch_reads(&self, stmt: Stmt, stalled_count: usize) -> usize {
         let requests = vec![StreamRequest::Execute { stmt }];
         let workload = Arc::new(Workload {
+            profile: Default::default(),
             intent: classify_requests(&requests),
             requests,
             stored_sql: Default::default(),

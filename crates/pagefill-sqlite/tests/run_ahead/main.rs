@@ -50,6 +50,7 @@ fn create_workload(statements: &[&str]) -> Arc<Workload> {
         })
         .collect();
     Arc::new(Workload {
+        profile: Default::default(),
         intent: classify_requests(&requests),
         requests,
         stored_sql: Default::default(),

@@ -58,14 +58,14 @@ fn is_word_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..)
 }
 
-pub(crate) fn is_any_keyword(token: &str, keywords: &[&str]) -> bool {
+pub fn is_any_keyword(token: &str, keywords: &[&str]) -> bool {
     keywords
         .iter()
         .any(|keyword| token.eq_ignore_ascii_case(keyword))
 }
 
 /// Iterates over the non-empty statements of `sql`, without their final semicolons.
-pub(crate) fn split_statements(sql: &str) -> impl Iterator<Item = &str> {
+pub fn split_statements(sql: &str) -> impl Iterator<Item = &str> {
     let mut tokens = Tokens { remainder: sql };
     std::iter::from_fn(move || {
         let first_token = tokens.find(|&token| token != ";")?;
@@ -94,7 +94,7 @@ pub(crate) fn split_statements(sql: &str) -> impl Iterator<Item = &str> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum StatementKind<'a> {
+pub enum StatementKind<'a> {
     Read,
     /// INSERT, UPDATE, DELETE or REPLACE.
     RowWrite,
@@ -171,11 +171,11 @@ fn find_main_keyword(statement: &str) -> (&str, Tokens<'_>) {
     (keyword, tokens)
 }
 
-pub(crate) fn is_delete(statement: &str) -> bool {
+pub fn is_delete(statement: &str) -> bool {
     is_any_keyword(find_main_keyword(statement).0, &["DELETE"])
 }
 
-pub(crate) fn classify_statement(statement: &str) -> StatementKind<'_> {
+pub fn classify_statement(statement: &str) -> StatementKind<'_> {
     let (keyword, tokens) = find_main_keyword(statement);
     let starts_with = |keywords: &[&str]| is_any_keyword(keyword, keywords);
     let continues_with = |keywords: &[&str]| {
@@ -209,11 +209,11 @@ pub(crate) fn classify_statement(statement: &str) -> StatementKind<'_> {
     }
 }
 
-pub(crate) fn split_tokens(sql: &str) -> impl Iterator<Item = &str> + Clone {
+pub fn split_tokens(sql: &str) -> impl Iterator<Item = &str> + Clone {
     Tokens { remainder: sql }
 }
 
-pub(crate) fn starts_with_keywords(statement: &str, keywords: &[&str]) -> bool {
+pub fn starts_with_keywords(statement: &str, keywords: &[&str]) -> bool {
     let mut tokens = split_tokens(statement);
     (keywords.iter()).all(|keyword| {
         tokens
@@ -223,13 +223,13 @@ pub(crate) fn starts_with_keywords(statement: &str, keywords: &[&str]) -> bool {
 }
 
 /// Returns whether `statement` rolls back a whole transaction, and not to a savepoint.
-pub(crate) fn is_full_rollback(statement: &str) -> bool {
+pub fn is_full_rollback(statement: &str) -> bool {
     starts_with_keywords(statement, &["ROLLBACK"])
         && classify_statement(statement) == StatementKind::End
 }
 
 /// Returns whether `statement`, of `kind`, ends a transaction or a savepoint, or drops an object.
-pub(crate) fn may_free_memory(statement: &str, kind: StatementKind<'_>) -> bool {
+pub fn may_free_memory(statement: &str, kind: StatementKind<'_>) -> bool {
     match kind {
         StatementKind::End | StatementKind::Release | StatementKind::RollbackTo => true,
         StatementKind::SchemaWrite => starts_with_keywords(statement, &["DROP"]),
@@ -238,7 +238,7 @@ pub(crate) fn may_free_memory(statement: &str, kind: StatementKind<'_>) -> bool 
 }
 
 /// Returns whether `statement` is an INSERT OR ROLLBACK or an UPDATE OR ROLLBACK.
-pub(crate) fn has_rollback_clause(statement: &str) -> bool {
+pub fn has_rollback_clause(statement: &str) -> bool {
     let tokens = split_tokens(statement);
     (tokens.clone().zip(tokens.skip(1))).any(|(first, second)| {
         is_any_keyword(first, &["OR"]) && is_any_keyword(second, &["ROLLBACK"])
@@ -257,4 +257,22 @@ fn parse_pragma(mut tokens: Tokens<'_>) -> StatementKind<'_> {
         name,
         kind: classify_pragma(name, next_token.is_some()),
     }
+}
+
+/// The length of `CREATE VIRTUAL TABLE IF NOT EXISTS temp .`
+const MAX_PREFIX_TOKEN_COUNT: usize = 8;
+
+/// Matches `CREATE TEMP ...`, and `CREATE ... temp.name`.
+pub fn creates_temporary_object(statement: &str) -> bool {
+    if !starts_with_keywords(statement, &["CREATE"]) {
+        return false;
+    }
+    let tokens = split_tokens(statement)
+        .take(MAX_PREFIX_TOKEN_COUNT)
+        .take_while(|token| !is_any_keyword(token, &["AS"]));
+    (tokens.clone().zip(tokens.skip(1))).any(|(first, second)| {
+        let schema = first.trim_matches(['"', '\'', '`', '[', ']']);
+        (is_any_keyword(first, &["CREATE"]) && is_any_keyword(second, &["TEMP", "TEMPORARY"]))
+            || (is_any_keyword(schema, &["TEMP"]) && second == ".")
+    })
 }

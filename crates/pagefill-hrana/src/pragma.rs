@@ -1,7 +1,7 @@
 //! The allow-list of pragmas.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum PragmaKind {
+pub enum PragmaKind {
     Read,
     /// Writes to the database.
     Write,
@@ -12,7 +12,7 @@ pub(crate) enum PragmaKind {
     Denied,
 }
 
-pub(crate) fn classify_pragma(name: &str, has_argument: bool) -> PragmaKind {
+pub fn classify_pragma(name: &str, has_argument: bool) -> PragmaKind {
     let kind_with_argument = match name.to_ascii_lowercase().as_str() {
         "incremental_vacuum" | "optimize" => return PragmaKind::Write,
         "application_id" | "auto_vacuum" | "user_version" => PragmaKind::Write,
@@ -62,7 +62,7 @@ pub(crate) fn classify_pragma(name: &str, has_argument: bool) -> PragmaKind {
 }
 
 /// Returns whether the result of a pragma that only reads depends on the database size or the freelist.
-pub(crate) fn reads_allocation(name: &str) -> bool {
+pub fn reads_allocation(name: &str) -> bool {
     [
         "freelist_count",
         "integrity_check",
