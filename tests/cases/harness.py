@@ -39,6 +39,8 @@ class Case:
     """The script's command-line arguments."""
     expected_failure: str | None = None
     """While the bug is open: a regular expression for the symptom in the `BUG:` line. The case must fail with it."""
+    intermittent: str | None = None
+    """The reason why the trigger of `expected_failure` depends on timing. The case may then pass too."""
     excluded: str | None = None
     """The reason why `run` skips the case unless it gets `--excluded`."""
 
@@ -50,7 +52,7 @@ class Resources:
     seconds: int = 20
     cores: float = 0.5
     memory_gib: float = 1
-    disk_gib: float = 0.5
+    """Includes the files, which `run` puts on a tmpfs."""
 
 
 class BugFound(Exception):
@@ -328,7 +330,7 @@ def run_case(case: Callable[[Cluster, bool], str | None]) -> None:
         cluster.stop_all()
         if "--keep" in sys.argv:
             print(f"files are in {cluster.directory}", flush=True)
-        else:
+        elif "CASE_KEEPS_FILES" not in os.environ:
             shutil.rmtree(cluster.directory, ignore_errors=True)
     print(" ".join(message.split()), flush=True)
     os._exit(status)

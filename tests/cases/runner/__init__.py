@@ -1,0 +1,1 @@
+"""The parts of `run`: reading declarations, scheduling, and executing and measuring one case."""
