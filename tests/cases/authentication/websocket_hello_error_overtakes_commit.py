@@ -11,7 +11,7 @@ import time
 
 from harness import BugFound, Case, Cluster, run_case
 from support.clients import create_tenant, create_token, start_cluster
-from support.websocket import PipelinedSocket, build_execute, build_hello, build_request
+from support.websocket import HranaSocket, build_execute, build_hello, build_request
 
 CASES = [Case(bug=32)]
 
@@ -22,7 +22,7 @@ def check_response_order(cluster: Cluster, is_control: bool) -> str:
     expired_token = create_token(cluster, "acme", "--expires-in", "1s")
     cluster.execute_sql("acme", "CREATE TABLE t(id)", token=token)
     time.sleep(3)
-    client = PipelinedSocket(server, "acme")
+    client = HranaSocket(server, "acme")
     client.exchange_messages(build_hello(token), build_request(0, type="open_stream", stream_id=1))
     messages = [build_execute(1, sql="INSERT INTO t VALUES (1)"), build_hello(expired_token)]
     if is_control:

@@ -14,7 +14,7 @@ from support.store import build_store_flags, list_keys
 
 CASES = [Case(bug=101)]
 
-PREVIOUS_BINARY = os.environ["PAGEFILL_PREVIOUS_BINARY"]
+PREVIOUS_BINARY = os.environ["PAGEFILL_2C31E40_BINARY"]
 FIRST_RECORD = "/acme/log/00000000-000000000000"
 
 

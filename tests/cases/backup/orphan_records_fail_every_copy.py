@@ -1,6 +1,6 @@
 """After an upgrade, `copy` and `verify --all` always fail on a cluster that was recovered from an interrupted copy.
 
-Trigger: `copy` of the previous release (`PAGEFILL_PREVIOUS_BINARY`) ends with SIGTERM while it copies a new tenant,
+Trigger: `copy` of release 2c31e40 (`PAGEFILL_2C31E40_BINARY`) ends with SIGTERM while it copies a new tenant,
 and leaves records without a manifest. A cluster of that release starts on the copy, and is then upgraded.
 
 Expected: as before the upgrade, `copy` and `verify --all` of the recovered bucket exit with 0, since all its
@@ -18,7 +18,7 @@ from support.store import build_store_flags, list_keys
 
 CASES = [Case(bug=101)]
 
-PREVIOUS_BINARY = os.environ["PAGEFILL_PREVIOUS_BINARY"]
+PREVIOUS_BINARY = os.environ["PAGEFILL_2C31E40_BINARY"]
 
 
 def run_orphan_records_case(cluster: Cluster, is_control: bool) -> str:

@@ -10,11 +10,11 @@ must then get the lock (bug 61). `--control` sends the same requests over HTTP.
 
 import json
 import socket
-import struct
 import sys
 import time
 
 from harness import BugFound, Case, RequestError, run_case
+from support.websocket import CLOSE_FRAME, HranaSocket, build_execute, build_hello, build_request
 
 CASES = [
     Case(bug=157),
@@ -25,36 +25,22 @@ CASES = [
 INSERT, COUNT = "INSERT INTO payments VALUES (1)", "SELECT count(*) FROM payments"
 SLOW_INSERT = """WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < {})
 INSERT INTO payments SELECT count(*) FROM c"""
-CLOSE_FRAME = b"\x88\x80" + bytes(4)
-
-
-def encode_frame(message):
-    body = json.dumps(message).ljust(126).encode()
-    return struct.pack(">BBH4x", 0x81, 0x80 | 126, len(body)) + body
 
 
 def send_write(server, sql, uses_http):
     """Return the socket, without waiting for the response."""
-    client = socket.create_connection((server.host, 8080))
-    execute = {"type": "execute", "stmt": {"sql": sql}}
     if uses_http:
-        body = json.dumps({"requests": [execute, {"type": "close"}]})
+        client = socket.create_connection((server.host, 8080))
+        body = json.dumps({"requests": [{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]})
         client.sendall(
             f"POST /t/shop/v3/pipeline HTTP/1.1\r\nHost: {server.host}\r\nContent-Type: application/json\r\n"
             f"Content-Length: {len(body)}\r\n\r\n{body}".encode()
         )
         return client
-    client.sendall(
-        f"GET /t/shop/ HTTP/1.1\r\nHost: {server.host}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-        "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n"
-        "Sec-WebSocket-Protocol: hrana3\r\n\r\n".encode()
-    )
-    assert b" 101 " in client.recv(4096)
-    client.sendall(encode_frame({"type": "hello", "jwt": None}))
-    for request_id, request in enumerate([{"type": "open_stream"}, execute]):
-        message = {"type": "request", "request_id": request_id, "request": request | {"stream_id": 1}}
-        client.sendall(encode_frame(message))
-    return client
+    client = HranaSocket(server, "shop")
+    client.send_messages(build_hello(), build_request(0, type="open_stream", stream_id=1), build_execute(1, sql=sql))
+    client.reader.close()
+    return client.socket
 
 
 def disconnect_clients(clients, uses_http):

@@ -16,7 +16,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     path = cluster.directory / "shop.db"
     source = open_database(path)
     source.execute("CREATE TABLE orders (id)")
-    binary = BINARY if is_control else os.environ["PAGEFILL_PREVIOUS_BINARY"]
+    binary = BINARY if is_control else os.environ["PAGEFILL_2C31E40_BINARY"]
     command = [binary, "import", "shop", path, "--cutover", *cluster.store_flags]
     assert cluster.start_process("import", command).wait(60) == 0
     cluster.start_servers(1)

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import BugFound, Case, Cluster, run_case
 from support.processes import MIB, MemoryLimiter
-from support.websocket import WebSocket
+from support.websocket import HranaSocket
 
 CASES = [Case(bug=49)]
 
@@ -29,8 +29,8 @@ def send_messages(cluster: Cluster, is_control: bool) -> str:
 
     def send_hello(_: int) -> str:
         try:
-            connection = WebSocket(server, "no-such-tenant")
-            connection.send_text(b'{"type":"hello","extra":' + field + b"}")
+            connection = HranaSocket(server, "no-such-tenant")
+            connection.send_messages(b'{"type":"hello","extra":' + field + b"}")
             return connection.receive_frame()[1][:70].decode()
         except OSError as error:
             return repr(error)

@@ -13,7 +13,7 @@ import time
 from harness import BugFound, Case, Cluster, RequestError, run_case, send_request
 from support.cluster import SMALL_SERVER_FLAGS
 from support.sql import try_sql
-from support.websocket import WebSocketClient
+from support.websocket import HranaSocket
 
 CASES = [Case(bug=21)]
 
@@ -31,7 +31,7 @@ def check_discarded_state(cluster: Cluster, is_control: bool) -> str:
     )
 
     def send_over_websocket(sql: str, close_delay: float) -> str:
-        client = WebSocketClient(server, "app")
+        client = HranaSocket(server, "app")
         client.open_stream()
         requests = [{"type": "execute", "stream_id": 1, "stmt": {"sql": sql}}, {"type": "close_stream", "stream_id": 1}]
         if is_control:

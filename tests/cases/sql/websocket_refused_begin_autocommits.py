@@ -13,7 +13,7 @@ import time
 
 from harness import BugFound, Case, Cluster, run_case
 from support.clients import create_tenant, create_token, start_cluster
-from support.websocket import PipelinedSocket, build_execute, build_hello, build_request
+from support.websocket import HranaSocket, build_execute, build_hello, build_request
 
 CASES = [
     Case(bug=21),
@@ -28,7 +28,7 @@ def check_refused_begin(cluster: Cluster, is_control: bool) -> str:
     token = create_tenant(cluster, "acme")
     cluster.execute_sql("acme", "CREATE TABLE t(id)", token=token)
     is_token_case = "--expired-token" in sys.argv
-    client = PipelinedSocket(server, "acme")
+    client = HranaSocket(server, "acme")
     first_token = create_token(cluster, "acme", "--expires-in", "3s") if is_token_case and not is_control else token
     client.exchange_messages(build_hello(first_token), build_request(0, type="open_stream", stream_id=1))
     if is_token_case:

@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import BugFound, Case, Cluster, Stream, run_case
-from support.websocket import WebSocketClient
+from support.websocket import HranaSocket
 
 CASES = [Case(bug=19)]
 
@@ -39,7 +39,7 @@ def check_retry(cluster: Cluster, is_control: bool) -> str:
         "INSERT INTO child VALUES (1), (1), (1)",
     )
     cluster.wait_for_group("acme")
-    client = WebSocketClient(servers[0], "acme")
+    client = HranaSocket(servers[0], "acme")
     client.open_stream()
     assert client.execute_sql("PRAGMA foreign_keys = OFF") == [[]]
     assert client.execute_sql("PRAGMA foreign_keys") == [[(0,)]]
