@@ -1,7 +1,6 @@
-"""Drives pagefill with the Django backend in its argument. See run_failovers.py for the protocol."""
+"""Drives pagefill with its Django backend. See run_failovers.py for the protocol."""
 
 import os
-import sys
 import unittest
 from typing import Any
 
@@ -9,12 +8,12 @@ import django
 from django.apps import apps
 from django.conf import settings
 from django.core.management import call_command
-from django.db import DatabaseError, IntegrityError, connection, models, transaction
+from django.db import IntegrityError, connection, models, transaction
 
 
-def main(engine: str) -> None:
+def main() -> None:
     database = {
-        "ENGINE": engine,
+        "ENGINE": "pagefill_django",
         "NAME": os.environ["DATABASE_URL"],
         "AUTH_TOKEN": os.environ["AUTH_TOKEN"],
     }
@@ -49,13 +48,11 @@ def main(engine: str) -> None:
     with assert_raises(IntegrityError):
         user_model.objects.create(username="first")
     user_model.objects.create(username="second")
-    # An application would catch an IntegrityError, and go on without the other buffered write.
-    error_class = DatabaseError if engine == "django_libsql" else IntegrityError
-    with unittest.TestCase().assertRaisesRegex(error_class, "UNIQUE"), transaction.atomic():
+    with unittest.TestCase().assertRaisesRegex(IntegrityError, "UNIQUE"), transaction.atomic():
         sample_model.objects.update(score=1)
         user_model.objects.update(username="same")
     assert sample_model.objects.get().score == 0.1
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()

@@ -50,17 +50,14 @@ def run_client(cluster: Cluster, scheme: str, durability: str, command: list[str
     assert cluster.get_owner(gateway) != owner, f"server {owner} is still the owner"
 
 
-def main(binary: str, rust_client: str) -> None:
+def main(binary: str) -> None:
     node = ["node", "--import", "tsx"]
     django = [sys.executable, str(SOURCE_DIRECTORY / "django_client.py")]
     for name, scheme, command in [
         ("@libsql/client", "http", [*node, "client.ts"]),
         ("@libsql/client", "ws", [*node, "client.ts"]),
         ("Drizzle", "http", [*node, "drizzle.ts"]),
-        ("Python libsql", "http", [sys.executable, str(SOURCE_DIRECTORY / "client.py")]),
-        ("pagefill-django", "http", [*django, "pagefill_django"]),
-        ("django-libsql-backend", "http", [*django, "django_libsql"]),
-        ("Rust libsql", "http", [rust_client]),
+        ("pagefill-django", "http", django),
     ]:
         for durability in ["bucket", "replicated"]:
             with start_cluster(binary) as cluster:

@@ -1,5 +1,7 @@
 """Tests that each have a tenant of their own, on a cluster that they share."""
 
+import base64
+import json
 import os
 import sqlite3
 import subprocess
@@ -10,11 +12,15 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
-import libsql
-
-from cluster import TIMEOUT_SECONDS, Cluster, start_cluster
+from cluster import TIMEOUT_SECONDS, Cluster, send_request, start_cluster
 
 SOURCE_DIRECTORY = Path(__file__).parent
+
+
+def decode_value(value: dict[str, Any]) -> object:
+    if value["type"] == "blob":
+        return base64.b64decode(value["base64"] + "==")
+    return int(value["value"]) if value["type"] == "integer" else value.get("value")
 
 
 class TenantTestCase(unittest.TestCase):
@@ -43,7 +49,7 @@ class TenantTestCase(unittest.TestCase):
             self.cluster.addresses["a"],
         )
         # A write gives the tenant an owner; clients then connect to another server.
-        self.connect().execute("PRAGMA user_version = 2")
+        self.query_rows("PRAGMA user_version = 2")
         self.owner = self.cluster.get_owner("a", self.tenant)
         self.address = next(
             address for node_id, address in self.cluster.addresses.items() if node_id != self.owner
@@ -52,11 +58,14 @@ class TenantTestCase(unittest.TestCase):
     def get_url(self, scheme: str = "http") -> str:
         return f"{scheme}://{self.address}/t/{self.tenant}/"
 
-    def connect(self, **options: object) -> Any:
-        return libsql.connect(self.get_url(), auth_token=self.token, **options)
-
     def query_rows(self, sql: str) -> Any:
-        return self.connect().execute(sql).fetchall()
+        """Runs `sql` over plain HTTP, so that no driver checks its own writes."""
+        requests = [{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]
+        url = f"{self.get_url()}v3/pipeline"
+        response = json.loads(send_request("POST", url, self.token, {"requests": requests}))
+        result = response["results"][0]
+        self.assertEqual(result["type"], "ok", result)
+        return [tuple(map(decode_value, row)) for row in result["response"]["result"]["rows"]]
 
     def run_javascript(
         self, arguments: list[str], scheme: str, inject_fault: Callable[[], None] | None = None

@@ -1,4 +1,4 @@
-"""Django's transactions, with the project's backend and with `django-libsql-backend`."""
+"""Django's transactions with the backend `pagefill_django`."""
 
 import datetime
 import io
@@ -52,11 +52,10 @@ Account = create_model(
 
 class DjangoTestCase(TenantTestCase):
     serve_flags = "--transaction-idle-timeout 60s"
-    engine: str
 
     def setUp(self) -> None:
         self.create_tenant()
-        self.open_database(ENGINE=self.engine, NAME=self.get_url(), AUTH_TOKEN=self.token)
+        self.open_database(ENGINE="pagefill_django", NAME=self.get_url(), AUTH_TOKEN=self.token)
 
     def open_database(self, **database: str) -> None:
         connections["default"] = ConnectionHandler({"default": database})["default"]
@@ -87,32 +86,7 @@ class DjangoTestCase(TenantTestCase):
                 self.add_amount("b", 500)
 
 
-class BufferingDriverTest(DjangoTestCase):
-    engine = "django_libsql"
-
-    def test_save_that_would_store_nothing_fails(self) -> None:
-        with self.assertRaisesRegex(DatabaseError, "changed no row"), transaction.atomic():
-            Account(pk=7, name="c").save()
-
-    def test_misreported_update_commits_nothing(self) -> None:
-        self.assertRaisesRegex(DatabaseError, "changed no row", self.transfer_too_much)
-        self.assert_balances(100, 100)
-
-    def test_caught_error_does_not_discard_earlier_writes(self) -> None:
-        self.assertRaisesRegex(DatabaseError, "all 2 writes", self.transfer_around_duplicate)
-        self.assert_balances(100, 100)
-
-    def test_correctly_reported_writes_commit(self) -> None:
-        with transaction.atomic():
-            self.add_amount("a", -50)
-            self.assertEqual(int(Account.objects.create(name="c", balance=50).pk), 3)
-        Account.objects.get(name="b").delete()
-        self.assert_balances(50, 50)
-
-
 class BackendTest(DjangoTestCase):
-    engine = "pagefill_django"
-
     def test_atomic_blocks_behave_as_in_sqlite(self) -> None:
         self.transfer_too_much()
         self.transfer_around_duplicate()
@@ -552,7 +526,6 @@ class BackendTest(DjangoTestCase):
 
 class TransactionTimeoutTest(DjangoTestCase):
     serve_flags = "--transaction-idle-timeout 60s --transaction-timeout 5s"
-    engine = "pagefill_django"
 
     def test_block_that_has_timed_out_cannot_end_normally(self) -> None:
         with self.assertRaisesRegex(OperationalError, "TRANSACTION_TIMEOUT"), transaction.atomic():

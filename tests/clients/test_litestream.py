@@ -206,8 +206,8 @@ class LitestreamTest(TenantTestCase):
         self.wait_for_import_output(follower, "Following")
         self.assertIn("resuming", self.read_log("import"))
         self.wait_for_level_0_deletion()
-        with self.assertRaisesRegex(ValueError, "does not exist"):
-            self.connect().execute("CREATE TABLE early (id)")
+        with self.assertRaisesRegex(OSError, "404"):
+            self.query_rows("CREATE TABLE early (id)")
 
         self.run_cutover(path)
         if follower.wait(TIMEOUT_SECONDS) != 0:
@@ -218,7 +218,7 @@ class LitestreamTest(TenantTestCase):
 
     def check_cutover(self, path: Path) -> None:
         import_time = time.monotonic()
-        self.connect(isolation_level=None).execute("INSERT INTO writes VALUES (NULL)")
+        self.query_rows("INSERT INTO writes VALUES (NULL)")
         first_write_time = time.monotonic()
         commit_count, last_write_time = self.writer.result(TIMEOUT_SECONDS)
         print(

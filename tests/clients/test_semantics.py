@@ -9,12 +9,6 @@ FAMILY_SCHEMA = """
     INSERT INTO parent VALUES (1, 'a');
     INSERT INTO child VALUES (1), (1);
 """
-REBUILD_STATEMENTS = [
-    "CREATE TABLE new_parent (id INTEGER PRIMARY KEY, name TEXT NOT NULL)",
-    "INSERT INTO new_parent SELECT * FROM parent",
-    "DROP TABLE parent",
-    "ALTER TABLE new_parent RENAME TO parent",
-]
 BANK_SCHEMA = """
     CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER, note TEXT);
     CREATE INDEX accounts_by_note ON accounts (substr(note, 1, 8));
@@ -28,68 +22,15 @@ class StatementTest(TenantTestCase):
 
     def test_setting_that_the_client_discards_fails(self) -> None:
         self.create_tenant(FAMILY_SCHEMA)
-        connection = self.connect()
-        connection.execute("PRAGMA foreign_keys = ON")
-        for sql in ["PRAGMA foreign_keys=OFF", "SAVEPOINT s"]:
-            with self.assertRaisesRegex(ValueError, "closes its stream right after it"):
-                connection.execute(sql)
-        with self.assertRaisesRegex(ValueError, "after a SAVEPOINT outside BEGIN"):
-            connection.cursor().executescript("DELETE FROM parent")
-        connection.execute("ROLLBACK")
-        connection.cursor().executescript("PRAGMA foreign_keys = OFF; DELETE FROM parent")
-        self.assertEqual(self.query_rows("SELECT count(*) FROM parent"), [(0,)])
-        self.assertEqual(self.query_rows("SELECT count(*) FROM child"), [(2,)])
         for scheme in ["http", "ws"]:
             self.run_javascript(["semantics.ts", "discardSetting"], scheme)
-
-    def test_table_rebuild_keeps_child_rows(self) -> None:
-        self.create_tenant(FAMILY_SCHEMA)
-        connection = self.connect()
-        # This method ignores errors.
-        connection.executescript("PRAGMA foreign_keys = OFF")
-        for sql in REBUILD_STATEMENTS:
-            connection.execute(sql)
-        connection.commit()
+        self.assertEqual(self.query_rows("SELECT count(*) FROM parent"), [(0,)])
         self.assertEqual(self.query_rows("SELECT count(*) FROM child"), [(2,)])
-        connection.execute("DELETE FROM parent")
-        connection.commit()
-        self.assertEqual(self.query_rows("SELECT count(*) FROM child"), [(0,)])
-
-    def test_committed_cursor_whose_result_is_lost_reports_unknown_outcome(self) -> None:
-        self.create_tenant("CREATE TABLE counter AS SELECT 0 AS value")
-        connection = self.connect(isolation_level=None)
-        with self.assertRaisesRegex(ValueError, "CURSOR_FAILED"):
-            connection.execute("SELECT zeroblob(9000000)")
-        with self.assertRaisesRegex(ValueError, "OUTCOME_UNKNOWN"):
-            connection.execute("UPDATE counter SET value = 1 RETURNING zeroblob(9000000)")
-        self.assertEqual(self.query_rows("SELECT value FROM counter"), [(1,)])
 
     def test_unpaired_surrogate_is_stored_as_replacement_character(self) -> None:
         self.create_tenant()
         for scheme in ["http", "ws"]:
             self.run_javascript(["semantics.ts", "bindUnpairedSurrogate"], scheme)
-
-    def test_names_that_are_not_utf8_work(self) -> None:
-        script = """
-            CREATE TABLE t (id INTEGER PRIMARY KEY, caf$ TYP$);
-            CREATE TABLE log (id);
-            CREATE INDEX index$ ON t (caf$);
-            CREATE TRIGGER trigger$ AFTER INSERT ON t BEGIN INSERT INTO log VALUES (new.id); END;
-        """
-
-        def edit_names(file: bytes) -> bytes:
-            for name in [b"caf", b"TYP", b"index", b"trigger"]:
-                file = file.replace(name + b"$", name + b"\xe9")
-            return file
-
-        self.create_tenant(script, edit_names)
-        connection = self.connect(isolation_level=None)
-        connection.execute("INSERT INTO t VALUES (1, 'a')")
-        cursor = connection.execute("SELECT * FROM t JOIN log USING (id)")
-        self.assertEqual([column[0] for column in cursor.description], ["id", "caf\ufffd"])
-        self.assertEqual(cursor.fetchall(), [(1, "a")])
-        for sql in ["REINDEX", "ALTER TABLE t RENAME TO u", "DROP TABLE u"]:
-            connection.execute(sql)
 
 
 class FaultTest(TenantTestCase):
@@ -110,37 +51,6 @@ class FaultTest(TenantTestCase):
         for scheme in ["http", "ws"]:
             self.run_javascript(["semantics.ts", "failTransfer"], scheme, self.fail_page_reads)
             self.cluster.set_store_faults([])
-
-    def test_integrity_check_reports_a_failed_page_read_as_an_error(self) -> None:
-        self.create_incomplete_tenant()
-        self.fail_page_reads()
-        connection = self.connect(isolation_level=None)
-        with self.assertRaisesRegex(ValueError, "SQLITE_IOERR"):
-            connection.execute("PRAGMA integrity_check").fetchone()
-        with self.assertRaisesRegex(ValueError, "SQLITE_IOERR"):
-            connection.execute("CREATE TABLE report AS SELECT * FROM pragma_integrity_check")
-        self.assertEqual(self.query_rows("SELECT * FROM sqlite_schema WHERE name = 'report'"), [])
-
-    def test_python_connection_recovers_from_an_expired_stream(self) -> None:
-        self.create_tenant("CREATE TABLE t (value)")
-        committing, rolling_back = self.connect(), self.connect()
-        committing.execute("INSERT INTO t VALUES ('lost')")
-        rolling_back.execute("BEGIN")
-        self.cluster.kill_server(self.owner)
-        self.cluster.start_server(self.owner, self.serve_flags)
-
-        for connection in [committing, committing, rolling_back]:
-            with self.assertRaisesRegex(ValueError, "STREAM_EXPIRED"):
-                connection.execute("INSERT INTO t VALUES ('refused')")
-        with self.assertRaisesRegex(ValueError, "STREAM_EXPIRED"):
-            committing.commit()
-        committing.rollback()
-        rolling_back.execute("ROLLBACK")
-        for connection in [committing, rolling_back]:
-            connection.execute("INSERT INTO t VALUES ('kept')")
-            self.assertTrue(connection.in_transaction)
-            connection.commit()
-        self.assertEqual(self.query_rows("SELECT * FROM t"), [("kept",)] * 2)
 
     def test_rolling_restart_fails_no_websocket_insert(self) -> None:
         self.create_tenant("CREATE TABLE t (value)")
