@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagefill_hrana::{PipelineRequest, StreamRequest};
-use pagefill_sql::{ClientProfile, Intent, StoredSql, classify_requests};
+use pagefill_sql::{ClientProfile, Intent, StoredSql};
 use pagefill_sqlite::Workload;
 use pagefill_storage::run_blocking;
 
@@ -91,12 +91,7 @@ async fn create_workload(
     json_bytes: usize,
 ) -> Result<Workload, RequestError> {
     let sql_bytes = check_sql_size(&requests, &stored_sql)?;
-    let create = move || Workload {
-        intent: classify_requests(&requests),
-        requests,
-        profile,
-        stored_sql,
-    };
+    let create = move || Workload::new(requests, profile, stored_sql);
     Ok(run_parser(sql_bytes.max(json_bytes), create).await)
 }
 

@@ -16,6 +16,7 @@ use crate::Limits;
 use crate::allocation_guard::clear_deadline;
 use crate::columns::decode_text;
 use crate::foreign_keys::TableWrites;
+use crate::lexer::is_any_keyword;
 use crate::pacing::Pacer;
 use crate::pragma::{PragmaKind, classify_pragma, reads_allocation};
 use crate::string_functions::register_string_functions;
@@ -166,11 +167,7 @@ impl Sandbox {
             }
             (ffi::SQLITE_PRAGMA, [name, value, database]) => {
                 let is_temporary = database == Some("temp");
-                return self.authorize_pragma(
-                    name.unwrap_or_default(),
-                    value.is_some(),
-                    is_temporary,
-                );
+                return self.authorize_pragma(name.unwrap_or_default(), value, is_temporary);
             }
             // It would return the counter of whichever pooled connection runs it.
             (ffi::SQLITE_READ, [Some(table), ..])
@@ -188,16 +185,17 @@ impl Sandbox {
         ffi::SQLITE_OK
     }
 
-    fn authorize_pragma(&mut self, name: &str, has_argument: bool, is_temporary: bool) -> c_int {
+    fn authorize_pragma(&mut self, name: &str, value: Option<&str>, is_temporary: bool) -> c_int {
         // No pragma is cached, not even that of a table-valued function, so this sees every run.
         self.depends_on_allocation |= reads_allocation(name);
-        match (classify_pragma(name, has_argument), self.activity) {
+        match (classify_pragma(name, value.is_some()), self.activity) {
             (PragmaKind::Read, _) => {}
             (PragmaKind::Denied, _) => {
                 return self.deny(format!("PRAGMA {name} is not allowed in this form"));
             }
             // SQLite applies many pragmas while it prepares them, and `describe` has no effects.
             (PragmaKind::Ignored, _) | (_, Activity::Describe) => return ffi::SQLITE_IGNORE,
+            (PragmaKind::Setting, Activity::Pragma) if is_default_setting(name, value) => {}
             (PragmaKind::Setting, Activity::Pragma) => {
                 self.is_connection_modified |= !name.eq_ignore_ascii_case("foreign_keys");
                 self.has_set_deferral |= name.eq_ignore_ascii_case("defer_foreign_keys");
@@ -220,6 +218,20 @@ impl Sandbox {
         self.denial_reason = Some(reason);
         ffi::SQLITE_DENY
     }
+}
+
+/// Returns whether `value` turns off a flag that is off on a new connection.
+fn is_default_setting(name: &str, value: Option<&str>) -> bool {
+    const FLAGS: [&str; 6] = [
+        "defer_foreign_keys",
+        "ignore_check_constraints",
+        "legacy_alter_table",
+        "query_only",
+        "recursive_triggers",
+        "reverse_unordered_selects",
+    ];
+    is_any_keyword(name, &FLAGS)
+        && value.is_some_and(|value| is_any_keyword(value, &["0", "false", "no", "off"]))
 }
 
 /// Replaces the authorizer of `rusqlite`, which panics on a name that is not UTF-8.

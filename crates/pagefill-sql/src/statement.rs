@@ -92,7 +92,6 @@ impl Executor {
         take_file_failure: Box<dyn Fn() -> Option<FileFailure> + Send>,
     ) -> rusqlite::Result<Self> {
         connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
-        crate::math::register_math_functions(&connection)?;
         let sandbox = Sandbox::install(&mut connection, &limits)?;
         Ok(Self {
             counter_offsets: CounterOffsets::install(&connection)?,

@@ -5,7 +5,7 @@
 use std::{error::Error, path::PathBuf, sync::Arc, time::Instant};
 
 use pagefill_hrana::{Stmt, StreamRequest, Value};
-use pagefill_sql::{Access, Intent, Limits, Session};
+use pagefill_sql::{Access, Limits, Session};
 use pagefill_sqlite::{Database, DatabaseOptions, Workload};
 use pagefill_storage::{Log, TenantBucket, import_database};
 use pagefill_store::{Priority, Store};
@@ -76,12 +76,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
                     value: fastrand::i64(first..=last),
                 }],
             );
-            Arc::new(Workload {
-                profile: Default::default(),
-                requests: vec![StreamRequest::Execute { stmt }],
-                stored_sql: Default::default(),
-                intent: Intent::ReadOnly,
-            })
+            Arc::new(Workload::new(
+                vec![StreamRequest::Execute { stmt }],
+                Default::default(),
+                Default::default(),
+            ))
         };
         let mut ratios = Vec::new();
         for _ in 0..ROUND_COUNT {

@@ -5,7 +5,7 @@ use std::ffi::{CStr, c_int};
 use rusqlite::ffi;
 
 /// As `PRAGMA compile_options` prints them.
-const REQUIRED_OPTIONS: [&CStr; 1] = [c"ALLOW_ROWID_IN_VIEW"];
+const REQUIRED_OPTIONS: [&CStr; 2] = [c"ALLOW_ROWID_IN_VIEW", c"ENABLE_MATH_FUNCTIONS"];
 
 #[derive(Debug, thiserror::Error)]
 #[error(

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Instant};
 
 use pagefill_hrana::{Stmt, StreamRequest};
-use pagefill_sql::{ClientProfile, Intent, Session, StoredSql};
+use pagefill_sql::{ClientProfile, Intent, Session, StoredSql, classify_requests};
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -30,6 +30,22 @@ pub struct Workload {
     pub stored_sql: StoredSql,
     pub intent: Intent,
     pub profile: ClientProfile,
+}
+
+impl Workload {
+    /// `stored_sql` is what earlier requests of the stream have stored.
+    pub fn new(
+        requests: Vec<StreamRequest>,
+        profile: ClientProfile,
+        stored_sql: StoredSql,
+    ) -> Self {
+        Self {
+            intent: classify_requests(&requests),
+            requests,
+            profile,
+            stored_sql,
+        }
+    }
 }
 
 struct SpeculativeFile {

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use metrics_util::debugging::{DebugValue, DebuggingRecorder};
 use pagefill_hrana::{Stmt, StreamRequest};
-use pagefill_sql::{Access, Limits, Session, classify_requests};
+use pagefill_sql::{Access, Limits, Session};
 use pagefill_sqlite::{Database, DatabaseOptions, Workload};
 use pagefill_storage::{CompactionGoal, Log, TenantBucket, run_blocking};
 use pagefill_store::Priority;
@@ -46,12 +46,11 @@ fn create_workload(sql: &str) -> Arc<Workload> {
     let requests = vec![StreamRequest::Execute {
         stmt: Stmt::new(sql, Vec::new()),
     }];
-    Arc::new(Workload {
-        profile: Default::default(),
-        intent: classify_requests(&requests),
+    Arc::new(Workload::new(
         requests,
-        stored_sql: Default::default(),
-    })
+        Default::default(),
+        Default::default(),
+    ))
 }
 
 fn format_code(id: &str) -> String {

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use pagefill_hrana::{Stmt, StreamRequest};
-use pagefill_sql::{Access, Limits, classify_requests};
+use pagefill_sql::{Access, Limits};
 use pagefill_sqlite::{
     Connection, Database, DatabaseOptions, FileError, Workload, WriteAccess, WriteAdmission,
     WriteStage,
@@ -56,12 +56,11 @@ impl Tenant {
             stmt: Stmt::new(sql, Vec::new()),
         };
         let requests: Vec<_> = script.split(';').map(create_request).collect();
-        let workload = Arc::new(Workload {
-            profile: Default::default(),
-            intent: classify_requests(&requests),
+        let workload = Arc::new(Workload::new(
             requests,
-            stored_sql: Default::default(),
-        });
+            Default::default(),
+            Default::default(),
+        ));
         let write_access = Some(self.write_access.clone());
         let execution =
             (self.database).execute(connection, &workload, Access::ReadWrite, write_access, None);

@@ -217,6 +217,8 @@ fn reset_succeeds_only_if_all_state_is_cleared() {
         ),
         ("ALTER TABLE t RENAME name TO title", false, true),
         ("VACUUM", false, true),
+        ("PRAGMA legacy_alter_table = OFF", false, true),
+        ("PRAGMA legacy_alter_table = ON", true, false),
     ] {
         let mut session = database.open_session();
         run_sql(&mut session, sql).unwrap();

@@ -7,12 +7,11 @@ impl Fixture {
     /// reads until all of them are sent. Returns the number of reads in all.
     async fn count_prefetch_reads(&self, stmt: Stmt, stalled_count: usize) -> usize {
         let requests = vec![StreamRequest::Execute { stmt }];
-        let workload = Arc::new(Workload {
-            profile: Default::default(),
-            intent: classify_requests(&requests),
+        let workload = Arc::new(Workload::new(
             requests,
-            stored_sql: Default::default(),
-        });
+            Default::default(),
+            Default::default(),
+        ));
         let database = self.open_standby(false).await;
         self.backend.stall_next_ranges(stalled_count);
         // A later pass of run-ahead would see some pages arrived and others not, and guess more.

@@ -9,7 +9,7 @@ use std::{path::Path, sync::Arc};
 
 use gated_store::GatedStore;
 use pagefill_hrana::{Stmt, StreamRequest, Value};
-use pagefill_sql::{Access, Limits, Session, classify_requests};
+use pagefill_sql::{Access, Limits, Session};
 use pagefill_sqlite::{Database, DatabaseOptions, Execution, Workload, WriteAccess};
 use pagefill_storage::{Log, TenantBucket, block_on, import_database, run_blocking};
 use pagefill_store::{Priority, Store, Tuning};
@@ -49,12 +49,11 @@ fn create_workload(statements: &[&str]) -> Arc<Workload> {
             stmt: Stmt::new(sql, Vec::new()),
         })
         .collect();
-    Arc::new(Workload {
-        profile: Default::default(),
-        intent: classify_requests(&requests),
+    Arc::new(Workload::new(
         requests,
-        stored_sql: Default::default(),
-    })
+        Default::default(),
+        Default::default(),
+    ))
 }
 
 fn execute_in_stock_sqlite(path: &Path, workload: &Workload) -> serde_json::Value {
