@@ -1,0 +1,92 @@
+//! The settings and temporary objects that a connection has on its server.
+//!
+//! A setting is read back in the request that changes it, rather than parsed. That gives the right
+//! value also if a script fails midway, or SQLite ignores the pragma inside a transaction.
+
+use std::collections::BTreeMap;
+
+use pagefill_hrana::{Batch, BatchCond, Stmt, Value};
+
+use crate::codec::RequestResult;
+use crate::effects::Effects;
+use crate::request::{chain_statements, create_step};
+use crate::{Error, Result};
+
+/// SQLite resets it at the end of each transaction.
+const TRANSIENT_SETTING: &str = "defer_foreign_keys";
+
+#[derive(Clone, Default)]
+pub(crate) struct ConnectionState {
+    /// The value of each pragma that a statement has set; `None` until it has been read.
+    settings: BTreeMap<String, Option<i64>>,
+    may_have_temporary_objects: bool,
+}
+
+impl ConnectionState {
+    pub fn is_empty(&self) -> bool {
+        self.settings.is_empty() && !self.may_have_temporary_objects
+    }
+
+    /// Returns the state after a request with `effects`, before its probe has been applied.
+    pub fn predict(&self, effects: &Effects) -> Self {
+        let mut state = self.clone();
+        let names = (effects.setting_names.iter()).filter(|name| *name != TRANSIENT_SETTING);
+        (state.settings).extend(names.map(|name| (name.clone(), None)));
+        state.may_have_temporary_objects |= effects.creates_temporary_object;
+        state
+    }
+
+    /// Returns the queries for what is not known.
+    pub fn create_probe(&self) -> Option<Batch> {
+        let unread_settings = self.settings.iter().filter(|(_, value)| value.is_none());
+        let mut steps: Vec<_> = unread_settings
+            .map(|(name, _)| match name.as_str() {
+                "case_sensitive_like" => create_step(None, "SELECT 'a' NOT LIKE 'A'"),
+                _ => create_step(None, &format!("PRAGMA {name}")),
+            })
+            .collect();
+        if self.may_have_temporary_objects {
+            // Inside a transaction, a rollback could bring a dropped object back.
+            let sql = "SELECT 1 FROM sqlite_temp_master LIMIT 1";
+            steps.push(create_step(Some(BatchCond::IsAutocommit), sql));
+        }
+        (!steps.is_empty()).then_some(Batch { steps })
+    }
+
+    pub fn apply_probe(&mut self, result: &RequestResult) {
+        let mut step_results = result.step_results.iter();
+        let unread_values = self.settings.values_mut().filter(|value| value.is_none());
+        for (setting, step_result) in unread_values.zip(&mut step_results) {
+            let row = step_result.as_ref().and_then(|result| result.rows.first());
+            if let Some([Value::Integer { value }]) = row.map(Vec::as_slice) {
+                *setting = Some(*value);
+            }
+        }
+        if let Some(Some(step_result)) = step_results.next() {
+            self.may_have_temporary_objects = !step_result.rows.is_empty();
+        }
+    }
+
+    /// Returns the statements that give a new stream this state.
+    pub fn create_restoration(&self) -> Result<Batch> {
+        let report_loss = |subject: &str| {
+            let message = format!(
+                "the server has lost {subject}, through idleness, a failover or a failed request; \
+                 open a new connection"
+            );
+            Error::new("STATE_LOST", message)
+        };
+        if self.may_have_temporary_objects {
+            return Err(report_loss("the connection's temporary objects"));
+        }
+        let statements = self.settings.iter().map(|(name, value)| {
+            let sql = match (name.as_str(), value) {
+                (_, None) => return Err(report_loss(&format!("the value of PRAGMA {name}"))),
+                ("secure_delete", Some(2)) => "PRAGMA secure_delete = FAST".to_owned(),
+                (_, Some(value)) => format!("PRAGMA {name} = {value}"),
+            };
+            Ok(Stmt::new(&sql, Vec::new()))
+        });
+        Ok(chain_statements(statements.collect::<Result<Vec<_>>>()?))
+    }
+}

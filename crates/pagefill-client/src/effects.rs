@@ -1,0 +1,153 @@
+//! Predicts from the text of a request's statements what they can do, for the case that the
+//! response is lost. Each `may_` field errs toward true.
+
+use pagefill_hrana::lexer::{
+    StatementKind, classify_statement, creates_temporary_object, is_full_rollback,
+    split_statements, split_tokens,
+};
+use pagefill_hrana::pragma::PragmaKind;
+
+/// What is known about an open transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct TransactionFacts {
+    pub may_have_written: bool,
+    /// Whether a SAVEPOINT may have opened it, so that a RELEASE can commit it.
+    pub may_lack_begin: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Effects {
+    /// Whether a write can become durable, the transaction's earlier ones included.
+    pub may_commit: bool,
+    pub may_write: bool,
+    /// Whether a statement can end a transaction when it succeeds.
+    pub may_end_transaction: bool,
+    /// Whether a transaction is open, or may be, once every statement has succeeded.
+    pub may_leave_transaction: bool,
+    pub has_transaction_control: bool,
+    /// Holds for a transaction that is open after any prefix of the statements.
+    pub facts: TransactionFacts,
+    pub creates_temporary_object: bool,
+    /// The lowercase names of the pragmas that the statements set on the connection.
+    pub setting_names: Vec<String>,
+}
+
+impl Effects {
+    /// `transaction` is the one that is open before the first statement. The statements of `texts`
+    /// must run in order, and stop at the first failure.
+    pub fn predict<'a>(
+        transaction: Option<TransactionFacts>,
+        texts: impl IntoIterator<Item = &'a str>,
+    ) -> Self {
+        let mut effects = Self {
+            may_leave_transaction: transaction.is_some(),
+            facts: transaction.unwrap_or_default(),
+            ..Self::default()
+        };
+        let mut may_be_autocommit = transaction.is_none();
+        for statement in texts.into_iter().flat_map(split_statements) {
+            let kind = classify_statement(statement);
+            effects.has_transaction_control |= kind.is_transaction_control();
+            match kind {
+                _ if kind.is_begin() || kind == StatementKind::Savepoint => {
+                    effects.facts.may_lack_begin |= may_be_autocommit && !kind.is_begin();
+                    (may_be_autocommit, effects.may_leave_transaction) = (false, true);
+                }
+                StatementKind::Release if !effects.facts.may_lack_begin => {}
+                StatementKind::End | StatementKind::Release => {
+                    effects.may_commit |=
+                        effects.facts.may_have_written && !is_full_rollback(statement);
+                    effects.may_leave_transaction &= kind == StatementKind::Release;
+                    (may_be_autocommit, effects.may_end_transaction) = (true, true);
+                }
+                StatementKind::Pragma {
+                    name,
+                    kind: PragmaKind::Setting,
+                } => effects.setting_names.push(name.to_ascii_lowercase()),
+                _ if kind.is_write() || kind == StatementKind::Other => {
+                    (effects.may_write, effects.facts.may_have_written) = (true, true);
+                    effects.may_commit |= may_be_autocommit;
+                    effects.creates_temporary_object |= creates_temporary_object(statement);
+                }
+                _ => {}
+            }
+        }
+        effects
+    }
+}
+
+/// A statement that the driver can complete without a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Control {
+    DeferredBegin,
+    Commit,
+    Rollback,
+}
+
+impl Control {
+    /// Matches only texts that are certain to be valid.
+    pub fn parse(sql: &str) -> Option<Self> {
+        let mut tokens = split_tokens(sql).peekable();
+        let mut accept =
+            |keyword: &str| (tokens.next_if(|token| token.eq_ignore_ascii_case(keyword))).is_some();
+        let control = if accept("BEGIN") {
+            accept("DEFERRED");
+            Self::DeferredBegin
+        } else if accept("COMMIT") || accept("END") {
+            Self::Commit
+        } else {
+            accept("ROLLBACK").then_some(Self::Rollback)?
+        };
+        accept("TRANSACTION");
+        tokens.all(|token| token == ";").then_some(control)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_write_that_can_become_durable_may_commit() {
+        let create_facts = |may_have_written, may_lack_begin| {
+            Some(TransactionFacts {
+                may_have_written,
+                may_lack_begin,
+            })
+        };
+        let (reader, writer) = (create_facts(false, false), create_facts(true, false));
+        for (transaction, sql, expected) in [
+            (None, "SELECT 'DELETE'", false),
+            (None, "/* */ WITH a AS (SELECT 1) DELETE FROM t", true),
+            (None, "PRAGMA user_version = 1", true),
+            (None, "BEGIN IMMEDIATE; DELETE FROM t", false),
+            (None, "BEGIN; DELETE FROM t; END", true),
+            (None, "BEGIN; DELETE FROM t; ROLLBACK", false),
+            (None, "SAVEPOINT a; DELETE FROM t; RELEASE a", true),
+            (reader, "COMMIT", false),
+            (reader, "ROLLBACK; DELETE FROM t", true),
+            (writer, "DELETE FROM t", false),
+            (writer, "COMMIT", true),
+            (writer, "SAVEPOINT a; RELEASE a; DELETE FROM t", false),
+            (create_facts(true, true), "RELEASE a", true),
+            (create_facts(true, true), "ROLLBACK TO a", false),
+        ] {
+            let effects = Effects::predict(transaction, [sql]);
+            assert_eq!(effects.may_commit, expected, "{transaction:?}: {sql}");
+        }
+    }
+
+    #[test]
+    fn control_matches_only_complete_statements() {
+        for (sql, expected) in [
+            ("begin deferred transaction;", Some(Control::DeferredBegin)),
+            ("-- a\nEND", Some(Control::Commit)),
+            ("ROLLBACK TRANSACTION", Some(Control::Rollback)),
+            ("BEGIN IMMEDIATE", None),
+            ("ROLLBACK TO a", None),
+            ("COMMIT; DELETE FROM t", None),
+        ] {
+            assert_eq!(Control::parse(sql), expected, "{sql}");
+        }
+    }
+}
