@@ -49,7 +49,7 @@ class Case:
 class Resources:
     """The most that one variant of a script uses. A script that exceeds these defaults sets `RESOURCES`."""
 
-    seconds: int = 20
+    seconds: int = 40
     cores: float = 0.5
     memory_gib: float = 1
     """Includes the files, which `run` puts on a tmpfs."""

@@ -11,12 +11,14 @@ import sys
 import time
 from collections import Counter
 
-from harness import BugFound, Case, RequestError, Stream, run_case, send_request
+from harness import BugFound, Case, RequestError, Resources, Stream, run_case, send_request
 
 CASES = [
     Case(bug=221),
     Case(bug=221, flags="--standby"),
 ]
+
+RESOURCES = Resources(seconds=60)
 
 DURATION = 50
 SLOW_WRITE = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000000) INSERT INTO t SELECT max(i) FROM n"

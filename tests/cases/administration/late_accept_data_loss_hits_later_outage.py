@@ -11,13 +11,15 @@ Expected (docs/guarantees.md): the commits survive a power loss, and return with
 import re
 import time
 
-from harness import BugFound, Case, Cluster, Server, run_case, send_request, wait_until
+from harness import BugFound, Case, Cluster, Resources, Server, run_case, send_request, wait_until
 from support.cluster import SERVER_FLAGS, create_replicated_tenant
 from support.network import cut_link_and_connections
 from support.processes import kill_servers
 from support.sql import count_rows, insert_rows
 
 CASES = [Case(bug=9)]
+
+RESOURCES = Resources(seconds=80)
 
 OUTAGE_SECONDS = 35
 

@@ -10,12 +10,14 @@ restorable. `--control` sets 31d instead, which replaces the object.
 
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.backup import count_restored_rows
 from support.cluster import SERVER_FLAGS
 from support.sql import insert_rows
 
 CASES = [Case(bug=9)]
+
+RESOURCES = Resources(seconds=70)
 
 DELAY_SECONDS = 30
 

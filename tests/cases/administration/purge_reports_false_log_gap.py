@@ -9,9 +9,11 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [Case(bug=262)]
+
+RESOURCES = Resources(cores=1)
 
 FLAGS = ("--worker-threads", "2", "--wal-size", "8MiB")
 TENANTS = [f"app-{index}" for index in range(100)]

@@ -8,11 +8,13 @@ Expected (docs/undo.md): the repeated `purge` returns when the deleted tenant's 
 `--control` does not use the name again.
 """
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.backup import SOURCE_BUCKET
 from support.store import list_keys
 
 CASES = [Case(bug=80)]
+
+RESOURCES = Resources(seconds=50)
 
 
 def run_purge_case(cluster: Cluster, is_control: bool) -> str:

@@ -8,12 +8,14 @@ import os
 import sys
 import time
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [
     Case(bug=165),
     Case(bug=165, flags="--mixed"),
 ]
+
+RESOURCES = Resources(seconds=50)
 
 FLAGS = ("--worker-threads", "2", "--wal-size", "8MiB")
 

@@ -11,12 +11,14 @@ import sys
 import threading
 import time
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [
     Case(bug=144),
     Case(bug=144, flags="--undelete"),
 ]
+
+RESOURCES = Resources(seconds=50)
 
 
 def get_outcome(request):

@@ -12,10 +12,12 @@ import json
 import socket
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.sql import try_sql
 
 CASES = [Case(bug=54)]
+
+RESOURCES = Resources(seconds=70)
 
 DELAY_SECONDS = 60
 BODY_BYTES = 200

@@ -10,13 +10,15 @@ from datetime import UTC, datetime
 
 from websockets.sync.client import connect
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.clients import create_tenant, create_token, start_cluster
 
 CASES = [
     Case(bug=244),
     Case(bug=244, flags="--rotate"),
 ]
+
+RESOURCES = Resources(seconds=90)
 
 
 def check_idle_stream(cluster: Cluster, is_control: bool) -> str:

@@ -13,12 +13,14 @@ import signal
 import sys
 import time
 
-from harness import STORE_URL, BugFound, Case, Cluster, run_case, send_request, wait_until
+from harness import STORE_URL, BugFound, Case, Cluster, Resources, run_case, send_request, wait_until
 
 CASES = [
     Case(bug=142),
     Case(bug=142, flags="--sighup"),
 ]
+
+RESOURCES = Resources(seconds=100)
 
 KEY_CHECK_INTERVAL_SECONDS = 30
 

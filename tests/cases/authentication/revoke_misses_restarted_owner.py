@@ -12,10 +12,12 @@ Expected (S12): after `revoke` has exited with 0, the token fails with `AUTH_JWT
 import signal
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, wait_until
 from support.sql import try_sql
 
 CASES = [Case(bug=53)]
+
+RESOURCES = Resources(seconds=180)
 
 OBSERVATION_SECONDS = 60
 

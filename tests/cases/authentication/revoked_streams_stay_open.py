@@ -10,10 +10,12 @@ from datetime import UTC, datetime
 
 from websockets.sync.client import connect
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.clients import create_tenant, create_token, start_cluster
 
 CASES = [Case(bug=263)]
+
+RESOURCES = Resources(seconds=110)
 
 STREAM_COUNT = 200
 

@@ -8,11 +8,13 @@ Expected: AUTH_JWT_INVALID for every request that is sent after `revoke` returne
 
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.sql import retry_sql, try_sql
 
 CASES = [Case(bug=53)]
+
+RESOURCES = Resources(seconds=90)
 
 ROUND_COUNT = 6
 

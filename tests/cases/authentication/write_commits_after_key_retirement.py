@@ -9,10 +9,12 @@ Expected (docs/security.md: after step 5 "old tokens ... are refused"): the INSE
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.sql import try_sql
 
 CASES = [Case(bug=145)]
+
+RESOURCES = Resources(cores=1)
 
 SLOW_READ = "WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s WHERE x < 5000000) SELECT count(*) FROM s"
 SLOW_READ_COUNT = 10

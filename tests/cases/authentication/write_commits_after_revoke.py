@@ -16,13 +16,15 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, Stream, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, Stream, run_case
 
 CASES = [
     Case(bug=54),
     Case(bug=54, flags="--pipeline"),
     Case(bug=54, flags="--quota"),
 ]
+
+RESOURCES = Resources(seconds=50, cores=1)
 
 SLOW_READ = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000000) SELECT count(*) FROM n"
 

@@ -14,11 +14,13 @@ import glob
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, wait_until
 from support.backup import SOURCE_BUCKET
 from support.store import list_keys
 
 CASES = [Case(bug=4)]
+
+RESOURCES = Resources(seconds=50)
 
 ROW_COUNT = 40
 MAX_COLLECTION_DELAY_SECONDS = 5400

@@ -9,9 +9,11 @@ Expected (U17, U24): the state before the DELETE is gone. `--control` reads the 
 import glob
 import time
 
-from harness import BINARY, STORE_URL, BugFound, Case, Cluster, run_case, send_request, wait_until
+from harness import BINARY, STORE_URL, BugFound, Case, Cluster, Resources, run_case, send_request, wait_until
 
 CASES = [Case(bug=150)]
+
+RESOURCES = Resources(seconds=60)
 
 MAX_COLLECTION_DELAY_SECONDS = 5400
 

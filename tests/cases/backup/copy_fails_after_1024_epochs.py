@@ -10,11 +10,13 @@ import sys
 import threading
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup, run_copy
 from support.store import list_keys
 
 CASES = [Case(bug=209)]
+
+RESOURCES = Resources(cores=2)
 
 
 def run_copy_case(cluster: Cluster, is_control: bool) -> str:

@@ -6,7 +6,7 @@
 import sys
 import time
 
-from harness import BugFound, Case, run_case
+from harness import BugFound, Case, Resources, run_case
 from support.backup import query_backup, run_copy, start_copy
 from support.store import list_keys, send_object_request
 
@@ -14,6 +14,8 @@ CASES = [
     Case(bug=277),
     Case(bug=277, flags="--after"),
 ]
+
+RESOURCES = Resources(seconds=60)
 
 FLAGS = ("--worker-threads", "2", "--wal-size", "8MiB")
 DELAY_S = 40

@@ -12,10 +12,12 @@ records should have a similar limit.
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BINARY, BugFound, Case, Cluster, run_case
+from harness import BINARY, BugFound, Case, Cluster, Resources, run_case
 from support.backup import COPY_BUCKET
 
 CASES = [Case(bug=76)]
+
+RESOURCES = Resources(cores=2, memory_gib=6)
 
 MEMORY_LIMIT_BYTES = 1 << 30
 

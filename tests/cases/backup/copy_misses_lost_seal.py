@@ -5,11 +5,13 @@ Expected (docs/disaster-recovery.md): the first round fails the tenant, and the 
 `--control` adds 1,000 epochs in place of 1,040.
 """
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup, run_copy
 from support.store import list_keys, send_object_request
 
 CASES = [Case(bug=209)]
+
+RESOURCES = Resources(cores=2)
 
 
 def run_copy_case(cluster: Cluster, is_control: bool) -> str:

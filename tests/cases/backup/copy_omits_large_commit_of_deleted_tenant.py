@@ -12,11 +12,13 @@ same rows as in the original.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, Server, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, Server, run_case
 from support.backup import COPY_BUCKET, SOURCE_BUCKET, run_copy, start_server_on_bucket
 from support.store import list_keys
 
 CASES = [Case(bug=5)]
+
+RESOURCES = Resources(seconds=50)
 
 
 def undelete_and_query(cluster: Cluster, server: Server) -> object:

@@ -8,9 +8,11 @@ The store refuses writes of the tenant's manifest for 35 s. With `--control`, it
 
 import time
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [Case(bug=174)]
+
+RESOURCES = Resources(seconds=70)
 
 
 def get_outcome(request):

@@ -12,9 +12,11 @@ import sys
 import threading
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 
 CASES = [Case(bug=273)]
+
+RESOURCES = Resources(seconds=110)
 
 DELAY_MS = 250
 FORK_COUNT = 8

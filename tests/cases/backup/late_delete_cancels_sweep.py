@@ -11,11 +11,13 @@ deleted soon after the retention of 30 s (docs/undo.md).
 
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.backup import COPY_BUCKET, SOURCE_BUCKET, run_copy
 from support.store import list_keys
 
 CASES = [Case(bug=28)]
+
+RESOURCES = Resources(seconds=90)
 
 RETENTION_SECONDS = 30
 

@@ -14,13 +14,15 @@ import json
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.backup import COPY_BUCKET, run_copy, start_server_on_bucket
 
 CASES = [
     Case(bug=28),
     Case(bug=28, flags="--fork"),
 ]
+
+RESOURCES = Resources(seconds=50)
 
 
 def run_late_delete_case(cluster: Cluster, is_control: bool) -> str:

@@ -14,7 +14,7 @@ import subprocess
 import sys
 import time
 
-from harness import FIRST_GROUP_ID, BugFound, Case, Cluster, RequestError, Server, run_case
+from harness import FIRST_GROUP_ID, BugFound, Case, Cluster, RequestError, Resources, Server, run_case
 from support.cluster import SERVER_FLAGS
 from support.network import list_connection_ports
 from support.sql import count_rows, insert_rows
@@ -23,6 +23,8 @@ CASES = [
     Case(bug=9),
     Case(bug=9, flags="--delete"),
 ]
+
+RESOURCES = Resources(seconds=70)
 
 OBSERVATION_SECONDS = 35
 

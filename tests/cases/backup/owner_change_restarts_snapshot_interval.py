@@ -11,9 +11,11 @@ import re
 import signal
 import time
 
-from harness import BugFound, Case, Cluster, Server, run_case, send_request
+from harness import BugFound, Case, Cluster, Resources, Server, run_case, send_request
 
 CASES = [Case(bug=97)]
+
+RESOURCES = Resources(seconds=60)
 
 FLAGS = ("--snapshot-interval", "10s")
 

@@ -12,11 +12,13 @@ copy "has every tenant's restore points". `restore --txid` on the copy returns t
 import signal
 import time
 
-from harness import BugFound, Case, Cluster, run_case, wait_until
+from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup, run_copy, start_copy
 from support.store import build_store_flags, send_object_request
 
 CASES = [Case(bug=26)]
+
+RESOURCES = Resources(seconds=50)
 
 MANIFEST_KEY = "c6/acme/manifest"
 

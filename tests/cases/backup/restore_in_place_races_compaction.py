@@ -9,9 +9,11 @@ Expected: each restore succeeds, and keeps every row. `--control` waits for the 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 
 CASES = [Case(bug=256)]
+
+RESOURCES = Resources(cores=1)
 
 TENANT_COUNT = 150
 DELAY_STEP_SECONDS = 0.015

@@ -12,11 +12,13 @@ Expected (docs/undo.md): `undelete` brings the tenant back with the commit.
 import threading
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.backup import SOURCE_BUCKET
 from support.store import list_keys
 
 CASES = [Case(bug=5)]
+
+RESOURCES = Resources(seconds=100)
 
 RETENTION_SECONDS = 60
 

@@ -9,12 +9,14 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from harness import BugFound, Case, run_case, send_request
+from harness import BugFound, Case, Resources, run_case, send_request
 
 CASES = [
     Case(bug=276),
     Case(bug=276, flags="--compact"),
 ]
+
+RESOURCES = Resources(cores=2, memory_gib=4)
 
 TIMEOUT_S = 60
 ROW_COUNT = 50_000

@@ -6,10 +6,12 @@ Expected: transactions commit at their earlier rate from 20 s after that transac
 Control: the client has no timeout.
 """
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.clients import build_node_command, create_tenant, run_client, start_cluster, start_nginx
 
 CASES = [Case(bug=61)]
+
+RESOURCES = Resources(seconds=110)
 
 PROGRAM = """
 import { createClient } from "@libsql/client";

@@ -10,9 +10,11 @@ import socket
 import time
 from contextlib import ExitStack
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 
 CASES = [Case(bug=167)]
+
+RESOURCES = Resources(memory_gib=2)
 
 UPLOAD_BYTES = 31 << 20
 UPLOAD_COUNT = 33

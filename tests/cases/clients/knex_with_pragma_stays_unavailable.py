@@ -11,10 +11,12 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, run_case, wait_until
+from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.clients import build_node_command, create_tenant, run_client
 
 CASES = [Case(bug=249)]
+
+RESOURCES = Resources(seconds=70)
 
 CLIENT_SOURCE = """
 import { writeFileSync } from "node:fs";

@@ -12,12 +12,14 @@ import threading
 import time
 from collections import Counter
 
-from harness import BugFound, Case, run_case, send_request
+from harness import BugFound, Case, Resources, run_case, send_request
 
 CASES = [
     Case(bug=83),
     Case(bug=83, flags="--dump"),
 ]
+
+RESOURCES = Resources(cores=2)
 
 
 def check_restart(cluster, is_control):

@@ -11,9 +11,11 @@ import sys
 import threading
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 
 CASES = [Case(bug=187)]
+
+RESOURCES = Resources(seconds=50, cores=2)
 
 CLIENT_COUNT = 8
 DURATION_SECONDS = 40

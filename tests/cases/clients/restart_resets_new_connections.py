@@ -12,9 +12,11 @@ import signal
 import time
 from collections import Counter
 
-from harness import BugFound, Case, run_case, send_request, wait_until
+from harness import BugFound, Case, Resources, run_case, send_request, wait_until
 
 CASES = [Case(bug=238)]
+
+RESOURCES = Resources(seconds=70, cores=4)
 
 RESTART_COUNT = 15
 CLIENT_COUNT = 32

@@ -6,10 +6,12 @@ Expected: either the insert succeeds, or it fails with SQLITE_INTERRUPT and the 
 Control: the value is computed within the timeout.
 """
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.clients import build_node_command, create_tenant, run_client, start_cluster
 
 CASES = [Case(bug=31)]
+
+RESOURCES = Resources(seconds=60, cores=2)
 
 PROGRAM = """
 import { createClient } from "@libsql/client";

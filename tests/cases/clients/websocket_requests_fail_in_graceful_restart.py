@@ -12,7 +12,7 @@ import signal
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.clients import build_node_command, create_tenant, start_cluster, start_nginx
 
 CASES = [
@@ -24,6 +24,8 @@ CASES = [
         expected_failure=r"got \{'ok': \d+, 'HRANA_PROTO_ERROR: Received a duplicated hello response': \d+\}",
     ),
 ]
+
+RESOURCES = Resources(cores=2)
 
 CLIENT_SOURCE = """
 import { createClient } from "@libsql/client";

@@ -16,7 +16,7 @@ import signal
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.processes import get_option
 from support.sql import retry_sql
@@ -27,6 +27,8 @@ CASES = [
     Case(bug=6, flags="--damage truncation"),
     Case(bug=6, flags="--outage"),
 ]
+
+RESOURCES = Resources(seconds=70)
 
 BLOCK_BYTES = 4096
 COUNT_SQL = "SELECT count(*) FROM t"

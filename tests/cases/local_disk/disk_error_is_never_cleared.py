@@ -5,13 +5,15 @@
 
 import time
 
-from harness import BugFound, Case, run_case, wait_until
+from harness import BugFound, Case, Resources, run_case, wait_until
 from support.cluster import import_database
 from support.disk import enter_mount_namespace, fill_file_system
 from support.processes import run_command
 from support.sql import generate_series
 
 CASES = [Case(bug=255)]
+
+RESOURCES = Resources(seconds=70)
 
 UPDATE = "UPDATE items SET body = randomblob(1000) WHERE id = 1"
 TENANT_COUNT = 14

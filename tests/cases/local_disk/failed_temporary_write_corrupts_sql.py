@@ -15,7 +15,7 @@ import json
 import sqlite3
 import sys
 
-from harness import BugFound, Case, Cluster, RequestError, Server, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, Server, run_case
 from support.cluster import import_database
 from support.disk import count_zeroed_pages, mount_thin_disk, reclaim_page_cache
 from support.sql import generate_series
@@ -28,6 +28,8 @@ CASES = [
     Case(bug=2, flags="--dump"),
     Case(bug=2, flags="--order-by"),
 ]
+
+RESOURCES = Resources(cores=2)
 
 ROW_COUNT = 100_000
 STATEMENTS = {

@@ -13,13 +13,15 @@ import signal
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, wait_until
 from support.cluster import import_database
 from support.disk import enter_mount_namespace, fill_file_system
 from support.processes import run_command
 from support.sql import generate_series
 
 CASES = [Case(bug=67)]
+
+RESOURCES = Resources(seconds=50)
 
 OBSERVATION_SECONDS = 40
 

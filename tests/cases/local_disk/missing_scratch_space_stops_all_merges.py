@@ -15,13 +15,15 @@ import random
 import threading
 import time
 
-from harness import BugFound, Case, Cluster, run_case, send_request
+from harness import BugFound, Case, Cluster, Resources, run_case, send_request
 from support.cluster import import_database
 from support.disk import enter_mount_namespace
 from support.processes import run_command
 from support.sql import generate_series
 
 CASES = [Case(bug=190)]
+
+RESOURCES = Resources(seconds=160)
 
 LOAD_SECONDS = 90
 PAIR_COUNT = 5

@@ -11,12 +11,14 @@ Expected (D4, D9): the tenant opens with every acknowledged row.
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, run_case, wait_until
+from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 
 CASES = [
     Case(bug=103),
     Case(bug=103, flags="--crash-loop"),
 ]
+
+RESOURCES = Resources(seconds=50, cores=2)
 
 ROW_COUNT = 20
 

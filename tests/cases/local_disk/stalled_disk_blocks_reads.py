@@ -11,13 +11,15 @@ Actual: every later request of the tenant hangs or fails, and no other server ta
 
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, Stream, run_case, send_request, wait_until
+from harness import BugFound, Case, Cluster, RequestError, Resources, Stream, run_case, send_request, wait_until
 from support.cluster import import_database
 from support.disk import enter_mount_namespace
 from support.processes import run_command
 from support.sql import generate_series
 
 CASES = [Case(bug=66)]
+
+RESOURCES = Resources(seconds=80)
 
 OBSERVATION_SECONDS = 60
 REQUEST_TIMEOUT = 10

@@ -13,13 +13,15 @@ import threading
 import time
 from pathlib import Path
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.cluster import import_database
 from support.disk import enter_mount_namespace
 from support.processes import run_command
 from support.sql import generate_series
 
 CASES = [Case(bug=191)]
+
+RESOURCES = Resources(cores=1, memory_gib=3)
 
 PAGE_MEMORY_MIB = 1024
 MAX_GROWTH_MIB = PAGE_MEMORY_MIB * 5 // 4

@@ -12,7 +12,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.disk import enter_mount_namespace
 from support.processes import run_command
 from support.sql import generate_series
@@ -26,6 +26,8 @@ CASES = [
         expected_failure=r"did, and [12] failed: \{'OVERLOADED: another transaction has held the write lock for 8s'\}",
     ),
 ]
+
+RESOURCES = Resources(seconds=50)
 
 
 def check_writes(cluster: Cluster, is_control: bool) -> str:

@@ -11,7 +11,7 @@ since a commit that is in the bucket no longer needs the write-ahead log.
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.cluster import create_replicated_tenant, wait_for_members
 from support.disk import build_stall_environment, get_stall_flag_path
 from support.processes import read_resident_mib
@@ -20,6 +20,8 @@ CASES = [
     Case(bug=68),
     Case(bug=68, flags="--peer"),
 ]
+
+RESOURCES = Resources(seconds=110, memory_gib=3)
 
 COMMIT_COUNT = 900
 MAX_GROWTH_MIB = 400

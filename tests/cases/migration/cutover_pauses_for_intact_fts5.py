@@ -16,7 +16,7 @@ import sys
 import time
 from pydoc_data.topics import topics
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.migration import open_database, start_import
 from support.processes import read_log
 
@@ -27,6 +27,7 @@ CASES = [
     Case(bug=254, flags="--stale", expected_failure=r"writes were stopped for [0-9.]+ s of an import"),
 ]
 
+RESOURCES = Resources(cores=2)
 
 ROW_COUNT, MAX_PAUSE_SECONDS = 100_000, 4
 SCHEMA = """

@@ -12,7 +12,7 @@ import sqlite3
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.migration import open_database, start_import
 from support.processes import read_log
 
@@ -21,6 +21,7 @@ CASES = [
     Case(bug=254, flags="--stale"),
 ]
 
+RESOURCES = Resources(cores=2)
 
 ROW_COUNT, MAX_PAUSE_SECONDS = 100_000, 4
 SCHEMA = """

@@ -11,7 +11,7 @@ import subprocess
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, run_case, wait_until
+from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.migration import describe_bucket_replica, open_database, start_import, start_litestream
 from support.processes import read_log
 
@@ -19,6 +19,8 @@ CASES = [
     Case(bug=116),
     Case(bug=116, flags="--close", expected_failure=r"expected the import to end.*ensure wal exists"),
 ]
+
+RESOURCES = Resources(seconds=80)
 
 WAIT_SECONDS = 70
 

@@ -11,7 +11,7 @@ import subprocess
 import sys
 import time
 
-from harness import BINARY, BugFound, Case, Cluster, run_case, wait_until
+from harness import BINARY, BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.migration import describe_bucket_replica, open_database, start_import, start_litestream, sync_litestream
 from support.processes import read_log
 
@@ -20,6 +20,8 @@ CASES = [
     Case(bug=204, flags="--short"),
     Case(bug=204, flags="--last", expected_failure=r"the follower ignored that cutover$"),
 ]
+
+RESOURCES = Resources(seconds=70)
 
 
 def run_scenario(cluster: Cluster, is_control: bool) -> str:

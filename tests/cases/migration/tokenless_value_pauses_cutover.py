@@ -10,12 +10,13 @@ import sqlite3
 import time
 from pydoc_data.topics import topics
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.migration import open_database, start_import
 from support.processes import read_log
 
 CASES = [Case(bug=254)]
 
+RESOURCES = Resources(cores=2)
 
 ROW_COUNT, MAX_PAUSE_SECONDS = 100_000, 4
 SCHEMA = """

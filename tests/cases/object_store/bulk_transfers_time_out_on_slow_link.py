@@ -10,7 +10,7 @@ Expected: the command succeeds. `--control` uses 250 Mbit/s.
 import sys
 import time
 
-from harness import BINARY, BugFound, Case, run_case, send_request, wait_until
+from harness import BINARY, BugFound, Case, Resources, run_case, send_request, wait_until
 from support.network import limit_store_link
 from support.sql import create_database
 
@@ -18,6 +18,8 @@ CASES = [
     Case(bug=89),
     Case(bug=89, flags="--copy"),
 ]
+
+RESOURCES = Resources(seconds=60, memory_gib=3)
 
 DESTINATION_URL = "http://127.0.0.1:9001"
 

@@ -15,11 +15,12 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import STORE_URL, BugFound, Case, Cluster, run_case, send_request
+from harness import STORE_URL, BugFound, Case, Cluster, Resources, run_case, send_request
 from support.load import Load
 
 CASES = [Case(bug=59)]
 
+RESOURCES = Resources(seconds=100, cores=2)
 
 TENANT_COUNT, READS_PER_SECOND, REQUESTS_PER_SECOND, TIMEOUT_SECONDS = 400, 300, 120, 120
 

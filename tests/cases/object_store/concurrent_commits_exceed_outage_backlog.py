@@ -9,10 +9,11 @@ as in object_store/outage_backlog_exceeds_128_mib.py.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [Case(bug=140)]
 
+RESOURCES = Resources(cores=1, memory_gib=4)
 
 LIMIT_MB, COMMIT_MB, CLIENT_COUNT = (128 << 20) / 1e6, 100, 5
 INSERT = f"""WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < {COMMIT_MB})

@@ -11,12 +11,14 @@ import time
 from collections import Counter
 from contextlib import suppress
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [
     Case(bug=223),
     Case(bug=223, flags="--sigterm"),
 ]
+
+RESOURCES = Resources(seconds=50)
 
 
 def run_scenario(cluster, is_control):

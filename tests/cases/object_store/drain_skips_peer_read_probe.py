@@ -11,9 +11,11 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BINARY, BugFound, Case, RequestError, run_case
+from harness import BINARY, BugFound, Case, RequestError, Resources, run_case
 
 CASES = [Case(bug=223)]
+
+RESOURCES = Resources(seconds=50)
 
 
 def run_scenario(cluster, is_control):

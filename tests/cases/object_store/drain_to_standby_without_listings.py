@@ -9,12 +9,14 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, run_case, wait_until
+from harness import BugFound, Case, RequestError, Resources, run_case, wait_until
 
 CASES = [
     Case(bug=223, flags="--down --sigterm"),
     Case(bug=223),
 ]
+
+RESOURCES = Resources(seconds=80)
 
 DURATION = 70
 

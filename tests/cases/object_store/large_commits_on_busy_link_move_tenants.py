@@ -10,11 +10,13 @@ Expected (docs/bucket.md: slowness never causes a move): the commits succeed, an
 import threading
 import time
 
-from harness import STORE_URL, BugFound, Case, RequestError, Stream, run_case, send_request
+from harness import STORE_URL, BugFound, Case, RequestError, Resources, Stream, run_case, send_request
 from support.network import limit_store_link
 from support.sql import build_insert
 
 CASES = [Case(bug=71)]
+
+RESOURCES = Resources(seconds=50, memory_gib=4)
 
 TENANTS = ["t1", "t2", "t3", "t4"]
 

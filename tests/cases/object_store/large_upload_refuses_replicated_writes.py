@@ -7,9 +7,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, run_case
+from harness import BugFound, Case, Resources, run_case
 
 CASES = [Case(bug=239)]
+
+RESOURCES = Resources(memory_gib=2)
 
 LARGE_WRITE = """WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
     INSERT INTO files SELECT randomblob(100000) FROM n"""

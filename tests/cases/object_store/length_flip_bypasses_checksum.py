@@ -17,9 +17,11 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import STORE_URL, BugFound, Case, Cluster, RequestError, run_case, send_request
+from harness import STORE_URL, BugFound, Case, Cluster, RequestError, Resources, run_case, send_request
 
 CASES = [Case(bug=241)]
+
+RESOURCES = Resources(cores=1)
 
 TENANT_COUNT = 60
 PROXY_PORT = 9001

@@ -10,10 +10,12 @@ Control: the same 2% get 500 InternalError. The fills then take a few seconds.
 
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.load import Load
 
 CASES = [Case(bug=70)]
+
+RESOURCES = Resources(seconds=50, cores=2, memory_gib=3)
 
 ROW_COUNT = 200_000
 TIMEOUT_SECONDS = 90

@@ -10,7 +10,7 @@ import threading
 from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from harness import STORE_URL, BugFound, Case, RequestError, run_case, send_request
+from harness import STORE_URL, BugFound, Case, RequestError, Resources, run_case, send_request
 
 CASES = [
     Case(
@@ -18,6 +18,8 @@ CASES = [
         expected_failure=r"flips failed the list: \{('(ascending keys|invalid path|invalid list)': \d+(, )?)+\}$",
     )
 ]
+
+RESOURCES = Resources(cores=1)
 
 
 replacements = []

@@ -7,9 +7,11 @@ The store is down, and a client commits 120 MB of random bytes at a time. With `
 
 import time
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [Case(bug=72)]
+
+RESOURCES = Resources(cores=2, memory_gib=5)
 
 LIMIT_MB = (128 << 20) / 1e6
 INSERT = """WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < {})

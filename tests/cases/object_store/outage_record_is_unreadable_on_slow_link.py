@@ -10,11 +10,13 @@ one small row. `--control` has no outage.
 
 import time
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 from support.network import limit_store_link
 from support.sql import build_insert
 
 CASES = [Case(bug=72)]
+
+RESOURCES = Resources(memory_gib=3)
 
 
 def run(cluster, is_control):

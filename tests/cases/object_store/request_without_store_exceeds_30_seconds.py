@@ -10,11 +10,13 @@ Expected: each request ends within about 30 s (35 s here). `--control` sets no f
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, Stream, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, Stream, run_case
 from support.cluster import SMALL_SERVER_FLAGS
 from support.processes import get_option
 
 CASES = [Case(bug=74)]
+
+RESOURCES = Resources(seconds=60)
 
 TABLE_COUNT = 8
 

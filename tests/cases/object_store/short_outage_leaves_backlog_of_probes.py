@@ -11,10 +11,12 @@ Control: the same outage without a read limit. (Without the outage, the first 10
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import STORE_URL, BugFound, Case, Cluster, run_case, send_request
+from harness import STORE_URL, BugFound, Case, Cluster, Resources, run_case, send_request
 from support.load import Load
 
 CASES = [Case(bug=59)]
+
+RESOURCES = Resources(seconds=160, cores=2, memory_gib=2)
 
 
 def count_throttled_requests() -> int:

@@ -12,12 +12,14 @@ import sys
 import threading
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 
 CASES = [
     Case(bug=203),
     Case(bug=203, flags="--stall"),
 ]
+
+RESOURCES = Resources(cores=1, memory_gib=2)
 
 SCAN_SQL = "SELECT count(*), sum(length(value)) FROM entries"
 

@@ -14,10 +14,12 @@ import random
 import threading
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.processes import MIB, get_resident_bytes
 
 CASES = [Case(bug=63)]
+
+RESOURCES = Resources(seconds=110, cores=2, memory_gib=13)
 
 TENANT_COUNT = 12
 MAX_EXPECTED_MIB = 640 + 1024 + 3 * TENANT_COUNT * 5

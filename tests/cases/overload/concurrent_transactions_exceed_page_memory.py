@@ -10,10 +10,12 @@ Control: the same transactions, two at a time. Every transaction is rolled back,
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.processes import MemoryLimiter
 
 CASES = [Case(bug=63)]
+
+RESOURCES = Resources(seconds=70)
 
 TENANT_COUNT = 30
 MAX_EXPECTED_MIB = 640 + 1024 + 3 * 270

@@ -9,10 +9,12 @@ Control: the same 16 MB texts as result rows.
 
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.processes import MemoryLimiter
 
 CASES = [Case(bug=50)]
+
+RESOURCES = Resources(seconds=100, cores=2)
 
 LARGE_TEXT = "printf('%.*c', 16000000, 'x')"
 

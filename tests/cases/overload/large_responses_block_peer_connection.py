@@ -13,7 +13,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [
     Case(bug=257, flags="--megabits 100"),
@@ -23,6 +23,8 @@ CASES = [
         expected_failure=r"expected the other tenants' requests within 2 s",
     ),
 ]
+
+RESOURCES = Resources(seconds=90, memory_gib=3)
 
 MAX_SECONDS = 2
 IS_REQUEST_LARGE = "--requests" in sys.argv

@@ -14,9 +14,11 @@ import os
 import socket
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, Server, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, Server, run_case
 
 CASES = [Case(bug=64)]
+
+RESOURCES = Resources(seconds=660)
 
 ROWS = "WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < {}) SELECT printf('%.1000c', 'a') || x AS v FROM c"
 SORT = f"SELECT count(DISTINCT v) FROM ({ROWS.format(9000)})"

@@ -11,9 +11,11 @@ Control: the same statements, padded past 16 KiB, which are not cached.
 
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 
 CASES = [Case(bug=58)]
+
+RESOURCES = Resources(seconds=90)
 
 OBSERVATION_SECONDS = 75
 SORT = "WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < 20000) SELECT count(DISTINCT printf('%0100d', x)) FROM c"

@@ -9,11 +9,13 @@ Expected: writes are refused once the bucket is 60 s or 128 MiB behind (docs/gua
 
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.cluster import create_replicated_tenant
 from support.processes import read_resident_mib
 
 CASES = [Case(bug=13)]
+
+RESOURCES = Resources(memory_gib=2)
 
 SQL = "REPLACE INTO t VALUES (1, randomblob(1000000))"
 MAX_COMMIT_COUNT = 500

@@ -13,9 +13,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [Case(bug=222)]
+
+RESOURCES = Resources(seconds=70)
 
 DURATION_SECONDS = 30
 CLIENT_SOURCE = """

@@ -9,12 +9,14 @@ Expected (docs/guarantees.md, Durability levels): writes are refused once the bu
 import sys
 import time
 
-from harness import BugFound, Case, RequestError, run_case, wait_until
+from harness import BugFound, Case, RequestError, Resources, run_case, wait_until
 
 CASES = [
     Case(bug=13),
     Case(bug=13, flags="--bytes"),
 ]
+
+RESOURCES = Resources(seconds=70, memory_gib=3)
 
 TESTS_BYTES = "--bytes" in sys.argv
 ROW_BYTES, INTERVAL_SECONDS, MAX_WRITE_COUNT = (1 << 20, 0.05, 260) if TESTS_BYTES else (10, 1, 85)

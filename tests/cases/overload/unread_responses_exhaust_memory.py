@@ -10,10 +10,12 @@ Control: each client reads its response.
 import http.client
 import json
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.processes import MemoryLimiter
 
 CASES = [Case(bug=64)]
+
+RESOURCES = Resources(seconds=100, memory_gib=2)
 
 CONNECTION_COUNT = 300
 SQL = "SELECT printf('%.*c', 12000000, 'a') FROM (VALUES (1), (2))"

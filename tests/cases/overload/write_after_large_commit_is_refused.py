@@ -7,9 +7,11 @@ Control: 600 MB, which is under three quarters of --page-memory.
 
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 
 CASES = [Case(bug=87)]
+
+RESOURCES = Resources(memory_gib=2)
 
 
 def run_migration(cluster: Cluster, is_control: bool) -> str:

@@ -9,9 +9,11 @@ import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [Case(bug=222)]
+
+RESOURCES = Resources(seconds=70)
 
 ROW_COUNT = 40_000
 LOCAL_QUERY = "SELECT value FROM settings"

@@ -9,12 +9,14 @@ Expected: a loaded standby within 20 s. `--control` uses 1 row in each request.
 import random
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.load import start_load
 from support.processes import get_option
 
 CASES = [Case(bug=73)]
+
+RESOURCES = Resources(seconds=70, memory_gib=2)
 
 TOTAL_ROW_COUNT = 60_000
 LOAD_SECONDS = 50

@@ -8,11 +8,13 @@ Expected: s2 owns a tenant within 40 s, with `--rebalance-interval 2s`. `--contr
 import random
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.cluster import SMALL_SERVER_FLAGS
 from support.load import start_load
 
 CASES = [Case(bug=73)]
+
+RESOURCES = Resources(seconds=90)
 
 TENANTS = ("first", "second", "third")
 TOTAL_ROW_COUNT = 30_000

@@ -12,9 +12,11 @@ import sys
 import threading
 import time
 
-from harness import BINARY, STORE_URL, BugFound, Case, run_case
+from harness import BINARY, STORE_URL, BugFound, Case, Resources, run_case
 
 CASES = [Case(bug=251)]
+
+RESOURCES = Resources(seconds=60)
 
 TIMEOUT_S = int(os.environ.get("TIMEOUT_S", "180"))
 LINK_BYTES_PER_S = 1e6

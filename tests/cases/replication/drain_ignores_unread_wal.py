@@ -14,13 +14,15 @@ import subprocess
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, wait_until
 
 CASES = [
     Case(bug=124),
     Case(bug=124, flags="--unmounted"),
     Case(bug=124, flags="--idle"),
 ]
+
+RESOURCES = Resources(seconds=50)
 
 ROW_COUNT = 20
 FLAGS = ("--worker-threads", "2")

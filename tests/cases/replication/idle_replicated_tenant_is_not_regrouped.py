@@ -11,12 +11,14 @@ Expected: the group is replaced within seconds, so the tenant answers with every
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.processes import get_option
 from support.sql import retry_sql
 
 CASES = [Case(bug=73)]
+
+RESOURCES = Resources(seconds=150)
 
 COUNT_SQL = "SELECT count(*) FROM t"
 

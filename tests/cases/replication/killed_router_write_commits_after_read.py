@@ -13,12 +13,14 @@ import subprocess
 import sys
 import time
 
-from harness import BugFound, Case, run_case
+from harness import BugFound, Case, Resources, run_case
 
 CASES = [
     Case(bug=33),
     Case(bug=33, flags="--lost-reset"),
 ]
+
+RESOURCES = Resources(seconds=50)
 
 ROUND_COUNT = 12
 WRITE_COUNT = 700

@@ -17,13 +17,15 @@ import sys
 import threading
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, Server, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, Server, run_case
 from support.websocket import HranaSocket
 
 CASES = [
     Case(bug=199, flags="--transaction"),
     Case(bug=199, flags="--websocket"),
 ]
+
+RESOURCES = Resources(seconds=80)
 
 LARGE_RESPONSE_SQL = "INSERT INTO entries VALUES (1) RETURNING hex(zeroblob(10000))"
 CLIENT_COUNT = 12

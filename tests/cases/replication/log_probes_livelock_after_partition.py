@@ -10,11 +10,12 @@ import asyncio
 import subprocess
 import time
 
-from harness import FIRST_GROUP_ID, BugFound, Case, run_case
+from harness import FIRST_GROUP_ID, BugFound, Case, Resources, run_case
 from support.history_client import HttpClient, HttpStream
 
 CASES = [Case(bug=59)]
 
+RESOURCES = Resources(seconds=80)
 
 REQUESTS_PER_SECOND, FAULT_START, FAULT_SECONDS, LOAD_SECONDS = 60, 3, 6, 70
 

@@ -16,7 +16,7 @@ import threading
 import time
 from contextlib import suppress
 
-from harness import BugFound, Case, RequestError, run_case, wait_until
+from harness import BugFound, Case, RequestError, Resources, run_case, wait_until
 
 CASES = [
     Case(bug=33),
@@ -24,6 +24,8 @@ CASES = [
     Case(bug=33, flags="--unknown"),
     Case(bug=33, flags="--unknown --idle"),
 ]
+
+RESOURCES = Resources(seconds=50)
 
 COUNT = "SELECT count(*) FROM payments"
 

@@ -8,9 +8,11 @@ again, and `replicated` tenants replicate. `--control` turns rebalancing off.
 import signal
 import time
 
-from harness import BugFound, Case, run_case, wait_until
+from harness import BugFound, Case, Resources, run_case, wait_until
 
 CASES = [Case(bug=73)]
+
+RESOURCES = Resources(seconds=80)
 
 TENANTS = [f"t{index}" for index in range(4)]
 ROWS = "WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 5000) SELECT randomblob(3000) AS body FROM n"

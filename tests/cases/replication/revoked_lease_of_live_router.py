@@ -12,13 +12,15 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, Stream, run_case
+from harness import BugFound, Case, RequestError, Resources, Stream, run_case
 
 CASES = [
     Case(bug=237),
     Case(bug=237, flags="--cut"),
     Case(bug=237, flags="--single"),
 ]
+
+RESOURCES = Resources(seconds=110)
 
 STATEMENT_COUNT = 25
 

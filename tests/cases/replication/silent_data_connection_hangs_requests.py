@@ -16,13 +16,15 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, Stream, run_case, send_request
+from harness import BugFound, Case, RequestError, Resources, Stream, run_case, send_request
 
 CASES = [
     Case(bug=219),
     Case(bug=219, flags="--owner"),
     Case(bug=219, flags="--sigterm"),
 ]
+
+RESOURCES = Resources(seconds=70)
 
 DURATION = float(sys.argv[sys.argv.index("--seconds") + 1]) if "--seconds" in sys.argv else 50
 MAX_GAP = 20

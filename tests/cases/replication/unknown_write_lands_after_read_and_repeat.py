@@ -9,10 +9,12 @@ Expected: one row. `--control` cuts no link, so the read finds the row and nothi
 import subprocess
 import time
 
-from harness import FIRST_GROUP_ID, BugFound, Case, RequestError, run_case
+from harness import FIRST_GROUP_ID, BugFound, Case, RequestError, Resources, run_case
 from support.network import list_connection_ports
 
 CASES = [Case(bug=33)]
+
+RESOURCES = Resources(seconds=80)
 
 INSERT = "INSERT INTO payments VALUES ('order 1')"
 COUNT = "SELECT count(*) FROM payments"

@@ -15,13 +15,15 @@ out ... rolls back its whole transaction"). In the control the statement is fast
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.sql import run_pipeline
 
 CASES = [
     Case(bug=31),
     Case(bug=31, flags="--function"),
 ]
+
+RESOURCES = Resources(seconds=80)
 
 COLUMN_COUNT = 260
 CREATE_PAYMENTS = f"CREATE TABLE payments(amount, {', '.join(f'c{index}' for index in range(COLUMN_COUNT))})"

@@ -12,12 +12,14 @@ import re
 import sys
 import threading
 
-from harness import BugFound, Case, Cluster, run_case, send_request
+from harness import BugFound, Case, Cluster, Resources, run_case, send_request
 
 CASES = [
     Case(bug=88),
     Case(bug=88, flags="--complete"),
 ]
+
+RESOURCES = Resources(cores=2, memory_gib=2)
 
 COUNTER = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {})"
 ROW_COUNT = 3_000_000

@@ -10,9 +10,11 @@ import contextlib
 import threading
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 
 CASES = [Case(bug=88)]
+
+RESOURCES = Resources(seconds=50, cores=1)
 
 COUNTER = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000)"
 QUERY = "SELECT sum(value) FROM counters"

@@ -11,13 +11,14 @@ import sqlite3
 import sys
 import time
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [
     Case(bug=31),
     Case(bug=31, flags="--cpu"),
 ]
 
+RESOURCES = Resources(seconds=60)
 
 INDEX_COUNT, ROW_COUNT = 40, 40_000
 IS_CPU_BOUND = "--cpu" in sys.argv

@@ -8,10 +8,12 @@ Expected: "Writes are refused once the bucket is 60 s or 128 MiB behind" (docs/g
 
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, wait_until
 from support.sql import build_execute, decode_result
 
 CASES = [Case(bug=13)]
+
+RESOURCES = Resources(memory_gib=2)
 
 INSERT = "INSERT INTO files VALUES (randomblob(1 << 20))"
 MAX_WRITE_COUNT = 400

@@ -11,7 +11,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, wait_until
 from support.sql import run_pipeline
 
 CASES = [
@@ -19,6 +19,8 @@ CASES = [
     Case(bug=52, flags="--answer", expected_failure=r"expected the call to end.*got TRANSPORT"),
     Case(bug=52, flags="--answer --json", expected_failure=r"expected the call to end.*got TRANSPORT"),
 ]
+
+RESOURCES = Resources(cores=1)
 
 MAX_SECONDS = 8
 

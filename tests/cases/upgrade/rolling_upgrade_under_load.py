@@ -17,9 +17,11 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, Server, run_case, wait_until
+from harness import BugFound, Case, Cluster, RequestError, Resources, Server, run_case, wait_until
 
 CASES = [Case(bug=9)]
+
+RESOURCES = Resources(seconds=140, cores=3)
 
 PREVIOUS_BINARY = os.environ["PAGEFILL_PREVIOUS_BINARY"]
 FLAGS = ("--worker-threads", "2")

@@ -11,10 +11,12 @@ of the other tenant survives. `--control` takes no fork.
 import signal
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.migration import OLD_BINARY
 
 CASES = [Case(bug=30)]
+
+RESOURCES = Resources(seconds=50)
 
 
 def run_scenario(cluster: Cluster, is_control: bool) -> str:
