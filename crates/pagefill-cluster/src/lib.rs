@@ -32,9 +32,8 @@ pub use admin::{
 };
 pub use error::{ErrorKind, RequestError};
 pub use execution::{
-    abandoned_transaction::BatonIssuer,
+    baton::{Baton, TransactionState},
     grant::Grant,
-    streams::{create_expired_baton, has_autocommit_flag, may_have_transaction},
 };
 pub use membership::version::{VersionError, VersionRange, VersionStatus};
 pub use message::{

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefill_cluster::may_have_transaction;
+use pagefill_cluster::Baton;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -80,7 +80,7 @@ impl HttpDrain {
     }
 
     pub fn track_request(&self, baton: Option<&str>, closes_stream: bool) -> TrackedRequest<'_> {
-        let baton = baton.filter(|baton| may_have_transaction(baton));
+        let baton = baton.filter(|baton| Baton::has_transaction(baton));
         let transaction_reference =
             baton.and_then(|baton| Some(self.transactions.lock().get(baton)?.requests.clone()));
         let may_hold_response = self.started.is_cancelled()
@@ -136,7 +136,7 @@ impl TrackedRequest<'_> {
     /// Records the response's baton or the request's error, and returns when that may be sent.
     pub async fn finish_request(self, result: Result<Option<&str>, &ApiError>) {
         let next_baton = match result {
-            Ok(baton) => baton.filter(|baton| may_have_transaction(baton)),
+            Ok(baton) => baton.filter(|baton| Baton::has_transaction(baton)),
             Err(error) if error.code == "STREAM_EXPIRED" => None,
             // The transaction may still be open.
             Err(_) => return,
@@ -160,17 +160,19 @@ impl TrackedRequest<'_> {
 
 #[cfg(test)]
 mod tests {
-    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-    use pagefill_cluster::create_expired_baton;
+    use pagefill_cluster::TransactionState;
+    use pagefill_format::{Epoch, RequestId};
 
     use super::*;
 
     /// Answers `request` with a unique baton that has a transaction, and returns that baton.
     async fn finish_begin(request: TrackedRequest<'_>) -> String {
-        let mut bytes = (BASE64_URL_SAFE_NO_PAD.decode(create_expired_baton())).unwrap();
-        // The last byte is the autocommit flag.
-        *bytes.last_mut().unwrap() = 0;
-        let baton = BASE64_URL_SAFE_NO_PAD.encode(bytes);
+        let baton = Baton {
+            stream: Some((Epoch::default(), RequestId::generate())),
+            transaction: TransactionState::Open,
+            ..Baton::default()
+        }
+        .encode();
         request.finish_request(Ok(Some(&baton))).await;
         baton
     }

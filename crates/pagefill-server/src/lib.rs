@@ -27,7 +27,6 @@ use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use pagefill_cluster::BatonIssuer;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
@@ -44,7 +43,7 @@ pub use timestamp::TimeArgument;
 
 use crate::buffer_budget::BufferBudget;
 use crate::http_drain::HttpDrain;
-use crate::sql::BufferedBackend;
+use crate::sql::{BufferedBackend, RefusalLog};
 
 /// The state shared by all connections.
 #[derive(Clone)]
@@ -56,7 +55,7 @@ pub struct AppState {
     /// The connections, WebSockets included, that shutdown waits for.
     pub tasks: TaskTracker,
     http_drain: Arc<HttpDrain>,
-    baton_issuer: BatonIssuer,
+    refusal_log: Arc<RefusalLog>,
 }
 
 impl AppState {
@@ -69,17 +68,9 @@ impl AppState {
             },
             authenticator,
             http_drain: HttpDrain::new(&shutdown).into(),
-            baton_issuer: BatonIssuer::new(""),
+            refusal_log: Arc::default(),
             shutdown,
             tasks: TaskTracker::new(),
-        }
-    }
-
-    /// Lets the server recognize the batons of earlier processes with the same `node_id`.
-    pub fn with_node_id(self, node_id: &str) -> Self {
-        Self {
-            baton_issuer: BatonIssuer::new(node_id),
-            ..self
         }
     }
 

@@ -1,8 +1,7 @@
-//! Requests by which libSQL clients would lose state or errors, or try to leave a lost stream.
+//! Requests by which Hrana clients would lose state or errors, or try to leave a lost stream.
 
 use pagefill_hrana::{
-    Batch, BatchCond, BatchResult, BatchStep, DescribeResult, Error, PipelineRequest,
-    PipelineResponse, StmtResult, StreamRequest, StreamResponse, StreamResult,
+    Batch, BatchCond, BatchResult, DescribeResult, Error, StmtResult, StreamRequest, StreamResponse,
 };
 
 use crate::StoredSql;
@@ -68,8 +67,6 @@ pub struct DiscardedState {
 /// otherwise go on to delete rows, in the belief that foreign keys are off or a transaction is open.
 pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState> {
     let mut discarded: Vec<(&str, usize, &str)> = Vec::new();
-    // Clients that ask for the state after a BEGIN do keep the stream, but not after a SAVEPOINT.
-    let keeps_transaction = requests.contains(&StreamRequest::GetAutocommit);
     for (index, request) in requests.iter().enumerate() {
         for statement in list_statements(request) {
             match classify_statement(statement) {
@@ -91,9 +88,7 @@ pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState
                     kind: PragmaKind::Ignored,
                     ..
                 } => {}
-                kind if kind == StatementKind::Savepoint
-                    || (kind.is_begin() && !keeps_transaction) =>
-                {
+                kind if kind == StatementKind::Savepoint || kind.is_begin() => {
                     if discarded.iter().all(|(name, ..)| !name.is_empty()) {
                         discarded.push(("", index, statement));
                     }
@@ -125,137 +120,6 @@ pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState
         is_setting: !name.is_empty(),
         error: Error::new("STREAM_STATE_DISCARDED", message),
     })
-}
-
-/// If `batch` only changes a setting or creates a temporary object, makes it run only inside a
-/// transaction, and returns the error for the case that it is skipped.
-///
-/// The `libsql` packages keep their stream after a cursor, but close it with their next write.
-pub fn restrict_lone_setting(batch: &mut Batch) -> Option<Error> {
-    let [
-        step @ BatchStep {
-            condition: None, ..
-        },
-    ] = &mut batch.steps[..]
-    else {
-        return None;
-    };
-    let request = StreamRequest::Sequence(step.stmt.source.clone());
-    let state = find_discarded_state(&[request]).filter(|state| state.is_setting)?;
-    let cond = BatchCond::IsAutocommit.into();
-    step.condition = Some(BatchCond::Not { cond });
-    Some(state.error)
-}
-
-/// Returns whether `sql` has `LIMIT offset, count`, which the `libsql` packages describe as it is and
-/// then execute as `LIMIT offset OFFSET count`.
-pub fn has_comma_limit(sql: &str) -> bool {
-    // Whether a LIMIT clause has begun and not ended, at this depth and at each outer one.
-    let (mut is_in_limit, mut outer_states, mut previous_token) = (false, Vec::new(), "");
-    for token in split_tokens(sql) {
-        match token {
-            "(" => outer_states.push(std::mem::take(&mut is_in_limit)),
-            ")" => is_in_limit = outer_states.pop().unwrap_or_default(),
-            "," if is_in_limit => return true,
-            // The name of a parameter.
-            _ if matches!(previous_token, ":" | "@" | "$" | "#") => {}
-            _ if is_any_keyword(token, &["LIMIT"]) => is_in_limit = true,
-            _ if is_any_keyword(token, &[";", "ON", "RETURNING"]) => is_in_limit = false,
-            _ => {}
-        }
-        previous_token = token;
-    }
-    false
-}
-
-/// Returns whether `batch` is a prepared statement of the `libsql` packages that reads an earlier
-/// statement's `last_insert_rowid()`. Their scripts, whose errors Python can hide, have no `want_rows`.
-pub fn reads_last_insert_rowid(batch: &Batch) -> bool {
-    let [BatchStep { stmt, .. }] = &batch.steps[..] else {
-        return false;
-    };
-    let sql = stmt.source.sql.as_deref().unwrap_or_default();
-    stmt.want_rows == Some(true)
-        && matches!(
-            classify_statement(sql),
-            StatementKind::Read | StatementKind::RowWrite
-        )
-        && reads_earlier_rowid(sql)
-}
-
-/// Returns whether `sql` calls `last_insert_rowid()` other than in RETURNING or in an INSERT's later
-/// rows, for which the statement itself sets the value.
-fn reads_earlier_rowid(sql: &str) -> bool {
-    let (mut is_insert, mut has_values, mut is_later_row) = (false, false, false);
-    let (mut depth, mut previous_token) = (0, "");
-    for token in split_tokens(sql) {
-        let is_keyword = |keyword| is_any_keyword(token, &[keyword]);
-        let follows_keyword = |keyword| is_any_keyword(previous_token, &[keyword]);
-        match token {
-            "(" if !is_later_row && follows_keyword("last_insert_rowid") => return true,
-            "(" => depth += 1,
-            ")" => depth -= 1,
-            _ if depth > 0 => {}
-            "," => is_later_row |= has_values,
-            _ if is_keyword("RETURNING") => break,
-            _ if is_keyword("INTO") => is_insert = true,
-            _ if is_keyword("VALUES") => has_values = is_insert,
-            _ if is_keyword("ALL") && follows_keyword("UNION") => is_later_row = is_insert,
-            _ if is_keyword("UPDATE") => (has_values, is_later_row) = (false, false),
-            _ => {}
-        }
-        previous_token = token;
-    }
-    false
-}
-
-/// Removes the semicolon of each `COMMIT;` in `batch`, whose client is known not to be Knex.
-/// The transaction then stays open if that statement fails.
-pub fn strip_commit_semicolon(batch: &mut Batch) {
-    for BatchStep { stmt, .. } in &mut batch.steps {
-        if stmt.source.sql.as_deref() == Some("COMMIT;") {
-            stmt.source.sql = Some("COMMIT".into());
-        }
-    }
-}
-
-/// A request of `@tursodatabase/serverless`. That driver drops its baton after any HTTP error, so
-/// its later statements would run without their transaction and settings.
-#[derive(Clone, Copy)]
-pub enum ServerlessRequestKind {
-    Statement,
-    Rollback,
-    /// The lone `get_autocommit` that follows a failed cursor. The driver hides its errors.
-    AutocommitRefresh,
-}
-
-/// Recognizes that driver's cursor by its last step, which detects autocommit mode.
-pub fn classify_serverless_cursor(batch: &Batch) -> Option<ServerlessRequestKind> {
-    let [step, probe] = &batch.steps[..] else {
-        return None;
-    };
-    let is_probe = probe.condition == Some(BatchCond::IsAutocommit)
-        && probe.stmt.source.sql.as_deref() == Some("SELECT 1");
-    is_probe.then(|| match &step.stmt.source.sql {
-        Some(sql) if is_full_rollback(sql) => ServerlessRequestKind::Rollback,
-        _ => ServerlessRequestKind::Statement,
-    })
-}
-
-/// Like [`classify_serverless_cursor`] for that driver's pipelines.
-pub fn classify_serverless_pipeline(requests: &[StreamRequest]) -> Option<ServerlessRequestKind> {
-    use StreamRequest::{Batch, Describe, GetAutocommit, Sequence};
-    match requests {
-        [GetAutocommit] => Some(ServerlessRequestKind::AutocommitRefresh),
-        [
-            request @ (Batch { .. } | Describe(_) | Sequence(_)),
-            GetAutocommit,
-        ] => Some(match answer_rollback(request) {
-            Some(_) => ServerlessRequestKind::Rollback,
-            None => ServerlessRequestKind::Statement,
-        }),
-        _ => None,
-    }
 }
 
 /// If the only statement of `requests` sets `auto_vacuum`, returns its request's index and whether
@@ -299,37 +163,6 @@ pub fn answer_rollback(request: &StreamRequest) -> Option<StreamResponse> {
             },
         },
         _ => StreamResponse::Sequence,
-    })
-}
-
-/// Returns the response to `request` on an expired stream, if it only rolls back and closes.
-///
-/// The Python and Rust clients keep their baton after an HTTP error, and so would get that error
-/// for ever. They drop it when a response has none, which is safe once they end their transaction.
-pub fn answer_expired_stream(request: &PipelineRequest) -> Option<PipelineResponse> {
-    let baton = match &request.requests[..] {
-        [StreamRequest::Describe(_)] => request.baton.clone(),
-        [_, .., StreamRequest::Close] => None,
-        _ => return None,
-    };
-    let answer_request = |request: &StreamRequest| {
-        let response = match request {
-            StreamRequest::GetAutocommit => StreamResponse::GetAutocommit {
-                is_autocommit: true,
-            },
-            StreamRequest::Close => StreamResponse::Close,
-            request => answer_rollback(request)?,
-        };
-        Some(StreamResult::Ok { response })
-    };
-    Some(PipelineResponse {
-        baton,
-        base_url: None,
-        results: request
-            .requests
-            .iter()
-            .map(answer_request)
-            .collect::<Option<_>>()?,
     })
 }
 

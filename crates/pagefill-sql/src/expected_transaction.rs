@@ -3,8 +3,8 @@
 //! Invariant: while a client expects a transaction that SQLite does not have, none of its writes
 //! runs. The expectation comes from the text alone, so it does not matter which statement failed or
 //! was skipped, or which kind of request held it. It is compared with SQLite's state wherever a
-//! client can send more without having seen that state: between the requests of a pipeline, between
-//! the pipelines of a WebSocket stream, and at a `close` that the application has not asked for.
+//! client can send more without having seen that state: between the requests of a pipeline, and
+//! between the pipelines of a WebSocket stream.
 
 use std::hash::{DefaultHasher, Hasher};
 
@@ -146,10 +146,5 @@ impl ExpectedTransaction {
     /// Returns whether the boundaries have opened a transaction or savepoint, and not ended it.
     pub fn is_opened(&self) -> bool {
         self.has_begin || !self.savepoints.is_empty()
-    }
-
-    /// Returns whether the client, while SQLite has a transaction open, expects that to go on.
-    pub(crate) fn is_continued(&self) -> bool {
-        self.is_inherited || self.is_opened()
     }
 }

@@ -6,7 +6,6 @@
 mod allocation_guard;
 mod alter_column;
 mod arguments;
-mod buffered_writes;
 mod client_patterns;
 mod columns;
 mod counters;
@@ -38,12 +37,9 @@ use pagefill_hrana::{lexer, pragma};
 pub use allocation_guard::{
     HeapReserveScope, SQL_THREAD_STACK_BYTES, admit_allocation, may_use_heap_reserve,
 };
-pub use buffered_writes::BufferedWrites;
 pub use client_patterns::{
-    DiscardedState, ServerlessRequestKind, answer_expired_stream, answer_rollback,
-    classify_serverless_cursor, classify_serverless_pipeline, find_discarded_state,
-    find_lone_auto_vacuum, has_comma_limit, make_transaction_atomic, reads_last_insert_rowid,
-    restrict_lone_setting, strip_commit_semicolon,
+    DiscardedState, answer_rollback, find_discarded_state, find_lone_auto_vacuum,
+    make_transaction_atomic,
 };
 pub use counters::Counters;
 pub use expected_transaction::{Boundary, ExpectedTransaction};

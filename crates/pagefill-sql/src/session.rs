@@ -40,9 +40,6 @@ pub struct Session {
     position: Position,
     /// The pipeline's successful writes whose transaction has not ended.
     uncommitted_writes: Vec<Position>,
-    /// Whether a `close` has rolled back a transaction that the client still expects. This is not
-    /// stream state: the caller carries it from one request to the next, like [`Counters`].
-    pub has_discarded_transaction: bool,
 }
 
 impl Session {
@@ -62,7 +59,6 @@ impl Session {
             response_bytes: 0,
             position: Position::default(),
             uncommitted_writes: Vec::new(),
-            has_discarded_transaction: false,
         })
     }
 
@@ -196,16 +192,16 @@ impl Session {
     /// Returns whether a later request could tell this session from a new one, other than by
     /// its [`Counters`]. False once the stream is closed.
     pub fn has_stream_state(&self) -> bool {
-        !self.is_closed
-            && (self.is_in_transaction()
-                || !self.stored_sql.is_empty()
-                || self.has_spool()
-                || self.executor.sandbox.lock().is_connection_modified
-                || self
-                    .executor
-                    .connection
-                    .db_config(SQLITE_DBCONFIG_ENABLE_FKEY)
-                    != Ok(self.initial_foreign_keys))
+        !self.is_closed && (self.is_in_transaction() || self.has_connection_state())
+    }
+
+    /// Like [`Self::has_stream_state`], for the state that outlasts a ROLLBACK.
+    pub fn has_connection_state(&self) -> bool {
+        let connection = &self.executor.connection;
+        !self.stored_sql.is_empty()
+            || self.has_spool()
+            || self.executor.sandbox.lock().is_connection_modified
+            || connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY) != Ok(self.initial_foreign_keys)
     }
 
     pub fn get_counters(&self) -> Counters {
@@ -246,7 +242,7 @@ impl Session {
     }
 
     fn close_stream(&mut self) -> rusqlite::Result<()> {
-        (self.is_closed, self.has_discarded_transaction) = (true, false);
+        self.is_closed = true;
         self.spool = None;
         if !self.stored_sql.is_empty() {
             self.stored_sql = StoredSql::default();
@@ -355,7 +351,6 @@ impl Session {
         stmt: &Stmt,
         sink: Option<&mut dyn RowSink>,
     ) -> Result<Changes, Error> {
-        self.check_discarded_transaction(sql)?;
         let result = self.executor.run_statement(sql, stmt, sink);
         if !self.is_in_transaction() {
             self.uncommitted_writes.clear();

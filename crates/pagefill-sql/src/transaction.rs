@@ -54,10 +54,6 @@ pub(crate) struct RequestState {
     started_at: Instant,
     /// The error of the writes that follow a failed BEGIN, sent before the client could see it fail.
     begin_error: Option<Error>,
-    /// Whether the request has tried to commit or roll back a transaction.
-    pub has_tried_to_end: bool,
-    /// Whether a transaction of Knex's form was rolled back after a COMMIT whose error does not state that.
-    pub has_failed_knex_commit: bool,
 }
 
 impl Default for RequestState {
@@ -65,8 +61,6 @@ impl Default for RequestState {
         Self {
             started_at: Instant::now(),
             begin_error: None,
-            has_tried_to_end: false,
-            has_failed_knex_commit: false,
         }
     }
 }
@@ -108,7 +102,6 @@ impl Executor {
     ) -> Result<Changes, Error> {
         let kind = classify_statement(sql);
         self.enforce_transaction_timeout();
-        self.request.has_tried_to_end |= kind == StatementKind::End;
         match self.transaction.abort_error.clone() {
             Some(_) if is_full_rollback(sql) => {
                 self.roll_back()?;
@@ -179,7 +172,7 @@ impl Executor {
 
     /// Must follow every `stmt`, with its `error`. Aborts a transaction of Knex whose
     /// COMMIT has failed: Knex sends no ROLLBACK, so its later writes would succeed and never commit.
-    /// Other drivers omit the semicolon or `want_rows`, except for the `libsql` packages' prepared statements.
+    /// Other drivers omit the semicolon or `want_rows`.
     fn track_knex_transaction(&mut self, stmt: &Stmt, error: Option<&Error>) {
         if self.profile == ClientProfile::Native
             || stmt.want_rows != Some(true)
@@ -194,10 +187,8 @@ impl Executor {
                 let _ = self.roll_back_connection();
                 let message = format!(
                     "the transaction was rolled back after its \"COMMIT;\" failed, as Knex requires; \
-                     send ROLLBACK. \"COMMIT\" without a semicolon keeps it open, as do commit() and \
-                     exec() of the libsql packages. The cause: {error}"
+                     send ROLLBACK. \"COMMIT\" without a semicolon keeps it open. The cause: {error}"
                 );
-                self.request.has_failed_knex_commit = true;
                 self.transaction.abort_error = Some(Error::new("TRANSACTION_ABORTED", message));
             }
             _ => {}

@@ -154,13 +154,12 @@ impl ServeArgs {
         pagefill_sqlite::set_heap_limit(self.node.limits.max_sqlite_heap_size.as_u64());
         let metrics = install_metrics_recorder()?;
         let store = Store::connect(&self.store, self.node.get_store_tuning())?;
-        let node_id = self.node.node_id.clone();
         let node = Node::start(store, self.node, keys).await?;
         tokio::spawn(reload_keys_on_hangup(hangups, node.clone()));
         let mut signals = StopSignals::register()?;
 
         let admin_router = build_admin_router(node.clone(), authenticator.clone(), metrics);
-        let state = AppState::new(node.clone(), authenticator).with_node_id(&node_id);
+        let state = AppState::new(node.clone(), authenticator);
         let router = build_router(state.clone(), admin_router);
         tracing::info!(
             url = listener.get_url()?,

@@ -1,31 +1,20 @@
 """A SELECT outside a transaction must not fail while servers are restarted one at a time with SIGTERM.
 
-Trigger: four Python `libsql` connections repeat a SELECT of about 8 MB through nginx, while the tenant's owner is
+Trigger: four clients repeat a cursor of about 8 MB through nginx, while the tenant's owner is
 restarted up to six times. The streams have no transaction, temporary object, pragma or stored SQL.
 Expected: no request fails with STREAM_EXPIRED.
 Control: the result has 0.4 MB, and so fits one chunk of a cursor.
 """
 
 import signal
+import threading
 import time
 
-from harness import BugFound, Case, Cluster, run_case
-from support.clients import build_python_command, create_tenant, start_cluster, start_nginx
+from harness import BugFound, Case, Cluster, RequestError, run_case
+from support.clients import create_tenant, start_cluster, start_nginx
+from support.sql import run_cursor
 
 CASES = [Case(bug=83)]
-
-PROGRAM = """
-import os
-import libsql
-
-connection = libsql.connect(os.environ["URL"], auth_token=os.environ["TOKEN"])
-while True:
-    try:
-        connection.execute(f"SELECT body FROM documents LIMIT {os.environ['ROW_COUNT']}").fetchall()
-        os.write(1, b"ok\\n")
-    except ValueError as error:
-        os.write(1, f"{error}\\n".encode())
-"""
 
 
 def run_restart_case(cluster: Cluster, is_control: bool) -> str:
@@ -37,19 +26,24 @@ def run_restart_case(cluster: Cluster, is_control: bool) -> str:
         "SELECT hex(randomblob(2000)) AS body FROM ids",
         token=token,
     )
-    variables = {
-        "URL": f"http://{start_nginx(cluster)}/t/acme/",
-        "TOKEN": token,
-        "ROW_COUNT": "100" if is_control else "2000",
-    }
+    url, lines = f"http://{start_nginx(cluster)}/t/acme", []
+    sql = f"SELECT body FROM documents LIMIT {100 if is_control else 2000}"
+
+    def repeat_query() -> None:
+        while True:
+            try:
+                last_entry = run_cursor(url, sql, token)[-1]
+                lines.append("ok" if last_entry["type"] == "step_end" else str(last_entry))
+            except RequestError as error:
+                lines.append(str(error))
+
     for _ in range(4):
-        cluster.start_process("readers", build_python_command(cluster, PROGRAM), variables)
+        threading.Thread(target=repeat_query, daemon=True).start()
     for restart_count in range(1, 7):
         time.sleep(3)
         owner = cluster.wait_for_group("acme")[0]
         owner.stop_process(signal.SIGTERM)
         cluster.start_server(owner.node_id)
-        lines = (cluster.directory / "readers.log").read_text().splitlines()
         if errors := [line for line in lines if "STREAM_EXPIRED" in line]:
             raise BugFound(f"expected no failed SELECT, got {len(errors)} after {restart_count} restarts: {errors[0]}")
     assert lines.count("ok") > 20, lines[-3:]

@@ -1,8 +1,9 @@
-"""A graceful restart abandons the short transactions of Python's `libsql` on one tenant, and other writes fail.
+"""A graceful restart abandons short, deferred transactions on one tenant, and other writes fail.
 
-Four processes (`--clients N`) run default transactions of 0.15 s through a server outside the tenant's group, until
+Four clients (`--clients N`) run transactions of 0.15 s through a server outside the tenant's group, until
 their first error. That server gets SIGTERM. Another client writes through another server. `--control` omits the signal.
-`--immediate` uses BEGIN IMMEDIATE, as `restart_abandons_http_transactions.py` does.
+`--immediate` uses BEGIN IMMEDIATE, as `restart_abandons_http_transactions.py` does. With 14 clients, the queue for the
+write lock takes about 3 s.
 """
 
 import sys
@@ -11,30 +12,25 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import BugFound, Case, RequestError, run_case
-from support.clients import build_python_command, run_client
 
-CASES = [Case(bug=238)]
+CASES = [Case(bug=238), Case(bug=238, flags="--clients 14")]
 
-CLIENT_SOURCE = """
-import json, os, time
-import libsql
-connection, deadline = libsql.connect(os.environ["URL"]), time.monotonic() + 16
-outcome = "finished"
-try:
-    while time.monotonic() < deadline:
-        step = "begin"
-        if os.environ["IS_IMMEDIATE"]:
-            connection.execute("BEGIN IMMEDIATE")
-        connection.execute("INSERT INTO t VALUES (1)")
-        step = "commit"
-        time.sleep(0.15)
-        connection.commit()
-except Exception as error:
-    cause = next((text for text in ("OVERLOADED", "refused") if text in str(error)), error)
-    outcome = f"{step} {cause}"
-print(json.dumps(outcome), flush=True)
-os._exit(0)
-"""
+
+def run_transactions(cluster, router):
+    """Return "finished", or the step and the cause of the first error."""
+    deadline = time.monotonic() + 16
+    try:
+        while time.monotonic() < deadline:
+            step, stream = "begin", cluster.open_stream("app", via=router)
+            stream.execute_sql("BEGIN IMMEDIATE" if "--immediate" in sys.argv else "BEGIN")
+            step = "insert"
+            stream.execute_sql("INSERT INTO t VALUES (1)")
+            step = "commit"
+            time.sleep(0.15)
+            stream.execute_sql("COMMIT", close=True)
+    except RequestError as error:
+        return f"{step} {'refused' if 'ConnectionRefusedError' in str(error) else error}"
+    return "finished"
 
 
 def run_scenario(cluster, is_control):
@@ -45,8 +41,7 @@ def run_scenario(cluster, is_control):
     cluster.execute_sql("app", "CREATE TABLE t (value)")
     group = cluster.wait_for_group("app")
     [router] = [server for server in servers if server not in group]
-    command, errors = build_python_command(cluster, CLIENT_SOURCE), Counter()
-    variables = {"URL": f"{router.url}/t/app/", "IS_IMMEDIATE": "1" * ("--immediate" in sys.argv)}
+    errors = Counter()
 
     def measure_write():
         started_at = time.monotonic()
@@ -57,8 +52,8 @@ def run_scenario(cluster, is_control):
         return time.monotonic() - started_at
 
     with ThreadPoolExecutor(64) as pool:
-        clients, writes = [pool.submit(run_client, command, **variables) for _ in range(client_count)], []
-        time.sleep(2)
+        clients, writes = [pool.submit(run_transactions, cluster, router) for _ in range(client_count)], []
+        time.sleep(4)
         if not is_control:
             router.process.terminate()
         for _ in range(48):

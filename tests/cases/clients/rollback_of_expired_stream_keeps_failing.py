@@ -2,7 +2,7 @@
 
 from harness import BugFound, Case, Cluster, RequestError, run_case
 
-CASES = [Case(bug=275, expected_failure=r"got \['STREAM_EXPIRED', 'STREAM_EXPIRED', 'STREAM_EXPIRED'\]$")]
+CASES = [Case(bug=275)]
 
 
 def check_rollback(cluster: Cluster, is_control: bool) -> str:
@@ -16,6 +16,7 @@ def check_rollback(cluster: Cluster, is_control: bool) -> str:
     for _ in range(3):
         try:
             stream.execute_sql("ROLLBACK", close=is_control)
+            stream.execute_sql("INSERT INTO note VALUES (1)")
             return f"a ROLLBACK succeeded after {codes}"
         except RequestError as error:
             codes.append(error.code)

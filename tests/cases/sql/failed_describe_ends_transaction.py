@@ -1,25 +1,20 @@
 """A `describe` that cannot read a page rolls the transaction back, and the later statements commit by themselves.
 
 Trigger: an incomplete tenant has an R-Tree table. In an interactive transaction, after a first UPDATE, the client
-describes a statement on that table while layer reads fail. (The Python and Rust clients describe every statement
-before they run it.) Preparing connects the virtual table, which reads a missing page. SQLite rolls back on the
-SQLITE_IOERR, and `describe` does not mark the transaction as aborted.
+describes a statement on that table while layer reads fail. Preparing connects the virtual table, which reads a missing
+page. SQLite rolls back on the SQLITE_IOERR, and `describe` does not mark the transaction as aborted.
 
 Expected: every later statement fails with TRANSACTION_ABORTED, and the sum of the balances stays 0.
-The control sends the same statement with `execute`. `--python-client` uses the `libsql` package for the transaction.
+The control sends the same statement with `execute`.
 """
 
 import sqlite3
-import sys
 from contextlib import closing
 
 from harness import BugFound, Case, Cluster, run_case
 from support.sql import build_execute, decode_result
 
-CASES = [
-    Case(bug=16),
-    Case(bug=16, flags="--python-client"),
-]
+CASES = [Case(bug=16)]
 
 DEBIT = "UPDATE accounts SET balance = balance - 10 WHERE id = 1"
 INSERT_LOCATION = "INSERT INTO locations VALUES (NULL, 1, 2)"
@@ -30,7 +25,7 @@ FILLER = (
 )
 
 
-def run_with_hrana(cluster: Cluster, is_control: bool) -> list[object]:
+def run_transaction(cluster: Cluster, is_control: bool) -> list[object]:
     stream = cluster.open_stream("acme")
     stream.execute_sql("BEGIN IMMEDIATE", DEBIT)
     cluster.set_store_faults(FAULT)
@@ -41,24 +36,6 @@ def run_with_hrana(cluster: Cluster, is_control: bool) -> list[object]:
     for sql in (CREDIT, "ROLLBACK"):
         results += stream.send_pipeline([build_execute(sql)])
     return [decode_result(result) or "ok" for result in results]
-
-
-def run_with_python_client(cluster: Cluster, is_control: bool) -> list[object]:
-    import libsql
-
-    connection = libsql.connect(f"{cluster.get_running_server().url}/t/acme/")
-    connection.execute(DEBIT)
-    results: list[object] = []
-    if not is_control:
-        cluster.set_store_faults(FAULT)
-    for step in (lambda: connection.execute(INSERT_LOCATION), lambda: connection.execute(CREDIT), connection.commit):
-        try:
-            step()
-            results.append("ok")
-        except ValueError as error:
-            results.append(str(error)[:90])
-        cluster.set_store_faults()
-    return results
 
 
 def check_atomicity(cluster: Cluster, is_control: bool) -> str:
@@ -76,7 +53,7 @@ def check_atomicity(cluster: Cluster, is_control: bool) -> str:
     cluster.run_cli("import", "acme", source_path, *cluster.store_flags)
     # The transaction is the tenant's first request, so the server opens the tenant from the bucket.
     cluster.start_servers(3)
-    results = (run_with_python_client if "--python-client" in sys.argv else run_with_hrana)(cluster, is_control)
+    results = run_transaction(cluster, is_control)
     balances = cluster.execute_sql("acme", "SELECT balance FROM accounts ORDER BY id")
     if sum(balance for (balance,) in balances) != 0:
         raise BugFound(f"expected balances with sum 0, got {balances}; results after the debit: {results}")

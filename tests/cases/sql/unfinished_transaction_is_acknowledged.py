@@ -1,30 +1,15 @@
 """A request whose stream closes inside a transaction acknowledges every write, and rolls all of them back.
 
 Trigger: BEGIN and INSERT without COMMIT, on a stream that the same request closes: `v1/batch`, `v3/pipeline`, and
-`v1/batch` with SAVEPOINT. With `CLIENT_PYTHON` set, it also checks `executescript` and `commit()` of Python `libsql`,
-which keeps its stream open and loses nothing.
+`v1/batch` with SAVEPOINT.
 
 Expected (E1; Q17 gives STREAM_STATE_DISCARDED for a lone BEGIN): an error, or the row exists.
 `--control` adds COMMIT.
 """
 
-import os
-
 from harness import BugFound, Case, Cluster, run_case, send_request
-from support.clients import build_python_command, run_client
 
 CASES = [Case(bug=21)]
-
-PROGRAM = """
-import json, os, libsql
-connection = libsql.connect(os.environ["URL"])
-try:
-    connection.cursor().executescript(os.environ["SCRIPT"])
-    connection.commit()
-    print(json.dumps(True))
-except Exception:
-    print(json.dumps(False))
-"""
 
 
 def check_acknowledgements(cluster: Cluster, is_control: bool) -> str:
@@ -44,15 +29,11 @@ def check_acknowledgements(cluster: Cluster, is_control: bool) -> str:
         requests = [{"type": "execute", "stmt": {"sql": sql}} for sql in statements] + [{"type": "close"}]
         return all(result["type"] == "ok" for result in cluster.open_stream("app").send_pipeline(requests))
 
-    def send_script(statements: list[str]) -> bool:
-        return run_client(build_python_command(cluster, PROGRAM), URL=url, SCRIPT="; ".join(statements))
-
     cases = [
         ("v1/batch", send_batch, "BEGIN"),
         ("v1/batch", send_batch, "SAVEPOINT a"),
         ("v3/pipeline", send_pipeline, "BEGIN"),
     ]
-    cases += [("Python executescript and commit()", send_script, "BEGIN")] * ("CLIENT_PYTHON" in os.environ)
     lost_cases = []
     for row_id, (name, send_statements, begin_sql) in enumerate(cases):
         is_acknowledged = send_statements([begin_sql, f"INSERT INTO t VALUES ({row_id})"] + ["COMMIT"] * is_control)

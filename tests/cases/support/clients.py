@@ -7,10 +7,7 @@
 import json
 import os
 import subprocess
-import threading
-import urllib.request
 import uuid
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
 from harness import Cluster, Server, send_request, wait_until
@@ -63,32 +60,6 @@ def start_nginx(cluster: Cluster, http_version: str = "1.1") -> str:
     cluster.start_process("nginx", ["nginx", "-e", "stderr", "-p", directory, "-c", directory / "nginx.conf"])
     wait_until(lambda: send_request("GET", f"http://{LOAD_BALANCER_ADDRESS}/health")[0] == 200, "nginx")
     return LOAD_BALANCER_ADDRESS
-
-
-def start_recording_proxy(server: Server, refused_text: bytes = b"") -> tuple[str, list[tuple[str, str, bytes]]]:
-    """Return the URL of a proxy to `server`, and a list that gets each request's first line, headers and body.
-
-    The proxy answers a request whose body contains `refused_text` with status 503.
-    """
-    requests, opener = [], urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-    class RecordingProxy(BaseHTTPRequestHandler):
-        def do_POST(self) -> None:
-            body = self.rfile.read(int(self.headers["Content-Length"]))
-            requests.append((self.requestline, str(self.headers), body))
-            if refused_text and refused_text in body:
-                self.send_response_only(503)
-                self.end_headers()
-                return
-            headers = {name: value for name, value in self.headers.items() if name.lower() == "authorization"}
-            with opener.open(urllib.request.Request(server.url + self.path, body, headers)) as response:
-                self.send_response_only(response.status)
-                self.end_headers()
-                self.wfile.write(response.read())
-
-    proxy = ThreadingHTTPServer(("127.0.0.1", 0), RecordingProxy)
-    threading.Thread(target=proxy.serve_forever, daemon=True).start()
-    return f"http://127.0.0.1:{proxy.server_port}", requests
 
 
 def build_python_command(cluster: Cluster, source: str) -> list[str]:

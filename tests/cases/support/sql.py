@@ -1,10 +1,11 @@
 """Builds SQL requests, and sends them so that errors are returned and not raised."""
 
+import json
 import sqlite3
 import time
 from typing import Any
 
-from harness import Cluster, RequestError, Server, Stream, decode_value
+from harness import Cluster, RequestError, Server, Stream, decode_value, send_request
 
 ROW_BYTES = 100_000
 CLOSE = {"type": "close"}
@@ -93,3 +94,11 @@ def run_pipeline(stream: Stream, *statements: str, close: bool = False) -> list[
     """Send `statements` as one pipeline, and return the `decode_result` of each."""
     results = stream.send_pipeline([build_execute(sql) for sql in statements] + [CLOSE] * close)
     return [decode_result(result) for result in results[: len(statements)]]
+
+
+def run_cursor(url: str, sql: str, token: str | None = None) -> list[dict[str, Any]]:
+    """Return the entries of a cursor on a new stream of the tenant at `url`."""
+    status, body = send_request("POST", f"{url}/v3/cursor", {"batch": {"steps": [{"stmt": {"sql": sql}}]}}, token)
+    if status != 200:
+        raise RequestError(body["code"] if isinstance(body, dict) else f"HTTP_{status}", str(body))
+    return [json.loads(line) for line in body.splitlines()[1:]]

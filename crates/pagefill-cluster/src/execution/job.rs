@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use pagefill_format::{Epoch, ExecutionCost, Receipt, RequestId, Txid};
+use pagefill_format::{ExecutionCost, Receipt, RequestId, Txid};
 use pagefill_hrana::{PipelineResponse, StreamRequest};
 use pagefill_sql::{Access, Intent};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
@@ -14,7 +14,11 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     ErrorKind, Grant, Node, RequestError,
-    execution::{metering::read_thread_cpu_time, streams::Baton, write_admission::WriteChecks},
+    execution::{
+        baton::{Baton, TransactionState},
+        metering::read_thread_cpu_time,
+        write_admission::WriteChecks,
+    },
     peers::request_lease::RequestLease,
     replication::{owner::Owner, replica::Replica},
 };
@@ -129,7 +133,6 @@ impl Job {
                 None => database.acquire_connection()?,
             };
             connection.session.set_counters(self.baton.counters);
-            connection.session.has_discarded_transaction |= self.baton.has_discarded_transaction();
             if self.may_abort {
                 connection.allow_abort();
             } else if may_yield && run_count < MAX_YIELD_COUNT {
@@ -176,15 +179,11 @@ impl Job {
         });
         let baton = (!session.is_closed()).then(|| Baton {
             counters: session.get_counters(),
-            stream: (self.owner.as_ref().map(|(owner, _)| owner.get_epoch()))
-                .zip(stream_id)
-                .or(session
-                    .has_discarded_transaction
-                    .then_some((Epoch::default(), RequestId::NIL))),
+            stream: (self.owner.as_ref().map(|(owner, _)| owner.get_epoch())).zip(stream_id),
+            transaction: TransactionState::from_session(session),
         });
-        let is_autocommit = !session.is_in_transaction() && !session.has_discarded_transaction;
         let response = PipelineResponse {
-            baton: baton.map(|baton| baton.encode(is_autocommit)),
+            baton: baton.map(|baton| baton.encode()),
             base_url: None,
             results: execution.results,
         };

@@ -1,8 +1,8 @@
 //! Admits and runs the SQL that reaches this server.
 
-pub(crate) mod abandoned_transaction;
 pub(crate) mod admission;
 pub(crate) mod backpressure;
+pub(crate) mod baton;
 pub(crate) mod grant;
 pub(crate) mod idempotency;
 pub(crate) mod job;

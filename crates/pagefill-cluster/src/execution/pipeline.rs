@@ -14,8 +14,9 @@ use crate::{
     ErrorKind, Node, RequestError,
     execution::{
         admission::Permits,
+        baton::Baton,
         job::{Job, Outcome},
-        streams::{Baton, TransactionStart, report_expired_stream},
+        streams::{TransactionStart, report_expired_stream},
     },
     message::{Pipeline, Reply},
     peers::request_lease::{RequestLease, report_expired_lease},

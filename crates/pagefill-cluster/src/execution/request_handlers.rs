@@ -15,9 +15,9 @@ use tokio::time::{Instant, timeout};
 use crate::{
     ErrorKind, Node, RequestError,
     execution::{
+        baton::Baton,
         idempotency::AttemptGuard,
         pipeline::{GateError, check_expiry, wait_for_dependency},
-        streams::Baton,
     },
     failover::{owner_lookup::join_lookup, takeover::TakeoverCause},
     message::{Attempt, Pipeline, Reply, Route},

@@ -1,4 +1,4 @@
-//! Hrana streams that stay open between requests, and the batons that name them.
+//! Hrana streams that stay open between requests.
 
 use std::{
     collections::BTreeMap,
@@ -6,86 +6,21 @@ use std::{
     time::Duration,
 };
 
-use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
-use pagefill_format::{Epoch, RequestId};
-use pagefill_sql::Counters;
+use pagefill_format::RequestId;
 use pagefill_sqlite::Connection;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::{
-    ErrorKind, RequestError, execution::job::MAX_RECEIPT_RESPONSE_BYTES,
-    message::wire::encode_message, peers::request_lease::RequestLease,
+    Baton, ErrorKind, RequestError, execution::job::MAX_RECEIPT_RESPONSE_BYTES,
+    peers::request_lease::RequestLease,
 };
 
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_STREAM_COUNT: usize = 256;
 /// A handover expires no transaction that is younger than this.
 const TRANSACTION_GRACE_PERIOD: Duration = Duration::from_secs(5);
-
-/// The default is a new stream.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Baton {
-    pub counters: Counters,
-    /// The owner's epoch, and the id of the request that last used the stream. Absent if the stream has
-    /// no other state than `counters`, and so continues on any connection of any server. The id is
-    /// `RequestId::NIL` after a discarded transaction, which an earlier release takes for an expired stream.
-    pub stream: Option<(Epoch, RequestId)>,
-}
-
-impl Baton {
-    /// Returns the id under which the owner keeps the stream's connection.
-    pub fn get_stream_id(&self) -> Option<RequestId> {
-        (self.stream.map(|(_, id)| id)).filter(|id| *id != RequestId::NIL)
-    }
-
-    /// Returns whether the stream refuses writes until its next BEGIN or ROLLBACK. That takes no
-    /// connection, and so never expires.
-    pub fn has_discarded_transaction(&self) -> bool {
-        matches!(self.stream, Some((_, RequestId::NIL)))
-    }
-
-    pub fn decode(text: &str) -> Result<Self, RequestError> {
-        let baton = BASE64_URL_SAFE_NO_PAD
-            .decode(text)
-            .ok()
-            .and_then(|bytes| postcard::from_bytes(&bytes).ok());
-        baton.ok_or_else(|| {
-            ErrorKind::InvalidRequest.with_message("the baton was not issued by this service")
-        })
-    }
-
-    /// `is_autocommit` is a trailing byte, which `decode` ignores in every release.
-    pub fn encode(&self, is_autocommit: bool) -> String {
-        BASE64_URL_SAFE_NO_PAD.encode(match self.get_stream_id() {
-            Some(_) => encode_message(&(self, is_autocommit)),
-            None => encode_message(self),
-        })
-    }
-}
-
-/// Returns whether `baton` names a stream that had no transaction when it was issued.
-pub fn has_autocommit_flag(baton: &str) -> bool {
-    let bytes = BASE64_URL_SAFE_NO_PAD.decode(baton).unwrap_or_default();
-    matches!(postcard::take_from_bytes::<Baton>(&bytes), Ok((_, [1])))
-}
-
-/// Returns whether `baton` names a stream on its owner, and lacks the autocommit flag.
-pub fn may_have_transaction(baton: &str) -> bool {
-    Baton::decode(baton).is_ok_and(|baton| baton.get_stream_id().is_some())
-        && !has_autocommit_flag(baton)
-}
-
-/// Returns a baton that has the autocommit flag, and names a stream that no server has.
-pub fn create_expired_baton() -> String {
-    let baton = Baton {
-        stream: Some((Epoch::default(), RequestId::generate())),
-        ..Baton::default()
-    };
-    baton.encode(true)
-}
 
 pub(crate) fn report_expired_stream() -> RequestError {
     ErrorKind::StreamExpired.with_message(

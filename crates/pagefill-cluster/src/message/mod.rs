@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Failover, Grant, RequestError, TenantStatus,
-    execution::streams::Baton,
+    execution::baton::Baton,
     placement::Load,
     replication::{
         commit_notice::CommitNotice,

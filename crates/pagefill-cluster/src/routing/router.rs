@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     CallError, ErrorKind, Grant, Node, RequestError,
-    execution::streams::Baton,
+    execution::baton::Baton,
     message::{Attempt, Pipeline, Reply, Request, Retry, Route, TenantRequest},
     peers::{FAILURE_TIMEOUT, request_lease::LeaseGrantor},
     placement::rank_members,

@@ -20,7 +20,6 @@ mod bounded_waits;
 mod closed_tenant;
 mod cold_requests;
 mod detection;
-mod discarded_transaction;
 mod disk_faults;
 mod group_commit;
 mod group_health;

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io;
 
 use axum::http::StatusCode;
-use pagefill_cluster::Grant;
+use pagefill_cluster::{Baton, Grant};
 use pagefill_format::TenantName;
 use pagefill_hrana::{CommitState, CursorChunk, Error, PipelineRequest, StreamRequest};
 use pagefill_sql::LostResult;
@@ -90,6 +90,11 @@ impl BackendStream {
             result.reservation = reservation.clone();
         }
         Ok(response.results)
+    }
+
+    /// Returns the state after the latest request that was answered.
+    pub fn is_autocommit(&self) -> bool {
+        !self.baton.as_deref().is_some_and(Baton::has_transaction)
     }
 
     /// Closes the stream. If that fails, the backend expires it.

@@ -1,6 +1,7 @@
 //! Tests of the endpoints on a backend over plain SQLite.
 
-mod client_patterns;
+mod http_failures;
+mod refused_drivers;
 mod slow_clients;
 mod websocket_disconnect;
 mod websocket_failures;
@@ -14,8 +15,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
-use pagefill_cluster::Grant;
-use pagefill_format::TenantName;
+use pagefill_cluster::{Baton, Grant, TransactionState};
+use pagefill_format::{Epoch, RequestId, TenantName};
 use pagefill_hrana::{PipelineRequest, PipelineResponse};
 use pagefill_sql::{Limits, Session};
 use parking_lot::Mutex;
@@ -33,10 +34,10 @@ use crate::{
 const LARGE_QUERY: &str =
     "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 50000) SELECT i FROM n";
 
-/// Keeps a file for each tenant and issues single-use batons.
+/// Keeps a file for each tenant and issues single-use batons whose epoch counts the requests.
 struct SqliteBackend {
     directory: TempDir,
-    sessions: Mutex<HashMap<String, Session>>,
+    sessions: Mutex<HashMap<Epoch, Session>>,
     baton_count: Mutex<u64>,
     /// Loses each stream after its request, as an owner that is shutting down does.
     is_losing_streams: AtomicBool,
@@ -68,8 +69,9 @@ impl Backend for SqliteBackend {
             return Err(RequestError { kind, message });
         }
         let mut sessions = self.sessions.lock();
-        let mut session = match request.baton {
-            Some(baton) => sessions.remove(&baton).ok_or(RequestError {
+        let baton = request.baton.as_deref().map(Baton::decode).transpose()?;
+        let mut session = match baton.unwrap_or_default().stream {
+            Some((epoch, _)) => sessions.remove(&epoch).ok_or(RequestError {
                 kind: ErrorKind::StreamExpired,
                 message: "expired".into(),
             })?,
@@ -81,13 +83,18 @@ impl Backend for SqliteBackend {
         };
         let results = session.execute(&request.requests, grant.access);
         *self.baton_count.lock() += 1;
-        let baton = (!session.is_closed()).then(|| self.baton_count.lock().to_string());
+        let epoch = (!session.is_closed()).then(|| Epoch::new(*self.baton_count.lock()));
+        let baton = epoch.map(|epoch| Baton {
+            counters: session.get_counters(),
+            stream: Some((epoch, RequestId::generate())),
+            transaction: TransactionState::from_session(&session),
+        });
         let is_lost =
             self.is_losing_streams.load(Relaxed) || self.loses_next_stream.swap(false, Relaxed);
         let session = Some(session).filter(|_| !is_lost);
-        sessions.extend(baton.clone().zip(session));
+        sessions.extend(epoch.zip(session));
         Ok(serde_json::to_vec(&PipelineResponse {
-            baton,
+            baton: baton.map(|baton| baton.encode()),
             base_url: None,
             results,
         })
@@ -287,7 +294,7 @@ async fn invalid_requests_get_errors_that_name_the_cause() {
             "/t/acme/v2/pipeline",
             r#"{"baton": "old", "requests": []}"#,
             400,
-            "STREAM_EXPIRED",
+            "not issued by this service",
         ),
         (
             "/t/acme/v2/pipeline",
@@ -477,9 +484,9 @@ async fn websocket_keeps_only_autocommit_streams_alive_and_closes_all_on_disconn
         client.run_sql(stream_id, sql).await;
     }
     server
-        .wait_until(|backend| !backend.sessions.lock().contains_key("2"))
+        .wait_until(|backend| !backend.sessions.lock().contains_key(&Epoch::new(2)))
         .await;
-    assert!(server.backend.sessions.lock().contains_key("1"));
+    assert!(server.backend.sessions.lock().contains_key(&Epoch::new(1)));
     assert_eq!(
         client.run_sql(2, "SELECT * FROM t").await["type"],
         "response_ok"

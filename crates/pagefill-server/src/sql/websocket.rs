@@ -113,7 +113,7 @@ pub(super) async fn accept_upgrade(
     if upgrade.selected_protocol().is_none()
         && (upgrade.requested_protocols()).any(|protocol| protocol == "hrana3-protobuf")
     {
-        return Err(super::reject_protobuf().await);
+        return Err(super::http::reject_protobuf().await);
     }
     let task_token = state.tasks.token();
     Ok(upgrade

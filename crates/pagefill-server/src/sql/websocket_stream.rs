@@ -279,9 +279,8 @@ impl StreamTask {
     async fn roll_back(&mut self) -> Result<(), Error> {
         if self.stream.baton.is_some() {
             let rollback = StreamRequest::Sequence("ROLLBACK".into());
-            let requests = vec![rollback, StreamRequest::GetAutocommit];
-            let result = self.stream.execute(requests, self.grant).await;
-            match result.map(|mut results| is_autocommit(results.pop())) {
+            let result = self.stream.execute(vec![rollback], self.grant).await;
+            match result.map(|_| self.stream.is_autocommit()) {
                 Ok(true) => {}
                 Err(error) if self.is_connection_modified && error.code != "STREAM_EXPIRED" => {
                     // The client has ended its transaction, so its next BEGIN repeats this rollback.
@@ -327,10 +326,7 @@ impl StreamTask {
             [requests @ .., StreamRequest::Close] => {
                 (responders.pop(), find_discarded_state(requests))
             }
-            _ => {
-                requests.push(StreamRequest::GetAutocommit);
-                (None, None)
-            }
+            _ => (None, None),
         };
         // Closing an unused stream needs no backend call.
         if !responders.is_empty() || self.stream.baton.is_some() {
@@ -340,9 +336,8 @@ impl StreamTask {
             let rollback_responses: Vec<_> = rollback_responses.collect();
             match self.stream.execute(requests, grant).await {
                 Ok(mut results) => {
-                    let is_autocommit = close_responder.is_some() || is_autocommit(results.pop());
                     let error = results.iter().find_map(RawResult::get_error);
-                    self.record_results(&effects, is_autocommit, error);
+                    self.record_results(&effects, error);
                     if let Some(state) = discarded_state
                         && results[state.request_index].get_error().is_none()
                     {
@@ -405,19 +400,15 @@ impl StreamTask {
         }
     }
 
-    /// Follows requests that have run and left the stream in the state `is_autocommit`. Fails the
-    /// stream if the client expects a transaction that it does not have. `error` is their first, if known.
-    fn record_results(
-        &mut self,
-        effects: &[StreamEffects],
-        is_autocommit: bool,
-        error: Option<&Error>,
-    ) {
+    /// Follows requests that have run. Fails the stream if the client expects a transaction that
+    /// it does not have. `error` is their first, if known.
+    fn record_results(&mut self, effects: &[StreamEffects], error: Option<&Error>) {
         let mut expected = ExpectedTransaction::new(self.may_be_in_transaction);
         for effects in effects {
             self.is_connection_modified |= effects.may_modify_connection;
             expected.apply_boundaries(&effects.boundaries);
         }
+        let is_autocommit = self.stream.is_autocommit();
         self.set_autocommit(is_autocommit);
         if is_autocommit && expected.is_opened() {
             let step_error = Error::new("SQLITE_ERROR", "a batch did not open its transaction");
@@ -439,12 +430,11 @@ impl StreamTask {
         if self.transaction.is_none()
             && !(self.failure.is_some() && self.may_be_in_transaction)
             && self.stream.baton.is_some()
-            && let Ok(mut results) = self
-                .stream
-                .execute(vec![StreamRequest::GetAutocommit], grant)
-                .await
         {
-            self.set_autocommit(is_autocommit(results.pop()));
+            _ = (self
+                .stream
+                .execute(vec![StreamRequest::GetAutocommit], grant))
+            .await;
         }
     }
 
@@ -458,22 +448,8 @@ impl StreamTask {
         let result = result.map_err(Error::from);
         self.cursor = Some(result.inspect_err(|error| self.record_failure(error.clone()))?);
         self.grant_checked_at = Some(started_at);
-        self.is_connection_modified |= effects.may_modify_connection;
         self.unfinished_cursor = Some(self.socket.drain.track_transaction(self.job_arrived_at));
-        if !effects.boundaries.is_empty() {
-            let requests = vec![StreamRequest::GetAutocommit];
-            match self.stream.execute(requests, self.grant).await {
-                Ok(mut results) => {
-                    let effects = std::slice::from_ref(effects);
-                    self.record_results(effects, is_autocommit(results.pop()), None)
-                }
-                // The cursor has run, so only later requests get this error.
-                Err(error) => {
-                    self.may_be_in_transaction = true;
-                    self.record_failure(error.into());
-                }
-            }
-        }
+        self.record_results(std::slice::from_ref(effects), None);
         Ok(r#"{"type":"open_cursor"}"#.to_owned())
     }
 
@@ -584,14 +560,4 @@ impl StreamTask {
 
 fn encode_response(response: &StreamResponse) -> String {
     serde_json::to_string(response).expect("a response is valid JSON")
-}
-
-/// Returns whether `result` is that of `get_autocommit` outside a transaction.
-fn is_autocommit(result: Option<RawResult>) -> bool {
-    let response =
-        result.and_then(|result| serde_json::from_str(result.into_result().ok()?.get()).ok());
-    response
-        == Some(StreamResponse::GetAutocommit {
-            is_autocommit: true,
-        })
 }

@@ -122,8 +122,7 @@ fn only_the_programs_pragma_enables_the_implicit_delete_after_a_failed_rebuild()
 }
 
 #[test]
-fn writes_fail_after_a_failed_commit_of_knex_on_libsql() {
-    use StreamRequest::{Close, GetAutocommit};
+fn writes_fail_after_a_failed_commit_of_knex() {
     for is_cursor in [false, true] {
         let database = Database::new();
         let mut session = database.open_session();
@@ -142,12 +141,7 @@ fn writes_fail_after_a_failed_commit_of_knex_on_libsql() {
         });
         let requests = [begin, create_request("INSERT INTO child VALUES (3)")];
         assert_eq!(list_request_codes(&mut session, &requests), ["OK"; 2]);
-        if is_cursor {
-            session.execute(&[commit], Access::ReadWrite);
-        } else {
-            let codes = list_request_codes(&mut session, &[commit, GetAutocommit, Close]);
-            assert_eq!(codes, ["SQLITE_CONSTRAINT"; 3]);
-        }
+        session.execute(&[commit], Access::ReadWrite);
         let insert_sql = "INSERT INTO t (id) VALUES (3)";
         let codes = list_codes(&mut session, &[insert_sql, "ROLLBACK", insert_sql]);
         assert_eq!(codes, ["TRANSACTION_ABORTED", "OK", "OK"], "{is_cursor}");

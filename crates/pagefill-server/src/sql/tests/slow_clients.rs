@@ -110,35 +110,6 @@ async fn connection_is_closed_when_its_client_stalls() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn stalled_libsql_body_is_awaited_only_with_a_valid_token() {
-    let key = RootKey::from_secret(b"test secret");
-    let server = Server::start(Authenticator::new(&key));
-    let claims = Claims {
-        tenant: Some("acme".into()),
-        ..Claims::default()
-    };
-    let token = key.sign_token(&claims).unwrap();
-    let authorization = format!("authorization: Bearer {token}\r\n");
-    for (header, expected_status, expected_seconds) in [
-        ("", "401", 1),
-        (authorization.as_str(), "408", IDLE_TIMEOUT.as_secs()),
-    ] {
-        let (mut client, socket) = tokio::io::duplex(4096);
-        let request = format!(
-            "POST /t/acme/v3/pipeline HTTP/1.1\r\n{header}content-length: 100\r\n\
-             x-libsql-client-version: libsql-remote-0.10.0\r\n\r\n"
-        );
-        client.write_all(request.as_bytes()).await.unwrap();
-        let started_at = tokio::time::Instant::now();
-        _ = serve_http(socket, server.build_router(), Default::default()).await;
-        assert_eq!(started_at.elapsed().as_secs(), expected_seconds);
-        let mut response = String::new();
-        client.read_to_string(&mut response).await.unwrap();
-        assert_eq!(response.split(' ').nth(1), Some(expected_status));
-    }
-}
-
 #[tokio::test]
 async fn token_is_checked_again_after_the_body() {
     let key = RootKey::from_secret(b"first secret");

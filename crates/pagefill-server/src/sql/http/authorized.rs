@@ -1,0 +1,74 @@
+//! Authorizes an HTTP request for SQL, and reads its body.
+
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::response::{ErrorResponse, IntoResponse, Response};
+use pagefill_cluster::Grant;
+use pagefill_format::TenantName;
+use pagefill_hrana::CLIENT_HEADER;
+use pagefill_sql::ClientProfile;
+use serde::de::DeserializeOwned;
+
+use super::refused_drivers::identify_driver;
+use crate::buffer_budget::Reservation;
+use crate::request_body::read_body;
+use crate::sql::MAX_REQUEST_BYTES;
+use crate::sql::json::parse_json;
+use crate::sql::tenant::Tenant;
+use crate::{AppState, get_bearer_token};
+
+/// A request of a supported client, whose token was checked before and after its body was read.
+pub(super) struct Authorized<T> {
+    pub tenant: TenantName,
+    pub grant: Grant,
+    pub body: T,
+    pub _reservations: Vec<Reservation>,
+}
+
+impl<T: DeserializeOwned + Send + 'static> FromRequest<AppState> for Authorized<T> {
+    type Rejection = Response;
+
+    async fn from_request(request: Request, state: &AppState) -> Result<Self, Response> {
+        let result = Self::read_request(request, state).await;
+        result.map_err(|error| Err::<(), _>(error).into_response())
+    }
+}
+
+impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
+    async fn read_request(request: Request, state: &AppState) -> Result<Self, ErrorResponse> {
+        let (mut parts, body) = request.into_parts();
+        let Tenant(tenant) = Tenant::from_request_parts(&mut parts, state).await?;
+        let authorize =
+            || (state.authenticator).authorize_tenant(get_bearer_token(&parts.headers), &tenant);
+        authorize()?;
+        let (mut reservations, mut reserved_bytes) = (Vec::new(), 0);
+        let json = read_body(body, MAX_REQUEST_BYTES, |length| {
+            let buffers = &state.backend.buffers;
+            if let Some(reservation) = buffers.reserve_if_large(&tenant, length - reserved_bytes)? {
+                reservations.push(reservation);
+                reserved_bytes = length;
+            }
+            Ok(())
+        });
+        // A response that precedes the body's end can reset the connection, which a driver may hide.
+        let json = json.await?;
+        if let Some(driver) = identify_driver(&parts, &json) {
+            state.refusal_log.record_refusal(&tenant, driver);
+            return Err(driver.create_response(&parts, &json).into());
+        }
+        let body = parse_json(json).await?;
+        let profile = match parts.headers.contains_key(CLIENT_HEADER) {
+            true => ClientProfile::Native,
+            false => ClientProfile::Hrana,
+        };
+        let grant = Grant {
+            profile,
+            ..authorize()?
+        };
+        Ok(Self {
+            tenant,
+            grant,
+            body,
+            _reservations: reservations,
+        })
+    }
+}

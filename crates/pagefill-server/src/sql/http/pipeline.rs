@@ -1,0 +1,73 @@
+//! Pipelines of Hrana 2 and 3.
+
+use axum::extract::State;
+use axum::response::Response;
+use bytes::Bytes;
+use pagefill_hrana::{PipelineRequest, PipelineResponse, StreamRequest, StreamResult};
+use pagefill_sql::{ClientProfile, find_discarded_state};
+use serde::Deserialize;
+
+use super::authorized::Authorized;
+use super::create_json_response;
+use super::expired_stream::{answer_expired_rollback, report_stream_error};
+use crate::buffer_budget::attach_reservation;
+use crate::sql::stream::report_invalid_response;
+use crate::{ApiError, AppState};
+
+pub(super) async fn serve_pipeline(
+    State(state): State<AppState>,
+    Authorized {
+        tenant,
+        grant,
+        body,
+        _reservations,
+    }: Authorized<PipelineRequest>,
+) -> Result<Response, ApiError> {
+    if let Some(index) = body.requests.iter().position(StreamRequest::is_internal) {
+        return Err(ApiError::invalid_request(format!(
+            "request {index} has an unknown type"
+        )));
+    }
+    let (closes_stream, discarded_state) = match &body.requests[..] {
+        [requests @ .., StreamRequest::Close] => (true, find_discarded_state(requests)),
+        _ => (false, None),
+    };
+    let baton = body.baton.clone();
+    // A native client continues with the restart baton.
+    let expired_answer = (baton
+        .as_deref()
+        .filter(|_| grant.profile == ClientProfile::Hrana))
+    .and_then(|baton| answer_expired_rollback(baton, &body.requests));
+    let tracked_request = (state.http_drain).track_request(baton.as_deref(), closes_stream);
+    let result = state.backend.execute(&tenant, body, grant).await;
+    let next_baton = result.as_ref().map(|(json, _)| find_baton(json));
+    tracked_request.finish_request(next_baton).await;
+    let json = match (result, discarded_state) {
+        (Ok((json, reservation)), None) => attach_reservation(json, reservation),
+        (Ok((json, reservation)), Some(state)) => {
+            let mut response: PipelineResponse =
+                serde_json::from_slice(&json).map_err(report_invalid_response)?;
+            if let result @ StreamResult::Ok { .. } = &mut response.results[state.request_index] {
+                *result = Err(state.error).into();
+            }
+            attach_reservation(encode_response(&response), reservation)
+        }
+        (Err(error), _) => match expired_answer.filter(|_| error.code == "STREAM_EXPIRED") {
+            Some(answer) => encode_response(&answer),
+            None => return Ok(report_stream_error(error, baton.as_deref())),
+        },
+    };
+    Ok(create_json_response(json))
+}
+
+/// Returns the baton of an encoded `PipelineResponse`, without parsing its results.
+fn find_baton(json: &[u8]) -> Option<&str> {
+    let value = json.strip_prefix(br#"{"baton":"#)?;
+    Option::deserialize(&mut serde_json::Deserializer::from_slice(value)).ok()?
+}
+
+fn encode_response(response: &PipelineResponse) -> Bytes {
+    serde_json::to_vec(response)
+        .expect("a response is valid JSON")
+        .into()
+}

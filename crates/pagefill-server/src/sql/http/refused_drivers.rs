@@ -1,0 +1,137 @@
+//! Identifies the drivers that lose data, and answers each with an error that it cannot hide.
+//!
+//! A driver that does not name itself is identified by the exact bytes of its encoding, so that
+//! other programs can send the same requests. `journal/refused-drivers.md` has the evidence.
+
+use axum::Json;
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use pagefill_hrana::{CLIENT_HEADER, PipelineResponse};
+
+use crate::ApiError;
+
+/// How `django-libsql-backend` starts a transaction. A proxy may have replaced its `User-Agent`.
+const DJANGO_BATCH_PREFIX: &[u8] =
+    br#"{"batch": {"steps": [{"stmt": {"sql": "BEGIN"}}, {"stmt": {"sql": "PRAGMA foreign_keys = ON"}}"#;
+/// The starts of the serverless driver's pipelines. It never gets a baton.
+const SERVERLESS_PIPELINE_PREFIXES: [&[u8]; 3] = [
+    br#"{"baton":null,"requests":[{"type":"batch","batch":{"steps":["#,
+    br#"{"baton":null,"requests":[{"type":"describe","sql":""#,
+    br#"{"baton":null,"requests":[{"type":"sequence","sql":""#,
+];
+const SERVERLESS_PIPELINE_SUFFIX: &[u8] = br#"},{"type":"get_autocommit"}]}"#;
+/// The ends of its cursors: since version 1.2, and before that for a statement and for a batch.
+const SERVERLESS_CURSOR_SUFFIXES: [&[u8]; 3] = [
+    br#"{"sql":"SELECT 1","args":[],"named_args":[],"want_rows":false},"condition":{"type":"is_autocommit"}}]}}"#,
+    br#"],"want_rows":true}}]}}"#,
+    br#""args":[],"named_args":[],"want_rows":false}}]}}"#,
+];
+/// What Python's `libsql` sends by itself before a write. It raises the error of this batch.
+const PYTHON_BEGIN_STEPS: &[u8] = br#""steps":[{"condition":null,"stmt":{"sql":"BEGIN;""#;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum RefusedDriver {
+    PythonLibsql,
+    /// The Rust crate and its other bindings, of which Node.js's sends the same header.
+    Libsql,
+    Serverless,
+    DjangoLibsql,
+}
+
+pub(super) fn identify_driver(parts: &Parts, body: &[u8]) -> Option<RefusedDriver> {
+    let get_header = |name: &str| parts.headers.get(name).map(|value| value.as_bytes());
+    let version = get_header("x-libsql-client-version").unwrap_or_default();
+    let user_agent = get_header(header::USER_AGENT.as_str()).unwrap_or_default();
+    let path = parts.uri.path();
+    match version.strip_prefix(b"libsql-remote-") {
+        // `libsql-client-go` shares only this prefix with the Rust crate.
+        Some(name) if name.starts_with(b"go-") => None,
+        Some(name) if name.starts_with(b"libsql-python") => Some(RefusedDriver::PythonLibsql),
+        Some(_) => Some(RefusedDriver::Libsql),
+        None if get_header(CLIENT_HEADER).is_some() || user_agent.starts_with(b"curl/") => None,
+        None if path.starts_with("/v1/") => (user_agent.starts_with(b"Python-urllib/")
+            || body.starts_with(DJANGO_BATCH_PREFIX))
+        .then_some(RefusedDriver::DjangoLibsql),
+        None => has_serverless_encoding(path, body).then_some(RefusedDriver::Serverless),
+    }
+}
+
+fn has_serverless_encoding(path: &str, body: &[u8]) -> bool {
+    match path {
+        "/v3/pipeline" => {
+            (SERVERLESS_PIPELINE_PREFIXES.iter()).any(|prefix| body.starts_with(prefix))
+                && body.ends_with(SERVERLESS_PIPELINE_SUFFIX)
+        }
+        "/v3/cursor" => {
+            body.starts_with(br#"{"baton":"#)
+                && (SERVERLESS_CURSOR_SUFFIXES.iter()).any(|suffix| body.ends_with(suffix))
+                && contains_bytes(body, br#"],"named_args":["#)
+        }
+        _ => false,
+    }
+}
+
+fn contains_bytes(body: &[u8], pattern: &[u8]) -> bool {
+    memchr::memmem::find(body, pattern).is_some()
+}
+
+/// Returns whether `body`, from Python's `libsql`, is that of `executescript`.
+fn is_python_script(body: &[u8]) -> bool {
+    let step_count = memchr::memmem::find_iter(body, br#""stmt":{"#).count();
+    step_count > usize::from(contains_bytes(body, PYTHON_BEGIN_STEPS))
+}
+
+impl RefusedDriver {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::PythonLibsql => "libsql (Python)",
+            Self::Libsql => "libsql (Rust or Node.js)",
+            Self::Serverless => "@tursodatabase/serverless",
+            Self::DjangoLibsql => "django-libsql-backend",
+        }
+    }
+
+    pub fn create_error(self) -> ApiError {
+        let advice = match self {
+            Self::PythonLibsql => {
+                "Use the `pagefill` package, which has DB-API 2.0, the SQLAlchemy URL `sqlite+pagefill://` and the Django engine `pagefill_django`"
+            }
+            Self::Libsql => {
+                "In Rust, use `pagefill-client`. In Node.js, use `@libsql/client`, or `pagefill-knex` for Knex and MikroORM"
+            }
+            Self::Serverless => {
+                "Use `@libsql/client`. If this is another client, put `baton` last in the body"
+            }
+            Self::DjangoLibsql => {
+                "Set ENGINE to `pagefill_django`, from the `pagefill` package. If this is another client, use v3/pipeline"
+            }
+        };
+        let message = format!(
+            "the request was not run: pagefill refuses the driver {}, which can lose data. {advice}. See docs/clients.md",
+            self.get_name()
+        );
+        ApiError::new(StatusCode::BAD_REQUEST, "CLIENT_REFUSED", message)
+    }
+
+    pub fn create_response(self, parts: &Parts, body: &[u8]) -> Response {
+        let error = self.create_error();
+        match self {
+            // `Connection.executescript` discards every error. It raises only `PanicException`,
+            // which the package produces for an error body that is not UTF-8.
+            Self::PythonLibsql if is_python_script(body) => {
+                (error.status, [b"CLIENT_REFUSED", &[0xff][..]].concat()).into_response()
+            }
+            // For a pipeline, the driver reports only the status of an HTTP error.
+            Self::Serverless if parts.uri.path() == "/v3/pipeline" => {
+                let results = vec![Err(error.into()).into(); 2];
+                let response = PipelineResponse {
+                    results,
+                    ..PipelineResponse::default()
+                };
+                Json(response).into_response()
+            }
+            _ => error.into_response(),
+        }
+    }
+}
