@@ -1,4 +1,4 @@
-# Bug 165: a tenant's status was stale, or wrongly `closed` (narrowed)
+# Bug 165: a tenant's status was stale, or wrongly `closed`
 
 - **Found by:** a model-run check of [suspects](suspects-groups.md), in a cluster in one process.
 - **Cause:** a status needed no proof of ownership, and an owner that gave no status was taken for no owner.
@@ -24,9 +24,13 @@
 
 `replaced_owner_does_not_report_its_old_status` used to accept the wrong `closed`, as it compared only the epoch and txid. It now requires the error, and makes that comparison after the partition. `loss_is_accepted_only_for_the_epoch_of_the_command` now reads its epoch as the command does; its assertions are unchanged.
 
-## What remains
+## The list states only what an owner confirmed
 
-Each has a test named `expected_failure_of_bug_165_*`.
+The table's fixes of the list each predicted one more case, and the next section has those that were left. All came from deriving `closed` and `unconfirmed` from cached routes, probes and log reads. Those are deleted, with the relayed lists: 309 lines became 55. The list makes one round of calls, and shows every tenant without a confirmed report as `no_owner_reported`, with a null `durability`, which had been a false `bucket`. `tests/cluster/tenant_list.rs` replaces the table's tests of the list, and the four cases of false `closed` and `unconfirmed` states are gone.
+
+The cost is that the list no longer tells a closed tenant from an unavailable one; the tenant's own status does. Omitting the unknown fields was rejected, since scripts, ours included, read their documented zeros. A status that does not settle a deletion is as documented: only a SQL read does.
+
+## What remained before that
 
 - The list shows a tenant as `closed` if the listing server has no route for it, and its owner is cut off from that server and its relays, or lost with its `replicated` group. Only the log names such an owner. Reading every closed tenant's log takes dozens of requests each, at every poll of the status page. Marking all closed tenants whenever any server is silent would hide the affected ones among them. I rejected both by reading.
 - A sweep, which runs about every 10 minutes, withdraws its request if the log has no deletion yet. If that happens while a stopped owner's seal is in transit, a status of a `bucket` tenant does not settle it. Sealing after every stopped owner would, but the status page would then open every tenant that it shows after a crash of the cluster.

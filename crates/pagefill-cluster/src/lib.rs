@@ -38,7 +38,7 @@ pub use execution::{
 pub use membership::version::{VersionError, VersionRange, VersionStatus};
 pub use message::{
     Operation,
-    status::{Failover, NodeState, NodeStatus, TenantState, TenantStatus},
+    status::{Failover, NodeState, NodeStatus, TenantListEntry, TenantState, TenantStatus},
 };
 pub use node::{Node, StartError};
 pub use options::{Mechanism, NodeOptions, resolve_address};

@@ -24,7 +24,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     ErrorKind, Failover, KeySource, NodeOptions, RequestError, Transport, VersionError,
-    admin::tenant_list::StoppedChecks,
     balancing::rebalancing::IncomingTenants,
     execution::{
         admission::RequestLimits,
@@ -110,7 +109,6 @@ pub struct Node {
     pub(crate) members: watch::Sender<Arc<[NodeIdentity]>>,
     pub(crate) settings: watch::Sender<ClusterSettings>,
     pub(crate) routes: RouteTable,
-    pub(crate) stopped_checks: StoppedChecks,
     pub(crate) bucket_lease: BucketLease,
     pub(crate) wal: WriteAheadLog,
     pub(crate) drivers: Mutex<HashMap<TenantName, Arc<GroupDriver>>>,
@@ -238,7 +236,6 @@ impl Node {
             store,
             settings: Default::default(),
             routes: RouteTable::default(),
-            stopped_checks: StoppedChecks::default(),
             bucket_lease,
             wal: WriteAheadLog::default(),
             drivers: Mutex::default(),
@@ -426,13 +423,7 @@ impl Node {
             Request::ListOwnedTenants => {
                 return Ok(Reply::Tenants(self.list_owned_tenants().await));
             }
-            Request::RelayListOwnedTenants(peer) => {
-                return self
-                    .peers
-                    .call_live(&peer, Request::ListOwnedTenants)
-                    .boxed()
-                    .await;
-            }
+            Request::RelayListOwnedTenants(_) => return Ok(Reply::Refused),
             Request::Tenant(tenant, request) => {
                 return Box::pin(self.handle_tenant_request(&tenant, *request, &lease)).await;
             }

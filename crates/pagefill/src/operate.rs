@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use comfy_table::Table;
 use indicatif::HumanDuration;
-use pagefill_cluster::{NodeStatus, TenantState, TenantStatus};
+use pagefill_cluster::{NodeStatus, TenantListEntry, TenantState, TenantStatus};
 use pagefill_format::TenantName;
 use reqwest::Method;
 use serde_json::json;
@@ -15,7 +15,7 @@ use serde_json::json;
 use crate::admin_client::AdminOptions;
 use crate::output::{create_table, format_bytes, print_line, print_result};
 
-/// `status` shows at most this many unconfirmed tenants, fills and failovers.
+/// `status` shows at most this many fills and failovers.
 const MAX_STATUS_ROW_COUNT: usize = 10;
 
 #[derive(Args)]
@@ -28,7 +28,7 @@ impl StatusArgs {
     pub async fn run(self) -> Result<()> {
         let (nodes, tenants) = tokio::join!(
             self.admin.get_json::<Vec<NodeStatus>>(&["nodes"]),
-            self.admin.get_json::<Vec<TenantStatus>>(&["tenants"])
+            self.admin.get_json::<Vec<TenantListEntry>>(&["tenants"])
         );
         let nodes = nodes?;
         // The list of tenants needs the store, and that of the servers does not.
@@ -37,8 +37,10 @@ impl StatusArgs {
         }
         let tenants = tenants?;
         let tenant_count = tenants.len();
-        let (mut unconfirmed, mut incomplete): (Vec<_>, Vec<_>) =
-            (tenants.into_iter()).partition(|tenant| tenant.state == TenantState::Unconfirmed);
+        let mut incomplete: Vec<_> = (tenants.iter())
+            .filter_map(TenantListEntry::get_status)
+            .collect();
+        let unreported_count = tenant_count - incomplete.len();
         incomplete.retain(|tenant| tenant.state == TenantState::Incomplete);
         incomplete.sort_by_key(|tenant| Reverse(compute_missing_bytes(tenant)));
         if self.admin.json {
@@ -46,25 +48,21 @@ impl StatusArgs {
                 "nodes": nodes,
                 "tenant_count": tenant_count,
                 "incomplete_tenants": incomplete,
-                "unconfirmed_tenants": unconfirmed,
+                "no_owner_reported_count": unreported_count,
             }));
         }
         print_line(format!(
-            "Servers: {}. Tenants: {tenant_count}. Filling: {}, with {} left.\n\n{}",
+            "Servers: {}. Tenants: {tenant_count}, {unreported_count} with no owner reported. Filling: {}, with {} left.\n\n{}",
             nodes.len(),
             incomplete.len(),
-            format_bytes(incomplete.iter().map(compute_missing_bytes).sum()),
+            format_bytes(incomplete.iter().copied().map(compute_missing_bytes).sum()),
             build_node_table(&nodes).trim_fmt()
         ))?;
-        incomplete.truncate(MAX_STATUS_ROW_COUNT);
-        let unconfirmed_title = format!(
-            "Unconfirmed tenants: {}. `pagefill tenants TENANT` gives the cause.",
-            unconfirmed.len()
-        );
-        unconfirmed.truncate(MAX_STATUS_ROW_COUNT);
+        let largest_fills: Vec<_> = (incomplete.into_iter().take(MAX_STATUS_ROW_COUNT))
+            .map(|status| status.clone().into())
+            .collect();
         for (title, table) in [
-            (unconfirmed_title.as_str(), build_tenant_table(&unconfirmed)),
-            ("Largest fills", build_tenant_table(&incomplete)),
+            ("Largest fills", build_tenant_table(&largest_fills)),
             ("Recent failovers", build_failover_table(&nodes)?),
         ] {
             if !table.is_empty() {
@@ -86,7 +84,7 @@ pub struct TenantsArgs {
 
 impl TenantsArgs {
     pub async fn run(self) -> Result<()> {
-        let tenants: Vec<TenantStatus> = match &self.tenant {
+        let tenants: Vec<TenantListEntry> = match &self.tenant {
             Some(tenant) => vec![self.admin.get_json(&["tenants", tenant.as_str()]).await?],
             None => self.admin.get_json(&["tenants"]).await?,
         };
@@ -191,7 +189,7 @@ fn build_node_table(nodes: &[NodeStatus]) -> Table {
     table
 }
 
-fn build_tenant_table(tenants: &[TenantStatus]) -> Table {
+fn build_tenant_table(entries: &[TenantListEntry]) -> Table {
     let mut table = create_table([
         "TENANT",
         "STATE",
@@ -202,13 +200,21 @@ fn build_tenant_table(tenants: &[TenantStatus]) -> Table {
         "SIZE",
         "FILL",
     ]);
-    for tenant in tenants {
-        // A listing does not read the log of a closed tenant, and reports its numbers as zero.
-        let format_known = |text: String| {
-            if tenant.page_size > 0 {
-                text
-            } else {
-                "-".to_owned()
+    for entry in entries {
+        let tenant = match entry {
+            TenantListEntry::Reported(tenant) => tenant,
+            TenantListEntry::NoOwnerReported { name } => {
+                table.add_row([
+                    name.as_str(),
+                    "no_owner_reported",
+                    "-",
+                    "-",
+                    "-",
+                    "-",
+                    "-",
+                    "-",
+                ]);
+                continue;
             }
         };
         table.add_row([
@@ -216,11 +222,9 @@ fn build_tenant_table(tenants: &[TenantStatus]) -> Table {
             tenant.state.to_string(),
             tenant.owner.as_deref().unwrap_or("-").to_owned(),
             tenant.standby.as_deref().unwrap_or("-").to_owned(),
-            format_known(tenant.durability.to_string()),
-            format_known(tenant.txid.to_string()),
-            format_known(format_bytes(
-                u64::from(tenant.page_count) * u64::from(tenant.page_size),
-            )),
+            tenant.durability.to_string(),
+            tenant.txid.to_string(),
+            format_bytes(u64::from(tenant.page_count) * u64::from(tenant.page_size)),
             describe_fill(tenant),
         ]);
     }
@@ -261,7 +265,7 @@ fn compute_missing_bytes(tenant: &TenantStatus) -> u64 {
 fn describe_fill(tenant: &TenantStatus) -> String {
     let missing_page_count = f64::from(tenant.missing_page_count);
     let percent = match tenant.state {
-        TenantState::Closed | TenantState::Unconfirmed => return "-".to_owned(),
+        TenantState::Closed => return "-".to_owned(),
         TenantState::Complete => return "100%".to_owned(),
         TenantState::Incomplete => {
             (100.0 - 100.0 * missing_page_count / f64::from(tenant.page_count)).floor()

@@ -1,4 +1,4 @@
-"""`pagefill status` names a tenant whose owner is cut off, and one whose `replicated` group is lost.
+"""The list works, and claims nothing about a tenant whose owner is cut off or whose `replicated` group is lost.
 
 `--control` omits both faults.
 """
@@ -27,11 +27,11 @@ def run_scenario(cluster, is_control):
         result = cluster.run_cli("tenants", "--json", "--url", outsider.url, check=False)
         seconds = round(time.monotonic() - start, 1)
         states = result.stderr if result.returncode else [tenant["state"] for tenant in json.loads(result.stdout)]
-        expected = ["complete" if is_control else "unconfirmed", "closed"]
+        expected = ["complete" if is_control else "no_owner_reported", "no_owner_reported"]
         if states != expected:
             raise BugFound(f"expected {expected}; got {states}")
         output = cluster.run_cli("status", "--url", outsider.url).stdout
-        if ("Unconfirmed tenants: 1." in output) == is_control:
+        if f"{expected.count('no_owner_reported')} with no owner reported" not in output:
             raise BugFound(f"expected a status that matches {expected}; got {output}")
         return seconds
 

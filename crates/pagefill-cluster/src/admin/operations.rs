@@ -181,7 +181,7 @@ impl Node {
     }
 
     /// Returns whether `process` uses the bucket or answers a ping. It takes 4 s if `process` is registered.
-    pub(crate) async fn is_process_running(
+    async fn is_process_running(
         self: Arc<Self>,
         process: NodeIdentity,
     ) -> Result<bool, StorageError> {

@@ -199,7 +199,7 @@ pub(crate) enum Request {
     ListRoutes,
     /// Asks whether the store promptly answers a GET of the receiver.
     ProbeRead,
-    /// From version 3: asks for the reply of a server that the sender cannot reach to `ListOwnedTenants`.
+    /// Only a server of version 3 sends this, and it is refused.
     RelayListOwnedTenants(NodeIdentity),
 }
 

@@ -4,7 +4,7 @@ use std::{fmt, path::PathBuf};
 
 use pagefill_format::{Durability, Epoch, TenantName, Txid};
 use pagefill_storage::LogHead;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer, ser::Error};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -13,9 +13,6 @@ pub enum TenantState {
     Closed,
     Incomplete,
     Complete,
-    /// The last known owner gives no confirmed status, and is running or may have left unshipped
-    /// commits. Only the list of tenants has this state. It is never sent to a peer.
-    Unconfirmed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +73,7 @@ pub struct TenantStatus {
 
 impl TenantStatus {
     /// Describes a tenant of which only the name is known.
-    pub(crate) fn new_unopened(name: TenantName) -> Self {
+    fn new_unopened(name: TenantName) -> Self {
         Self {
             name,
             owner: None,
@@ -119,6 +116,55 @@ impl TenantStatus {
             stored_bytes: head.stack.get_stored_bytes(),
             size_quota_bytes: head.manifest.size_quota_bytes,
             ..Self::new_unopened(name)
+        }
+    }
+}
+
+/// A tenant in the list of tenants.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(untagged)]
+pub enum TenantListEntry {
+    Reported(Box<TenantStatus>),
+    /// The tenant is closed or changing its owner, or its owner is unreachable or has no proof of ownership.
+    NoOwnerReported {
+        name: TenantName,
+    },
+}
+
+impl TenantListEntry {
+    pub fn get_name(&self) -> &TenantName {
+        match self {
+            Self::Reported(status) => &status.name,
+            Self::NoOwnerReported { name } => name,
+        }
+    }
+
+    pub fn get_status(&self) -> Option<&TenantStatus> {
+        match self {
+            Self::Reported(status) => Some(status),
+            Self::NoOwnerReported { .. } => None,
+        }
+    }
+}
+
+impl From<TenantStatus> for TenantListEntry {
+    fn from(status: TenantStatus) -> Self {
+        Self::Reported(status.into())
+    }
+}
+
+/// Every entry has the fields of a `TenantStatus`. Unknown ones are null, false or 0.
+impl Serialize for TenantListEntry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Reported(status) => status.serialize(serializer),
+            Self::NoOwnerReported { name } => {
+                let status = TenantStatus::new_unopened(name.clone());
+                let mut fields = serde_json::to_value(status).map_err(S::Error::custom)?;
+                fields["state"] = "no_owner_reported".into();
+                fields["durability"].take();
+                fields.serialize(serializer)
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagefill_cluster::{ErrorKind, TenantState, TenantStatus};
+use pagefill_cluster::{ErrorKind, TenantState};
 use pagefill_format::{Durability, LogState, Txid};
 use pagefill_storage::{Log, RestoreTarget, TenantBucket};
 use pagefill_store::{Priority, Store};
@@ -559,100 +559,6 @@ async fn status_of_a_stopped_replicated_group_fails_until_its_members_return() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn list_is_relayed_to_a_server_that_cannot_reach_the_owner() {
-    let cluster = Cluster::start(4, Durability::Bucket).await;
-    let group @ [owner, ..] = cluster.get_group(0).await;
-    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
-    cluster.cut_link([outsider, owner]);
-    let statuses = cluster.get_node(outsider).list_tenants().await.unwrap();
-    assert_eq!(statuses[0].owner, Some(owner.to_string()));
-}
-
-#[tokio::test(start_paused = true)]
-async fn list_shows_a_tenant_as_unconfirmed_until_its_unreachable_owner_has_stopped() {
-    let cluster = Cluster::start(4, Durability::Bucket).await;
-    let group = cluster.get_group(0).await;
-    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
-    let node = cluster.get_node(outsider);
-    cluster.isolate_server(outsider);
-    let tenant = "other".parse().unwrap();
-    node.create_tenant(&tenant).await.unwrap();
-    (crate::support::execute_sql(node, &tenant, "CREATE TABLE item (body)").await).unwrap();
-    let statuses = node.list_tenants().await.unwrap();
-    assert_unconfirmed(&statuses[0], group[0]);
-    assert_eq!(statuses[1].state, TenantState::Complete);
-    assert_eq!(statuses[1].owner, Some(outsider.to_string()));
-    cluster.crash_servers(&group);
-    // Only the first list waits for the probe of the bucket.
-    for max_wait in [10, 2, 2].map(Duration::from_secs) {
-        sleep(4 * SETTLING_TIME).await;
-        let statuses = timeout(max_wait, node.list_tenants()).await.unwrap();
-        assert_eq!(statuses.unwrap()[0].state, TenantState::Closed);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn replaced_owner_does_not_list_its_old_status() {
-    let cluster = Cluster::start(3, Durability::Bucket).await;
-    let [owner, standby, _] = cluster.get_group(0).await;
-    cluster.isolate_server(owner);
-    cluster.network.stores.lock()[&cluster.processes[owner].address]
-        .config_mut(|config| config.wait_get_per_call = STALL_DURATION);
-    cluster.insert_rows(standby, 1).await;
-    let statuses = cluster.get_node(owner).list_tenants().await.unwrap();
-    assert_unconfirmed(&statuses[0], owner);
-}
-
-fn assert_unconfirmed(status: &TenantStatus, last_owner: usize) {
-    assert_eq!(status.state, TenantState::Unconfirmed);
-    assert_eq!(status.owner, Some(last_owner.to_string()));
-    assert_eq!(status.txid, pagefill_format::Txid::ZERO);
-    assert_eq!(status.epoch, pagefill_format::Epoch::ZERO);
-    assert_eq!((&status.standby, &status.witness), (&None, &None));
-    assert_eq!(status.page_count, 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn list_shows_the_tenant_of_a_lost_replicated_group_as_unconfirmed() {
-    let mut cluster = Cluster::start(4, Durability::Replicated).await;
-    let group = cluster.get_group(0).await;
-    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
-    cluster.insert_rows(outsider, 1).await;
-    cluster.crash_servers(&group);
-    let statuses = cluster.get_node(outsider).list_tenants().await.unwrap();
-    assert_unconfirmed(&statuses[0], group[0]);
-    for index in group {
-        cluster.start_server(index, None).await;
-    }
-    sleep(4 * SETTLING_TIME).await;
-    let statuses = cluster.get_node(outsider).list_tenants().await.unwrap();
-    assert_unconfirmed(&statuses[0], group[0]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn owner_without_group_confirms_its_list_on_a_slow_store() {
-    let cluster = Cluster::start(1, Durability::Bucket).await;
-    cluster.set_store_delay(0, Duration::from_millis(2200));
-    let statuses = cluster.get_node(0).list_tenants().await.unwrap();
-    assert_eq!(statuses[0].state, TenantState::Complete);
-}
-
-#[tokio::test(start_paused = true)]
-async fn list_follows_a_handover_between_the_replies_of_two_servers() {
-    let cluster = Cluster::start(3, Durability::Replicated).await;
-    let [owner, standby, witness] = cluster.get_group(0).await;
-    (cluster.network.slow_ids.lock()).insert(cluster.processes[owner].address.clone());
-    let node = cluster.get_node(owner).clone();
-    tokio::spawn(async move {
-        sleep(Duration::from_millis(2)).await;
-        node.drain_node(&owner.to_string()).await
-    });
-    let statuses = cluster.get_node(witness).list_tenants().await.unwrap();
-    assert_eq!(statuses[0].owner, Some(standby.to_string()));
-    assert_ne!(statuses[0].state, TenantState::Unconfirmed);
-}
-
-#[tokio::test(start_paused = true)]
 async fn standby_without_gets_and_puts_passes_its_takeover_to_a_peer_with_slow_listings() {
     let cluster = Cluster::start(4, Durability::Replicated).await;
     let [owner, standby, witness] = cluster.get_group(0).await;
@@ -669,27 +575,6 @@ async fn standby_without_gets_and_puts_passes_its_takeover_to_a_peer_with_slow_l
     cluster.kill_servers(&[owner]);
     sleep(6 * SETTLING_TIME).await;
     cluster.insert_rows(witness, 1).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn list_waits_for_the_successor_of_a_dead_owner() {
-    let cluster = Cluster::start(3, Durability::Replicated).await;
-    let [owner, standby, witness] = cluster.get_group(0).await;
-    cluster.kill_servers(&[owner]);
-    let statuses = cluster.get_node(witness).list_tenants().await.unwrap();
-    assert_eq!(statuses[0].owner, Some(standby.to_string()));
-}
-
-#[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_165_list_shows_a_tenant_opened_beyond_a_partition_as_closed() {
-    let cluster = Cluster::start(3, Durability::Bucket).await;
-    let [owner, _, witness] = cluster.get_group(0).await;
-    let (node, tenant) = (cluster.get_node(witness), "other".parse().unwrap());
-    cluster.isolate_server(witness);
-    node.create_tenant(&tenant).await.unwrap();
-    (crate::support::execute_sql(node, &tenant, "CREATE TABLE item (body)").await).unwrap();
-    let statuses = cluster.get_node(owner).list_tenants().await.unwrap();
-    assert_eq!(statuses[1].state, TenantState::Closed);
 }
 
 #[tokio::test(start_paused = true)]
@@ -740,81 +625,6 @@ async fn read_returns_to_an_owner_that_refused_it_in_a_store_outage() {
     let reads = timeout(Duration::from_secs(10), join_all(reads));
     let (result, ()) = tokio::join!(reads, end_partition);
     result.expect("a read waits for the store");
-}
-
-#[tokio::test(start_paused = true)]
-async fn list_shows_a_recreated_tenant_as_closed() {
-    for (server_count, durability) in [(1, Durability::Bucket), (4, Durability::Replicated)] {
-        let cluster = Cluster::start(server_count, durability).await;
-        let node = cluster.get_node(0);
-        node.delete_tenant(&cluster.tenant).await.unwrap();
-        node.create_tenant(&cluster.tenant).await.unwrap();
-        for process in &cluster.processes {
-            let started_at = Instant::now();
-            let statuses = process.node.list_tenants().await.unwrap();
-            assert_eq!(statuses[0].state, TenantState::Closed);
-            assert!(started_at.elapsed() < Duration::from_millis(500));
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn list_shows_a_recreated_tenant_as_closed_after_its_former_owner_has_restarted() {
-    for store_delay in [Duration::ZERO, Duration::from_millis(1500)] {
-        let mut cluster = Cluster::start(4, Durability::Replicated).await;
-        let group = cluster.get_group(0).await;
-        let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
-        cluster.insert_rows(outsider, 1).await;
-        let node = cluster.get_node(group[0]);
-        node.delete_tenant(&cluster.tenant).await.unwrap();
-        // A surviving member would open the new tenant during the slow list.
-        cluster.kill_servers(&group);
-        cluster.start_server(group[0], None).await;
-        let node = cluster.get_node(outsider);
-        node.create_tenant(&cluster.tenant).await.unwrap();
-        cluster.set_store_delay(outsider, store_delay);
-        let statuses = node.list_tenants().await.unwrap();
-        assert_eq!(statuses[0].state, TenantState::Closed, "{store_delay:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn list_asks_the_successor_that_it_finds_in_the_log() {
-    let mut cluster = Cluster::start(4, Durability::Replicated).await;
-    let group = cluster.get_group(0).await;
-    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
-    cluster.insert_rows(outsider, 1).await;
-    cluster.kill_servers(&group);
-    let node = cluster.get_node(outsider).clone();
-    assert_unconfirmed(&node.list_tenants().await.unwrap()[0], group[0]);
-    sleep(7 * SETTLING_TIME).await;
-    cluster.network.stores.lock()[&cluster.processes[outsider].address]
-        .config_mut(|config| config.wait_get_per_call = Duration::from_millis(1500));
-    let list = tokio::spawn(async move { node.list_tenants().await });
-    // The group returns while the list reads the log.
-    sleep(Duration::from_millis(100)).await;
-    for index in group {
-        let wal_directory = cluster.get_wal_directory(index);
-        cluster.start_server(index, Some(&wal_directory)).await;
-    }
-    cluster.insert_rows(group[0], 1).await;
-    let statuses = list.await.unwrap().unwrap();
-    let expected = cluster.get_status(group[0]).await;
-    assert_eq!(statuses[0].txid, expected.txid, "{statuses:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn successive_lists_share_a_read_of_a_lost_groups_log() {
-    let cluster = Cluster::start(4, Durability::Replicated).await;
-    let group = cluster.get_group(0).await;
-    let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
-    cluster.insert_rows(outsider, 1).await;
-    cluster.kill_servers(&group);
-    let node = cluster.get_node(outsider);
-    node.list_tenants().await.unwrap();
-    cluster.stall_store_reads(false);
-    let statuses = timeout(Duration::from_secs(1), node.list_tenants()).await;
-    assert_unconfirmed(&statuses.unwrap().unwrap()[0], group[0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -1045,7 +855,7 @@ async fn dead_peer_is_not_replaced_until_the_store_answers_gets() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_165_status_does_not_settle_a_deletion_after_a_sweep() {
+async fn read_settles_a_dead_owners_deletion_after_a_sweep() {
     let mut cluster = Cluster::start(1, Durability::Bucket).await;
     cluster.abandon_deletion(0, Duration::from_secs(4)).await;
     // A sweep does this, because the log has no deletion yet.
@@ -1056,9 +866,14 @@ async fn expected_failure_of_bug_165_status_does_not_settle_a_deletion_after_a_s
         .unwrap();
     cluster.kill_servers(&[0]);
     cluster.start_server(0, None).await;
-    assert_eq!(cluster.get_status(0).await.state, TenantState::Closed);
+    let first_result = cluster.count_rows(0).await.map_err(|error| error.kind);
+    assert!(matches!(
+        first_result,
+        Ok(0) | Err(ErrorKind::TenantNotFound)
+    ));
     sleep(SETTLING_TIME).await;
-    assert_eq!(cluster.get_status_error(0).await, ErrorKind::TenantNotFound);
+    let later_result = cluster.count_rows(0).await.map_err(|error| error.kind);
+    assert_eq!(later_result, first_result);
 }
 
 #[tokio::test(start_paused = true)]

@@ -94,7 +94,7 @@ async fn list_omits_and_settles_an_unfinished_creation() {
     cluster.crash_servers(&[0]);
     for _ in 0..2 {
         let statuses = reader.list_tenants().await.unwrap();
-        let names = Vec::from_iter(statuses.iter().map(|status| status.name.as_str()));
+        let names = Vec::from_iter(statuses.iter().map(|entry| entry.get_name().as_str()));
         assert_eq!(names, ["app"]);
         sleep(PUT_DELAY).await;
     }

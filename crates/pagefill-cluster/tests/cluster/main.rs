@@ -39,6 +39,7 @@ mod short_faults;
 mod slow_open;
 mod standby;
 mod store_bill;
+mod tenant_list;
 mod upgrade;
 mod usage;
 mod write_admission;

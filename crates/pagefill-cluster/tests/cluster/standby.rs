@@ -153,12 +153,17 @@ async fn standby_stays_until_the_target_of_a_move_has_loaded() {
     let mut unprotected_times = BTreeMap::<_, Duration>::new();
     let started_at = Instant::now();
     loop {
-        let statuses = nodes[0].list_tenants().await.unwrap();
-        if (statuses.iter()).any(|status| status.owner.as_deref() == Some("target")) {
+        let entries = nodes[0].list_tenants().await.unwrap();
+        let mut statuses = entries.iter().filter_map(|entry| entry.get_status());
+        if statuses.any(|status| status.owner.as_deref() == Some("target")) {
             break;
         }
-        for status in statuses.iter().filter(|status| status.standby.is_none()) {
-            *unprotected_times.entry(status.name.clone()).or_default() += POLL_INTERVAL;
+        for entry in entries {
+            if (entry.get_status()).is_none_or(|status| status.standby.is_none()) {
+                *unprotected_times
+                    .entry(entry.get_name().clone())
+                    .or_default() += POLL_INTERVAL;
+            }
         }
         assert!(
             started_at.elapsed() < Duration::from_secs(120),

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{name: string, owner: ?string, standby: ?string, witness: ?string,
- *   durability: string, is_replicating: boolean, txid: number, state: string,
+ *   durability: ?string, is_replicating: boolean, txid: number, state: string,
  *   page_size: number, page_count: number, missing_page_count: number, fill_paused: boolean,
  *   fill_pages_per_second: number, fill_error: ?string, presence_map: number[]}} Tenant
  * @typedef {{tenant: string, previous_owner: ?string, unix_ms: number, takeover_ms: number}} Failover
@@ -23,7 +23,7 @@ const MAX_CLOSED_TENANT_REQUEST_COUNT = 3;
 const MAX_TENANT_ROW_COUNT = 100;
 const MAX_FAILOVER_ROW_COUNT = 20;
 const PRESENCE_BUCKET_COUNT = 128;
-const STATE_ORDER = ["unconfirmed", "incomplete", "complete", "closed"];
+const STATE_ORDER = ["incomplete", "complete", "no_owner_reported"];
 /** @type {Record<string, string>} */
 const SERVER_STATE_CLASSES = { up: "healthy", draining: "warning" };
 
@@ -82,8 +82,7 @@ function createDurabilityCell(tenant) {
 
 /** @param {Tenant} tenant */
 function createFillCell(tenant) {
-  if (tenant.state === "unconfirmed") return createCell(tenant.state, "error");
-  if (tenant.state !== "incomplete") return createCell(tenant.state, "muted");
+  if (tenant.state !== "incomplete") return createCell(tenant.state.replaceAll("_", " "), "muted");
   const percent = `${Math.floor(100 * (1 - tenant.missing_page_count / Math.max(1, tenant.page_count)))}%`;
   if (tenant.fill_error) return createCell(`${percent} · ${tenant.fill_error}`, "error");
   if (tenant.fill_paused) return createCell(`${percent} · paused`, "warning");
@@ -95,7 +94,7 @@ function createFillCell(tenant) {
 function createPresenceMap(tenant) {
   const map = createElement("div", "presence-map");
   map.title = `${tenant.missing_page_count} of ${tenant.page_count} pages are missing`;
-  const bucketCount = ["closed", "unconfirmed"].includes(tenant.state) ? 1 : PRESENCE_BUCKET_COUNT;
+  const bucketCount = tenant.owner ? PRESENCE_BUCKET_COUNT : 1;
   for (let index = 0; index < bucketCount; index++) {
     const bucket = map.appendChild(document.createElement("i"));
     const percent = tenant.state === "complete" ? 100 : (tenant.presence_map[index] ?? 0);
@@ -111,8 +110,8 @@ function renderSummary() {
   const otherCounts = Object.entries(others).map(([state, members]) => `${members?.length} ${state}`);
   /** @type {Record<string, string>} */
   const notes = { "Servers up": otherCounts.join(" · "), Failovers: "since each server started" };
-  const unconfirmedCount = tenants.filter((tenant) => tenant.state === "unconfirmed").length;
-  if (unconfirmedCount) notes.Tenants = `${unconfirmedCount.toLocaleString()} unconfirmed`;
+  const unreportedCount = tenants.filter((tenant) => tenant.state === "no_owner_reported").length;
+  if (unreportedCount) notes.Tenants = `${unreportedCount.toLocaleString()} with no owner reported`;
   const figures = {
     "Servers up": `${up.length} of ${servers.length}`,
     Tenants: tenants.length.toLocaleString(),
@@ -150,11 +149,11 @@ function renderRacks() {
 }
 
 /**
- * The list has only the name of a closed tenant. Returns what is known of it, and requests more.
+ * The list has only the name of a tenant that no owner reported. Returns what is known of it, and requests more.
  * @param {Tenant} tenant
  */
 function getTenantDetails(tenant) {
-  if (tenant.page_size || tenant.state === "unconfirmed") {
+  if (tenant.page_size) {
     closedTenants.delete(tenant.name);
     return tenant;
   }

@@ -212,14 +212,7 @@ test("shows closed tenants, exact matches, draining servers and all failovers", 
     .evaluateAll((names) => names.map((name) => getComputedStyle(name, "::before").color));
   assert.equal(new Set(colors).size, 3);
 
-  await page.route("**/admin/v1/tenants", async (route) => {
-    const tenants = await (await route.fetch()).json();
-    Object.assign(tenants[3], { state: "unconfirmed", owner: "lost-server" });
-    await route.fulfill({ json: tenants });
-  });
-  await page.getByLabel("Filter").fill("");
-  await page.locator("#tenants tr:first-child", { hasText: /^a3-shoplost-server.*unconfirmed$/ }).waitFor();
-  await page.locator("#summary .card", { hasText: /Tenants.*1 unconfirmed/ }).waitFor();
+  await page.locator("#summary .card", { hasText: /Tenants.*6 with no owner reported/ }).waitFor();
 
   await page.route("**/admin/v1/tenants", (route) => route.fulfill({ status: 502, body: "<h1>Bad Gateway</h1>" }));
   await page.getByRole("alert").getByText("answered with HTTP status 502").waitFor();

@@ -29,6 +29,7 @@ async fn previous_owner_is_the_standby_of_a_tenant_that_moved_for_balance() {
     sleep(SETTLING_TIME).await;
     let after = added.list_tenants().await.unwrap();
     let moved: Vec<_> = (before.iter().zip(&after))
+        .map(|(before, after)| (before.get_status().unwrap(), after.get_status().unwrap()))
         .filter(|(_, after)| after.owner.as_deref() == Some("added"))
         .collect();
     assert!(moved.len() >= 4, "only {} tenants moved", moved.len());
