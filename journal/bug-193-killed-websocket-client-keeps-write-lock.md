@@ -13,6 +13,10 @@
 - **Cost:** the owner checks its streams every 250 ms; over 60 kills the longest write took 0.27 s. An owner of
   `2c31e40` has no leases, and keeps the lock until the idle timeout.
 
-## Still open
+## A cancellation that overtakes its request
 
-On a busy machine, a write waited 5 s in 3 of 48 runs of the case on `7935bbd`, each of up to 60 kills. It did in none of 95 runs on `287791b`, and in none of 28 each on `ce807c5` and `23d16f2`, so it may be a regression. The cause is not known, and no fix was tried. The case is an expected failure.
+The stall came back in 3 of 48 runs on a busy machine. The sender puts `CancelLease` behind its request on one connection, but the receiver runs each frame in a task of its own. The cancellation could run first, find no lease, and be forgotten. Pausing the owner for 8 ms, so that it reads both frames at once, triggers it.
+
+A cancellation now creates the lease if need be, and keeps it for one lease duration, after which an overtaken attempt has expired anyway. `EndDeliveries` had the same race, but remembering it would also end a later attempt through the same relay. So the transport numbers messages as they arrive, and an end applies only to lower numbers. Running the start of each handler on the connection's task would have kept the order only while the sender's verification needs no wait.
+
+Tests: `transaction_ends_if_a_cancellation_overtakes_its_request`, `end_of_deliveries_applies_by_arrival_order_whichever_task_runs_first`, and the case with `--pause`.

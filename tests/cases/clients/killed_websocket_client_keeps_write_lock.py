@@ -3,29 +3,33 @@
 Expected: its disconnect ends the transaction.
 
 The client writes in a loop through a server that is not the owner, so some kills fall while a reply of the owner is in
-transit. With `--control`, the client uses the owner.
+transit. With `--control`, the client uses the owner. With `--pause`, the owner is stopped while one statement is sent and
+the client is killed, so it reads the request and its cancellation together.
 """
 
 import multiprocessing
 import random
+import signal
+import sys
 import time
 from multiprocessing.synchronize import Event
 
 from harness import BugFound, Case, Cluster, Server, run_case
 from support.websocket import HranaSocket
 
-CASES = [Case(bug=193, expected_failure=r"after kill \d+, a write waited [4-7]\.\d s$")]
+CASES = [Case(bug=193), Case(bug=193, flags="--pause")]
 
 KILL_COUNT = 60
 IDLE_TIMEOUT_S = 5
 
 
-def write_in_transaction(server: Server, has_lock: Event) -> None:
+def write_in_transaction(server: Server, has_lock: Event, may_write: Event) -> None:
     socket = HranaSocket(server, "shop")
     socket.exchange_message({"type": "hello", "jwt": None})
     socket.send_request({"type": "open_stream", "stream_id": 1})
     socket.send_request({"type": "execute", "stream_id": 1, "stmt": {"sql": "BEGIN IMMEDIATE"}})
     has_lock.set()
+    may_write.wait()
     while True:
         socket.send_request({"type": "execute", "stream_id": 1, "stmt": {"sql": "INSERT INTO orders VALUES (1)"}})
 
@@ -38,13 +42,19 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     owner, _, witness = cluster.wait_for_group("shop")
     max_wait_s = 0.0
     for index in range(KILL_COUNT):
-        has_lock = multiprocessing.Event()
-        client = multiprocessing.Process(target=write_in_transaction, args=(owner if is_control else witness, has_lock))
+        has_lock, may_write = multiprocessing.Event(), multiprocessing.Event()
+        arguments = (owner if is_control else witness, has_lock, may_write)
+        client = multiprocessing.Process(target=write_in_transaction, args=arguments)
         client.start()
         assert has_lock.wait(30)
-        time.sleep(random.uniform(0.05, 0.1))
+        if "--pause" in sys.argv:
+            owner.process.send_signal(signal.SIGSTOP)
+        may_write.set()
+        time.sleep(0.004 if "--pause" in sys.argv else random.uniform(0.05, 0.1))
         client.kill()
         client.join()
+        time.sleep(0.003)
+        owner.process.send_signal(signal.SIGCONT)
         sent_at = time.monotonic()
         cluster.execute_sql("shop", "INSERT INTO orders VALUES (2)")
         max_wait_s = max(max_wait_s, time.monotonic() - sent_at)

@@ -16,7 +16,7 @@ use crate::{
     CallError, ErrorKind, KeyId, Node, RequestError, VersionRange,
     membership::records::Standing,
     message::{Reply, Request, TenantRequest},
-    peers::request_lease::LeaseTerm,
+    peers::request_lease::{Arrival, LeaseTerm},
     placement::Load,
 };
 
@@ -152,14 +152,24 @@ fn report_malformed_message(error: postcard::Error) -> Response {
 
 impl Node {
     /// Answers a message from another server's `Transport::call`.
-    pub async fn handle_message(self: &Arc<Self>, message: Bytes) -> Bytes {
+    ///
+    /// A transport calls this in the order in which messages arrive, and may poll the futures in any order.
+    pub fn handle_message(
+        self: &Arc<Self>,
+        message: Bytes,
+    ) -> impl Future<Output = Bytes> + Send + use<> {
+        let (node, arrival_index) = (self.clone(), self.peers.leases.count_arrival());
+        async move { node.answer_message(message, arrival_index).await }
+    }
+
+    async fn answer_message(self: &Arc<Self>, message: Bytes, arrival_index: u64) -> Bytes {
         let (header, body) = match postcard::take_from_bytes::<Header>(&message) {
             Ok(parts) => parts,
             Err(error) => {
                 return encode_message(&Ok::<_, Rejection>(report_malformed_message(error)));
             }
         };
-        let result = self.receive_message(header, body).await;
+        let result = self.receive_message(header, body, arrival_index).await;
         match result.is_ok() && header.version >= LEASE_VERSION {
             true => encode_message(&(result, self.peers.leases.read_time())),
             false => encode_message(&result),
@@ -170,6 +180,7 @@ impl Node {
         self: &Arc<Self>,
         header: Header,
         body: &[u8],
+        arrival_index: u64,
     ) -> Result<Response, Rejection> {
         if header.receiver_incarnation != self.identity.incarnation {
             return Err(Rejection::WrongIncarnation);
@@ -196,7 +207,11 @@ impl Node {
             let result = self.stopping.run_until_cancelled(joined).await;
             (result.ok_or(Rejection::WrongIncarnation)?).map_err(|_| Rejection::Stalled)?;
         }
-        self.dispatch_message(sender, message, term).await
+        let arrival = Arrival {
+            sender,
+            index: arrival_index,
+        };
+        self.dispatch_message(arrival, message, term).await
     }
 
     /// Fails unless `sender` has a record in this server's bucket.
@@ -225,7 +240,7 @@ impl Node {
 
     pub(crate) async fn dispatch_message(
         self: &Arc<Self>,
-        sender: u64,
+        arrival: Arrival,
         message: Message,
         term: Option<LeaseTerm>,
     ) -> Result<Response, Rejection> {
@@ -241,7 +256,7 @@ impl Node {
             Message::Join | Message::Leave => Response::Done,
             Message::Request(request) => {
                 // The handler outlives a call that is dropped, but the delivery does not.
-                let delivery = self.peers.leases.begin_delivery(sender, term);
+                let delivery = self.peers.leases.begin_delivery(arrival, term);
                 let handler = self.clone().spawn_handler(request, delivery.0.clone());
                 Response::Reply(handler.await.unwrap_or(Reply::Interrupted))
             }
@@ -256,7 +271,7 @@ impl Node {
                 Response::Done
             }
             Message::EndDeliveries(request_id) => {
-                self.peers.leases.end_deliveries(sender, request_id);
+                self.peers.leases.end_deliveries(arrival, request_id);
                 Response::Done
             }
             Message::PingRouter(router) => match self.peers.ping_router(&router).await {
@@ -264,7 +279,12 @@ impl Node {
                 false => Response::Reply(Reply::Refused),
             },
             Message::PollChallenge { echoed } => {
-                (self.peers.leases.challenges.answer_poll(sender, echoed)).await
+                (self
+                    .peers
+                    .leases
+                    .challenges
+                    .answer_poll(arrival.sender, echoed))
+                .await
             }
             Message::ListKeys => Response::Keys(self.list_key_ids()),
             Message::ReloadKeys => match self.reload_keys().await {

@@ -202,8 +202,11 @@ impl Peers {
         term: Option<LeaseTerm>,
     ) -> Result<Response, CallError> {
         let node = self.node.upgrade().ok_or(CallError::NotSent)?;
-        let sender = node.identity.incarnation;
-        (node.dispatch_message(sender, message, term).await).map_err(|_| CallError::NotSent)
+        let arrival = request_lease::Arrival {
+            sender: node.identity.incarnation,
+            index: self.leases.count_arrival(),
+        };
+        (node.dispatch_message(arrival, message, term).await).map_err(|_| CallError::NotSent)
     }
 
     /// Like `send`, but gives up when the peer fails.

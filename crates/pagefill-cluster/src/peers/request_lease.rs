@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use pagefill_format::{NodeIdentity, RequestId};
 use pagefill_storage::LeaseStart;
 use parking_lot::Mutex;
@@ -75,6 +75,21 @@ pub(crate) struct LeaseTerm {
     return_path: Option<ReturnPath>,
 }
 
+/// Who sent a message, and when it arrived relative to others. Their tasks can run in any order.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    /// The sender's incarnation.
+    pub sender: u64,
+    pub index: u64,
+}
+
+impl Arrival {
+    /// Returns whether `other` is an earlier message of the same sender.
+    fn follows(self, other: Self) -> bool {
+        self.sender == other.sender && self.index > other.index
+    }
+}
+
 /// The time since the server's start, including any suspension of its host. It never decreases.
 struct LeaseClock(Mutex<(LeaseStart, Duration)>);
 
@@ -104,7 +119,7 @@ pub(crate) struct LeaseTable {
     /// Keyed by incarnation.
     readings: Mutex<HashMap<u64, ClockReading>>,
     leases: Mutex<HashMap<RequestId, Weak<RequestLease>>>,
-    delivery_count: AtomicU64,
+    arrival_count: AtomicU64,
     /// One for each return path of a lease.
     probes: Mutex<Vec<Weak<RouterProbe>>>,
     pub challenges: Challenges,
@@ -116,7 +131,7 @@ impl LeaseTable {
             clock: LeaseClock((LeaseStart::now(), Duration::ZERO).into()),
             readings: Mutex::default(),
             leases: Mutex::default(),
-            delivery_count: AtomicU64::new(0),
+            arrival_count: AtomicU64::new(0),
             probes: Mutex::default(),
             challenges: Challenges::default(),
         })
@@ -156,32 +171,52 @@ impl LeaseTable {
         self.leases.lock().get(&request_id)?.upgrade()
     }
 
+    /// Returns the next `Arrival::index`.
+    pub fn count_arrival(&self) -> u64 {
+        self.arrival_count.fetch_add(1, Relaxed)
+    }
+
+    fn create_lease(self: &Arc<Self>, request_id: Option<RequestId>) -> Arc<RequestLease> {
+        Arc::new(RequestLease {
+            table: self.clone(),
+            request_id,
+            state: watch::Sender::default(),
+        })
+    }
+
+    fn get_or_create_lease(self: &Arc<Self>, request_id: RequestId) -> Arc<RequestLease> {
+        let mut leases = self.leases.lock();
+        let entry = leases.entry(request_id).or_default();
+        let lease = (entry.upgrade()).unwrap_or_else(|| self.create_lease(Some(request_id)));
+        *entry = Arc::downgrade(&lease);
+        lease
+    }
+
+    /// Returns the lease of `request_id`, and keeps it until the term of an overtaken attempt has ended.
+    fn retain_lease(self: &Arc<Self>, request_id: RequestId) -> Arc<RequestLease> {
+        let lease = self.get_or_create_lease(request_id);
+        let retained = lease.clone();
+        tokio::spawn(sleep(LEASE_DURATION).map(|()| drop(retained)));
+        lease
+    }
+
     /// Registers the arrival of a request. Its attempts share one lease. Without `term`, as from a
     /// server of version 2, the lease lasts as long as the result.
-    pub fn begin_delivery(self: &Arc<Self>, sender: u64, term: Option<LeaseTerm>) -> Delivery {
-        let create_lease = || {
-            Arc::new(RequestLease {
-                table: self.clone(),
-                request_id: term.as_ref().map(|term| term.request_id),
-                state: watch::Sender::default(),
-            })
+    pub fn begin_delivery(self: &Arc<Self>, arrival: Arrival, term: Option<LeaseTerm>) -> Delivery {
+        let lease = match &term {
+            Some(term) => self.get_or_create_lease(term.request_id),
+            None => self.create_lease(None),
         };
-        let lease = term.as_ref().map_or_else(create_lease, |term| {
-            let mut leases = self.leases.lock();
-            let entry = leases.entry(term.request_id).or_default();
-            let lease = entry.upgrade().unwrap_or_else(create_lease);
-            *entry = Arc::downgrade(&lease);
-            lease
-        });
         let deadline = term.as_ref().map_or(Duration::MAX, |term| term.deadline);
         let probe = term.and_then(|term| Some(self.get_probe(term.return_path?)));
-        let delivery_index = self.delivery_count.fetch_add(1, Relaxed);
         lease.state.send_modify(|state| {
-            state.deadline = state.deadline.max(deadline);
-            state.senders.insert(delivery_index, sender);
-            state.probe = probe;
+            if !state.delivery_ends.iter().any(|end| end.follows(arrival)) {
+                state.deadline = state.deadline.max(deadline);
+                state.senders.insert(arrival.index, arrival.sender);
+                state.probe = probe;
+            }
         });
-        Delivery(lease, delivery_index)
+        Delivery(lease, arrival.index)
     }
 
     pub fn renew_lease(&self, term: LeaseTerm) {
@@ -190,25 +225,26 @@ impl LeaseTable {
         }
     }
 
-    pub fn cancel_lease(&self, request_id: RequestId) {
-        if let Some(lease) = self.find_lease(request_id) {
-            lease.state.send_modify(|state| state.is_cancelled = true);
-        }
+    pub fn cancel_lease(self: &Arc<Self>, request_id: RequestId) {
+        (self.retain_lease(request_id).state).send_modify(|state| state.is_cancelled = true);
     }
 
-    /// Ends the attempts from the incarnation `sender`, as the closing of its connection would.
-    pub fn end_deliveries(&self, sender: u64, request_id: RequestId) {
-        if let Some(lease) = self.find_lease(request_id) {
-            (lease.state).send_modify(|state| state.senders.retain(|_, other| *other != sender));
-        }
+    /// Ends the attempts that `end` follows, as the closing of their connection would.
+    pub fn end_deliveries(self: &Arc<Self>, end: Arrival, request_id: RequestId) {
+        self.retain_lease(request_id).state.send_modify(|state| {
+            (state.senders).retain(|&index, &mut sender| !end.follows(Arrival { sender, index }));
+            state.delivery_ends.push(end);
+        });
     }
 }
 
 #[derive(Default)]
 struct LeaseState {
     deadline: Duration,
-    /// The sender's incarnation for each attempt that can still be answered, by delivery index.
+    /// The sender's incarnation for each attempt that can still be answered, by arrival index.
     senders: BTreeMap<u64, u64>,
+    /// The arrivals of `Message::EndDeliveries`.
+    delivery_ends: Vec<Arrival>,
     is_cancelled: bool,
     /// For the return path of the last attempt, if it has one.
     probe: Option<Arc<RouterProbe>>,
@@ -465,9 +501,50 @@ impl Drop for LeaseGrantor {
                     peers.leases.cancel_lease(request_id);
                 }
             } else if peers.may_support_leases(&peer) {
-                // It follows the request on the data lane, so it cannot arrive first.
+                // It follows the request on the data lane.
                 let cancel = async move { peers.send(&peer, message).await };
                 tokio::spawn(timeout(PING_TIMEOUT, cancel));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn end_of_deliveries_applies_by_arrival_order_whichever_task_runs_first() {
+        // The sender and index of an attempt, and whether an end from sender 1 with index 5 spares it.
+        let cases = [(1, 4, false), (1, 6, true), (2, 4, true)];
+        for (sender, index, expected) in cases {
+            for is_end_first in [false, true] {
+                let (table, request_id) = (LeaseTable::new(), RequestId::generate());
+                let end_deliveries = || {
+                    table.end_deliveries(
+                        Arrival {
+                            sender: 1,
+                            index: 5,
+                        },
+                        request_id,
+                    )
+                };
+                let term = LeaseTerm {
+                    request_id,
+                    deadline: Duration::MAX,
+                    return_path: None,
+                };
+                is_end_first.then(end_deliveries);
+                let delivery = table.begin_delivery(Arrival { sender, index }, Some(term));
+                (!is_end_first).then(end_deliveries);
+                assert_eq!(
+                    delivery.0.is_valid(),
+                    expected,
+                    "{sender} {index} {is_end_first}"
+                );
+                drop(delivery);
+                sleep(2 * LEASE_DURATION).await;
+                assert!(table.leases.lock().is_empty());
             }
         }
     }

@@ -381,9 +381,9 @@ impl TcpTransport {
         let closed = CancellationToken::new();
         let _close_guard = closed.clone().drop_guard();
         let handle_message = |call_id, message| {
-            let (node, reply_sender) = (node.clone(), reply_sender.clone());
+            let (reply, reply_sender) = (node.handle_message(message), reply_sender.clone());
             tokio::spawn(closed.child_token().run_until_cancelled_owned(async move {
-                _ = reply_sender.send((call_id, node.handle_message(message).await))
+                _ = reply_sender.send((call_id, reply.await))
             }));
         };
         let outgoing = interleave_replies(replies);

@@ -247,6 +247,21 @@ async fn transaction_ends_if_its_client_leaves_while_the_reply_is_in_transit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn transaction_ends_if_a_cancellation_overtakes_its_request() {
+    let scenario = Scenario::start(Durability::Bucket).await;
+    let (cluster, mut stream) = (&scenario.cluster, scenario.open_stream(scenario.router));
+    stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+    *cluster.network.overtaken_text.lock() = Some(INSERT);
+    (timeout(SECOND / 200, stream.execute(&[INSERT])).await).unwrap_err();
+    sleep(SECOND / 10).await;
+    // A WebSocket ends its streams with the last baton that it has.
+    _ = stream.execute(&["ROLLBACK"]).await;
+    let write = timeout(SECOND / 2, cluster.insert_rows(scenario.owner, 1));
+    write.await.expect("the write lock is still held");
+    assert_eq!(cluster.count_rows(scenario.owner).await.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn transaction_continues_after_a_retry_has_replayed_its_reply() {
     let scenario = Scenario::start(Durability::Bucket).await;
     let mut stream = scenario.open_stream(scenario.router);

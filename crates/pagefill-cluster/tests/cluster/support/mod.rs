@@ -49,6 +49,8 @@ pub struct Network {
     pub held_reply_ids: watch::Sender<BTreeSet<String>>,
     /// A server that receives a message with this text ends: it is removed from `nodes`.
     pub fatal_text: Mutex<Option<&'static str>>,
+    /// A message with this text arrives at once, but its task starts 10 ms late, even if the call is dropped.
+    pub overtaken_text: Mutex<Option<&'static str>>,
     /// `fatal_text` ends no server once `nodes` has only this many.
     pub min_node_count: Mutex<usize>,
     /// Calls between the two servers of a pair never end.
@@ -96,8 +98,8 @@ impl Transport for NodeTransport {
         if lane == Lane::Control && !control_delay.is_zero() {
             tokio::time::sleep(control_delay).await;
         }
-        let is_fatal = |text: &str| String::from_utf8_lossy(&message).contains(text);
-        if network.fatal_text.lock().is_some_and(is_fatal)
+        let has_text = |text: &str| String::from_utf8_lossy(&message).contains(text);
+        if network.fatal_text.lock().is_some_and(has_text)
             && network.nodes.lock().len() > *network.min_node_count.lock()
         {
             network.nodes.lock().remove(address);
@@ -108,6 +110,14 @@ impl Transport for NodeTransport {
         let mut reset_links = network.reset_links.subscribe();
         if reset_links.borrow().contains(&link) {
             return Err(CallError::NotSent);
+        }
+        if network.overtaken_text.lock().is_some_and(has_text) {
+            let reply = node.handle_message(message);
+            let task = tokio::spawn(async {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                reply.await
+            });
+            return Ok(task.await.unwrap());
         }
         let reply = tokio::select! {
             biased;
