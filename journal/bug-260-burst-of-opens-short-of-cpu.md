@@ -141,3 +141,7 @@ was not found. These runs are too few to compare the builds.
 - Reads, standbys and handovers open tenants without the limit.
 - A handler does not learn that its caller has left. Only time limits the handlers in the open queue.
 - `open_replica`, a started `probe_log` and the store client's queue have no deadline.
+
+## Why an overload outlasted its clients
+
+One task measured the load, which also stamped liveness, and swept every replica each 30 s, with one blocking call for each idle one. Short of CPU, the sweep took over 10 s, so the server failed its pings, and the repair work of those false failovers kept it short of CPU. The stamp now has a task that does nothing else, and the sweep another. `servers_answer_pings_while_their_sweeps_wait_for_a_thread` holds the only blocking thread for 90 s; before the change the tenant's group was replaced. Opens for clients that have left, and the lack of a budget for repair work, remain.

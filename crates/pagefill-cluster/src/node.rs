@@ -30,7 +30,7 @@ use crate::{
         metering::{UsageMeter, is_spool_read},
     },
     failover::{overload::OpenLimit, takeover::TakeoverCause},
-    membership::registry::Registry,
+    membership::{records::derive_cluster_name, registry::Registry},
     message::{Reply, Request, TenantRequest, wire::Message},
     peers::{
         Peers,
@@ -77,6 +77,14 @@ pub enum StartError {
     #[error("--node-id {node_id} is in use by the running server at {address}")]
     DuplicateNodeId { node_id: String, address: String },
     #[error(
+        "server {node_id} runs on this bucket with the cluster name {expected}, but this server has {actual}; give all servers the same --store and --store-endpoint, or pass --cluster-name {expected}"
+    )]
+    OtherClusterName {
+        node_id: String,
+        expected: String,
+        actual: String,
+    },
+    #[error(
         "servers {node_ids:?} are running an earlier release (protocol version 1) on this bucket, and cannot share a cluster with this one; stop all of them first"
     )]
     Version1Running { node_ids: BTreeSet<String> },
@@ -114,8 +122,10 @@ pub struct Node {
     pub(crate) drivers: Mutex<HashMap<TenantName, Arc<GroupDriver>>>,
     pub(crate) replicas: Mutex<BTreeMap<TenantName, Arc<Replica>>>,
     pub(crate) directory_locks: Mutex<BTreeMap<TenantName, Weak<DirectoryLock>>>,
-    /// What pings report, and when it was measured.
-    pub(crate) load: Mutex<(Load, Option<Instant>)>,
+    /// What pings report.
+    pub(crate) load: Mutex<Load>,
+    /// When a worker thread last ran `run_heartbeat`.
+    pub(crate) heartbeat_at: Mutex<Option<Instant>>,
     pub(crate) incoming_tenants: Mutex<IncomingTenants>,
     /// Empty if the transport needs no keys.
     pub(crate) key_ring: OnceLock<Arc<KeyRing>>,
@@ -219,7 +229,9 @@ impl Node {
             page_memory_bytes: options.page_memory.as_u64(),
             ..ResourceBudget::default()
         }));
-        let registry = Arc::new(Registry::new(store.clone(), identity.clone()));
+        let cluster_name = (options.cluster_name.clone())
+            .unwrap_or_else(|| derive_cluster_name(store.get_location()));
+        let registry = Arc::new(Registry::new(store.clone(), identity.clone(), cluster_name));
         let bucket_lease = BucketLease::new(&store)?;
         Ok(Arc::new_cyclic(|node| Self {
             meter: UsageMeter::new(&store, identity.incarnation),
@@ -242,6 +254,7 @@ impl Node {
             replicas: Mutex::default(),
             directory_locks: Mutex::default(),
             load: Mutex::default(),
+            heartbeat_at: Mutex::default(),
             incoming_tenants: Mutex::default(),
             key_ring: OnceLock::new(),
             write_version: AtomicU32::default(),
@@ -287,7 +300,9 @@ impl Node {
         self.spawn(self.clone().run_notice_collection());
         self.spawn(self.clone().run_membership());
         self.spawn(self.clone().run_route_sweeps());
+        self.spawn(self.clone().run_heartbeat());
         self.spawn(self.clone().run_load_measurement());
+        self.spawn(self.clone().run_replica_sweeps());
         self.spawn(self.clone().run_rebalancing());
         self.spawn(self.clone().run_cleanup());
         self.spawn(self.clone().run_sweeps());

@@ -72,6 +72,11 @@ pub struct NodeOptions {
     )]
     pub rack: String,
 
+    /// Name that all servers of the cluster share; set it if they reach one bucket through several
+    /// endpoints [default: a hash of --store and --store-endpoint]
+    #[arg(long, env = "PAGEFILL_CLUSTER_NAME", value_name = "NAME", value_parser = parse_label)]
+    pub cluster_name: Option<String>,
+
     /// Cap on this server's background fill [default: whatever the links have spare]
     #[arg(long, env = "PAGEFILL_FILL_MB_PER_S", value_name = "N", value_parser = parse_rate)]
     pub fill_mb_per_s: Option<f64>,

@@ -106,6 +106,16 @@ impl StoreOptions {
         Ok((bucket, prefix))
     }
 
+    /// Returns the endpoint, bucket and key prefix, in one spelling whichever way they were given.
+    pub(crate) fn format_location(&self) -> Result<String, StoreError> {
+        let (bucket, prefix) = self.parse_location()?;
+        let endpoint = (self.create_builder()?).get_config_value(&AmazonS3ConfigKey::S3Endpoint);
+        Ok(format!(
+            "{}/{bucket}/{prefix}",
+            endpoint.unwrap_or_default()
+        ))
+    }
+
     /// Returns the settings of an S3 client, with its retries and timeouts disabled.
     pub(crate) fn create_builder(&self) -> Result<AmazonS3Builder, StoreError> {
         use AmazonS3ConfigKey::{AccessKeyId, Client, Endpoint, S3Endpoint};

@@ -54,6 +54,7 @@ pub enum CreateOutcome {
 #[derive(Clone)]
 pub struct Store {
     pub(crate) client: Arc<Client>,
+    location: Arc<str>,
 }
 
 impl std::fmt::Debug for Store {
@@ -78,7 +79,10 @@ impl Store {
             prefix => format!("{prefix}/"),
         };
         let backends = Backends::from_builder(options.create_builder()?)?;
-        Ok(Self::new(backends, key_prefix, tuning))
+        Ok(Self {
+            location: options.format_location()?.into(),
+            ..Self::new(backends, key_prefix, tuning)
+        })
     }
 
     pub fn from_object_store(backend: Arc<dyn ObjectStore>, tuning: Tuning) -> Self {
@@ -101,7 +105,15 @@ impl Store {
 
     fn new(backends: Backends, key_prefix: String, tuning: Tuning) -> Self {
         let client = Arc::new(Client::new(backends, key_prefix, tuning));
-        Self { client }
+        Self {
+            client,
+            location: Arc::default(),
+        }
+    }
+
+    /// Returns the configured endpoint, bucket and key prefix. It is empty unless `connect` made the handle.
+    pub fn get_location(&self) -> &str {
+        &self.location
     }
 
     /// Returns a handle with its own connections, queues and budgets, which no load on this one delays.
@@ -109,7 +121,10 @@ impl Store {
     /// It is for a few small requests. Their backoff does not grow, so they get through a rate limit first.
     pub fn create_isolated_handle(&self) -> Result<Self, StoreError> {
         let client = Arc::new(self.client.create_isolated_client()?);
-        Ok(Self { client })
+        Ok(Self {
+            client,
+            location: self.location.clone(),
+        })
     }
 
     /// Returns the current time according to the store's replies. See [`StoreClock`].

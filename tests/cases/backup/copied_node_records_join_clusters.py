@@ -14,7 +14,7 @@ from harness import BugFound, Case, Cluster, RequestError, run_case
 from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup
 from support.store import build_store_flags, list_keys, send_object_request
 
-CASES = [Case(bug=264, expected_failure=r"expected the original to keep its row; got \[\]$")]
+CASES = [Case(bug=264)]
 
 
 def copy_objects(source: str, destination: str, substring: str) -> None:

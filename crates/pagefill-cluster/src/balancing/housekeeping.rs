@@ -8,14 +8,14 @@ use std::{
 use pagefill_format::{TenantName, get_standby_budget};
 use pagefill_storage::run_blocking;
 use pagefill_volume::BackgroundLimits;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Node, placement::Load, replication::replica::Replica};
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(500);
 const RATE_INTERVAL: Duration = Duration::from_secs(30);
-/// A server whose workers have not measured its load for this long is stalled, and fails its pings.
-const MAX_LOAD_AGE: Duration = Duration::from_secs(10);
+/// A server whose workers have not run its heartbeat for this long is stalled, and fails its pings.
+const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(10);
 /// Also how long the files of an earlier run wait to be used again, unless a fill needs their space.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -111,15 +111,15 @@ impl Node {
         metrics::gauge!("pagefill_owned_tenants").set(owned_count as f64);
         metrics::gauge!("pagefill_standby_tenants").set(standby_count as f64);
         metrics::gauge!("pagefill_missing_pages").set(missing_page_count as f64);
-        *self.load.lock() = (load, Some(Instant::now()));
+        *self.load.lock() = load;
         load
     }
 
     /// Returns the answer to a ping, or `None` if this server is stalled. It takes no tenant's lock.
     pub(crate) fn report_load(&self) -> Option<Load> {
         self.bucket_lease.record_ping();
-        let (load, measured_at) = *self.load.lock();
-        let is_running = measured_at.is_none_or(|time| time.elapsed() <= MAX_LOAD_AGE);
+        let (load, heartbeat_at) = (*self.load.lock(), *self.heartbeat_at.lock());
+        let is_running = heartbeat_at.is_none_or(|time| time.elapsed() <= MAX_HEARTBEAT_AGE);
         is_running.then(|| Load {
             is_draining: self.is_draining(),
             has_store_access: self.has_store_access(),
@@ -128,19 +128,28 @@ impl Node {
         })
     }
 
+    /// Shows that the worker threads run. It must do nothing that grows with the load or the tenant count.
+    pub(crate) async fn run_heartbeat(self: Arc<Self>) {
+        loop {
+            *self.heartbeat_at.lock() = Some(Instant::now());
+            sleep_until(self.get_next_tick(LOAD_INTERVAL)).await;
+        }
+    }
+
     pub(crate) async fn run_load_measurement(self: Arc<Self>) {
         loop {
-            for _ in 0..RATE_INTERVAL.as_millis() / LOAD_INTERVAL.as_millis() {
-                sleep_until(self.get_next_tick(LOAD_INTERVAL)).await;
-                self.update_load();
-                for owner in self
-                    .list_replicas()
-                    .iter()
-                    .filter_map(|replica| replica.get_owner())
-                {
-                    owner.write_access.release_overdue_holder();
-                }
+            sleep_until(self.get_next_tick(LOAD_INTERVAL)).await;
+            self.update_load();
+            for (_, owner) in self.list_owners() {
+                owner.write_access.release_overdue_holder();
             }
+        }
+    }
+
+    /// Updates each replica's request rate, and frees what an idle one does not need.
+    pub(crate) async fn run_replica_sweeps(self: Arc<Self>) {
+        loop {
+            sleep(RATE_INTERVAL).await;
             for replica in self.list_replicas() {
                 replica.log.lock_head().remove_expired_receipts();
                 let request_count = replica.request_count.swap(0, Relaxed);
@@ -194,7 +203,7 @@ impl Node {
         let mut due_at = Instant::now() + CLEANUP_INTERVAL;
         loop {
             sleep_until(self.get_next_tick(DISK_CHECK_INTERVAL)).await;
-            let missing_bytes = self.load.lock().0.missing_bytes;
+            let missing_bytes = self.load.lock().missing_bytes;
             if missing_bytes > BackgroundLimits::measure_fill_space(&self.options.data_dir) {
                 self.trim_former_tenants().await;
             } else if Instant::now() < due_at {

@@ -107,7 +107,7 @@ impl Node {
             .filter(|candidate| candidate.liveness == Liveness::Alive)
             .filter_map(|candidate| Some((candidate.identity, candidate.load?)))
             .collect();
-        let mut own = self.load.lock().0;
+        let mut own = *self.load.lock();
         let loads = peers.iter().map(|(_, load)| *load).chain([own]);
         let mean_cost = is_balancing.then(|| compute_mean_cost(loads));
         let mut refusal_count = 0;

@@ -7,7 +7,7 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use pagefill_format::{NodeIdentity, compute_checksum};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::Instant;
 
 use crate::{VersionRange, message::wire::encode_message};
@@ -20,6 +20,29 @@ pub(crate) fn format_record_prefix(incarnation: u64) -> String {
     format!("{RECORD_PREFIX}{incarnation:016x}/")
 }
 
+/// Returns the default name of the cluster whose bucket is at `location`. Unlike anything that is
+/// stored in the bucket, it differs for a copy.
+pub(crate) fn derive_cluster_name(location: &str) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(location.as_bytes()))
+}
+
+/// Appends `value` and its checksum to `bytes`.
+fn append_checked(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    let fields = encode_message(value);
+    bytes.extend(&fields);
+    bytes.extend(compute_checksum(&[&fields]).to_le_bytes());
+}
+
+/// Decodes a value, and returns it with the bytes after its checksum. Earlier releases write no checksum.
+fn take_checked<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    let (value, trailer) = postcard::take_from_bytes(bytes).ok()?;
+    let expected = compute_checksum(&[&bytes[..bytes.len() - trailer.len()]]).to_le_bytes();
+    match trailer.split_first_chunk() {
+        Some((checksum, rest)) => (*checksum == expected).then_some((value, rest)),
+        None => Some((value, &[])),
+    }
+}
+
 /// A server's registration. It is encoded in its key, so one listing reads them all.
 /// A listing has no checksum, so one follows `versions`. Fields may only be appended after it,
 /// as older servers ignore trailing bytes.
@@ -27,13 +50,19 @@ pub(crate) fn format_record_prefix(incarnation: u64) -> String {
 pub(crate) struct MemberRecord {
     pub identity: NodeIdentity,
     pub versions: VersionRange,
+    /// It follows the first checksum, with one of its own. Servers of version 3 have none.
+    #[serde(skip)]
+    pub cluster_name: Option<String>,
 }
 
 impl MemberRecord {
     pub fn format_key(&self) -> String {
-        let fields = encode_message(self);
-        let checksum = compute_checksum(&[&fields]).to_le_bytes();
-        let encoded = BASE64_URL_SAFE_NO_PAD.encode([&fields[..], &checksum].concat());
+        let mut bytes = Vec::new();
+        append_checked(&mut bytes, self);
+        if let Some(cluster_name) = &self.cluster_name {
+            append_checked(&mut bytes, cluster_name);
+        }
+        let encoded = BASE64_URL_SAFE_NO_PAD.encode(bytes);
         let prefix = format_record_prefix(self.identity.incarnation);
         format!("{prefix}{},2,{encoded}", self.identity.id)
     }
@@ -48,18 +77,22 @@ impl MemberRecord {
             "1" => Some(Self {
                 identity: postcard::from_bytes(&bytes).ok()?,
                 versions: VersionRange::UNNEGOTIATED,
+                cluster_name: None,
             }),
             "2" => {
-                let (record, trailer) = postcard::take_from_bytes(&bytes).ok()?;
-                let fields = &bytes[..bytes.len() - trailer.len()];
-                let expected = compute_checksum(&[fields]).to_le_bytes();
-                // Earlier releases write no checksum.
-                let is_intact =
-                    (trailer.first_chunk()).is_none_or(|checksum| *checksum == expected);
-                is_intact.then_some(record)
+                let (mut record, rest) = take_checked::<Self>(&bytes)?;
+                if !rest.is_empty() {
+                    record.cluster_name = Some(take_checked(rest)?.0);
+                }
+                Some(record)
             }
             _ => None,
         }
+    }
+
+    /// Returns whether the server belongs to another cluster, from whose bucket this record was copied.
+    pub fn is_foreign(&self, cluster_name: &str) -> bool {
+        (self.cluster_name.as_ref()).is_some_and(|name| name != cluster_name)
     }
 }
 
@@ -78,6 +111,7 @@ pub(crate) enum Standing {
 /// Servers are identified by incarnation.
 pub(crate) struct Membership {
     identity: NodeIdentity,
+    cluster_name: String,
     listing: Listing,
     standings: HashMap<u64, (Standing, Instant)>,
     /// The records that were read one by one since the last listing, each with its time.
@@ -87,9 +121,10 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub fn new(identity: NodeIdentity) -> Self {
+    pub fn new(identity: NodeIdentity, cluster_name: String) -> Self {
         Self {
             identity,
+            cluster_name,
             listing: Vec::new(),
             standings: HashMap::new(),
             additions: Vec::new(),
@@ -102,7 +137,14 @@ impl Membership {
     }
 
     pub fn has_node_id(&self, node_id: &str) -> bool {
-        (self.listing.iter()).any(|(_, record)| record.identity.id == node_id)
+        self.iter_own_records()
+            .any(|record| record.identity.id == node_id)
+    }
+
+    /// Iterates over the listed records of this cluster.
+    fn iter_own_records(&self) -> impl Iterator<Item = &MemberRecord> {
+        let records = self.listing.iter().map(|(_, record)| record);
+        records.filter(|record| !record.is_foreign(&self.cluster_name))
     }
 
     /// Adds the record of one server, in place of those of its earlier incarnations.
@@ -118,15 +160,15 @@ impl Membership {
 
     /// Applies a listing that was requested at `started_at`, and so may lack later additions.
     pub fn apply_listing(&mut self, listing: Listing, started_at: Instant, now: Instant) {
-        let listed: BTreeSet<_> = (listing.iter())
-            .map(|(_, record)| record.identity.incarnation)
+        self.listing = listing;
+        let listed: BTreeSet<_> = (self.iter_own_records())
+            .map(|record| record.identity.incarnation)
             .collect();
         self.excluded.retain(|member| listed.contains(member));
         self.standings
             .retain(|_, (_, time)| now - *time < STANDING_TIMEOUT);
         let verify = |member| (member, (Standing::Verified, now));
         self.standings.extend(listed.into_iter().map(verify));
-        self.listing = listing;
         for (entry, added_at) in std::mem::take(&mut self.additions) {
             if added_at > started_at && !self.listing.contains(&entry) {
                 self.add_record(entry, added_at);
@@ -164,9 +206,9 @@ impl Membership {
 
     /// Returns the members in order, this server included.
     pub fn list_members(&self) -> Vec<NodeIdentity> {
-        let mut members: Vec<_> = (self.listing.iter())
-            .filter(|(_, record)| record.versions != VersionRange::UNNEGOTIATED)
-            .map(|(_, record)| &record.identity)
+        let mut members: Vec<_> = (self.iter_own_records())
+            .filter(|record| record.versions != VersionRange::UNNEGOTIATED)
+            .map(|record| &record.identity)
             .filter(|member| member.id != self.identity.id && !self.is_excluded(member.incarnation))
             .chain([&self.identity])
             .cloned()
@@ -192,7 +234,13 @@ mod tests {
     fn create_listing(identities: &[&NodeIdentity]) -> Listing {
         let create_entry = |identity: &&NodeIdentity| {
             let (identity, versions) = ((*identity).clone(), VersionRange::default());
-            let key = MemberRecord { identity, versions }.format_key();
+            let cluster_name = Some("c".to_owned());
+            let key = MemberRecord {
+                identity,
+                versions,
+                cluster_name,
+            }
+            .format_key();
             (key.clone(), MemberRecord::parse_key(&key).unwrap())
         };
         identities.iter().map(create_entry).collect()
@@ -207,9 +255,30 @@ mod tests {
             ("nodes/0000000000000001/a,2,AWEBAXIDaDoxAgME", 2, 3),
         ] {
             let (identity, versions) = (identity.clone(), VersionRange { min, max });
-            let expected = MemberRecord { identity, versions };
+            let expected = MemberRecord {
+                identity,
+                versions,
+                cluster_name: None,
+            };
             assert_eq!(MemberRecord::parse_key(key), Some(expected), "{key}");
         }
+    }
+
+    #[test]
+    fn listed_server_of_another_cluster_is_neither_a_member_nor_verified() {
+        let (own, peer) = (create_identity("a", 1), create_identity("b", 2));
+        let (mut membership, now) = (
+            Membership::new(own.clone(), "other".to_owned()),
+            Instant::now(),
+        );
+        let mut listing = create_listing(&[&peer]);
+        membership.apply_listing(listing.clone(), now, now);
+        assert_eq!(membership.list_members(), std::slice::from_ref(&own));
+        assert_eq!(membership.get_standing(2), Standing::Unknown);
+        // The record of an earlier release has no name.
+        listing[0].1.cluster_name = None;
+        membership.apply_listing(listing, now, now);
+        assert_eq!(membership.list_members(), [own, peer]);
     }
 
     #[test]
@@ -234,7 +303,7 @@ mod tests {
     fn added_record_replaces_its_predecessor_and_outlasts_only_an_earlier_listing() {
         let [own, old, new] = [("a", 1), ("b", 2), ("b", 3)]
             .map(|(id, incarnation)| create_identity(id, incarnation));
-        let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
+        let (mut membership, now) = (Membership::new(own.clone(), "c".to_owned()), Instant::now());
         let [added_at, later] = [1, 2].map(|seconds| now + Duration::from_secs(seconds));
         membership.apply_listing(create_listing(&[&own, &old]), now, now);
         membership.add_record(create_listing(&[&new]).remove(0), added_at);
@@ -249,7 +318,7 @@ mod tests {
     fn duplicate_that_is_leaving_does_not_replace_the_running_server() {
         let [own, running, duplicate] = [("a", 1), ("b", 2), ("b", 3)]
             .map(|(id, incarnation)| create_identity(id, incarnation));
-        let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
+        let (mut membership, now) = (Membership::new(own.clone(), "c".to_owned()), Instant::now());
         membership.apply_listing(create_listing(&[&own, &running]), now, now);
         membership.set_excluded(duplicate.incarnation, true);
         membership.add_record(create_listing(&[&duplicate]).remove(0), now);
@@ -259,7 +328,7 @@ mod tests {
     #[test]
     fn sender_is_foreign_until_listed_and_stays_verified_after_leaving() {
         let (own, peer) = (create_identity("a", 1), create_identity("b", 2));
-        let (mut membership, now) = (Membership::new(own.clone()), Instant::now());
+        let (mut membership, now) = (Membership::new(own.clone(), "c".to_owned()), Instant::now());
         assert_eq!(membership.get_standing(2), Standing::Unknown);
         assert_eq!(membership.decide_standing(2, false, now), Standing::Foreign);
 

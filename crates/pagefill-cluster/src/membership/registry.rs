@@ -35,6 +35,7 @@ type ListingOutcome = Result<Completeness, StoreError>;
 
 pub(crate) struct Registry {
     pub store: Store,
+    pub cluster_name: String,
     pub members: watch::Sender<Arc<[NodeIdentity]>>,
     membership: Mutex<Membership>,
     /// The last listing's result, and before when a call must have begun to share it. It is locked during a listing.
@@ -44,11 +45,12 @@ pub(crate) struct Registry {
 }
 
 impl Registry {
-    pub fn new(store: Store, identity: NodeIdentity) -> Self {
+    pub fn new(store: Store, identity: NodeIdentity, cluster_name: String) -> Self {
         Self {
             store,
             members: watch::Sender::new([identity.clone()].into()),
-            membership: Membership::new(identity).into(),
+            membership: Membership::new(identity, cluster_name.clone()).into(),
+            cluster_name,
             last_listing: Default::default(),
             verifications: Mutex::default(),
         }
@@ -194,13 +196,13 @@ impl Registry {
             return Ok(standing);
         }
         let (mut listing, completeness) = self.list_records(&format_record_prefix(sender)).await?;
-        let entry = listing.pop();
+        let entry = (listing.pop()).filter(|(_, record)| !record.is_foreign(&self.cluster_name));
         let is_listed = entry.is_some();
         if !is_listed {
             completeness?;
             tracing::warn!(
                 incarnation = sender,
-                "refusing a peer that has the cluster key but no record in this bucket; it serves another bucket, such as a copy"
+                "refusing a peer that has the cluster key but no record with this cluster name in this bucket; it serves another bucket, such as a copy"
             );
         }
         let mut membership = self.membership.lock();

@@ -53,8 +53,12 @@ impl Node {
     }
 
     fn format_record_key(&self) -> String {
-        let (identity, versions) = (self.identity.clone(), self.options.versions);
-        MemberRecord { identity, versions }.format_key()
+        let record = MemberRecord {
+            identity: self.identity.clone(),
+            versions: self.options.versions,
+            cluster_name: Some(self.peers.registry.cluster_name.clone()),
+        };
+        record.format_key()
     }
 
     pub(crate) async fn notify_members(&self, message: Message) {
@@ -170,9 +174,35 @@ impl Node {
         Ok(self.store.delete(&keys, Priority::Commit).await?)
     }
 
+    /// Fails if a server with another cluster name runs on this bucket, as through another endpoint.
+    /// The two would refuse each other, and take each other's tenants.
+    async fn check_cluster_name(self: &Arc<Self>, listing: &Listing) -> Result<(), StartError> {
+        let actual = &self.peers.registry.cluster_name;
+        let records = listing.iter().map(|(_, record)| record);
+        let foreign_records = records.filter(|record| record.is_foreign(actual));
+        let servers = Vec::from_iter(foreign_records.clone().map(|record| &record.identity));
+        if servers.is_empty() {
+            return Ok(());
+        }
+        let node_ids = tokio::select! {
+            biased;
+            node_ids = self.find_running_servers(&servers) => node_ids?,
+            // This answers the probe of a server that starts at the same time.
+            () = self.clone().run_bucket_lease() => unreachable!(),
+        };
+        let mut running = foreign_records.filter(|record| node_ids.contains(&record.identity.id));
+        running.next().map_or(Ok(()), |record| {
+            Err(StartError::OtherClusterName {
+                node_id: record.identity.id.clone(),
+                expected: record.cluster_name.clone().unwrap_or_default(),
+                actual: actual.clone(),
+            })
+        })
+    }
+
     /// Writes this server's record, in place of those of its earlier incarnations.
     /// After an error the caller deletes the record.
-    pub(crate) async fn register(&self) -> Result<(), StartError> {
+    pub(crate) async fn register(self: &Arc<Self>) -> Result<(), StartError> {
         let key = self.format_record_key();
         (self.store.put(&key, Default::default(), Priority::Commit)).await?;
         // The record precedes these reads, so of two conflicting servers at least one sees the other.
@@ -182,6 +212,7 @@ impl Node {
             // One may have restarted during the probe, with another record and address.
             listing = self.peers.registry.read_intact_records().await?;
         }
+        self.check_cluster_name(&listing).await?;
         self.check_peer_keys(&listing).await?;
         tokio::try_join!(biased; self.join_write_version(), self.check_node_id(&listing))?;
         Ok(())
@@ -213,7 +244,11 @@ impl Node {
     async fn expire_records(self: &Arc<Self>, mut listing: Listing) -> Result<(), StoreError> {
         fastrand::shuffle(&mut listing);
         let (mut keys, mut silent_member) = (Vec::new(), None);
-        for (key, MemberRecord { identity, versions }) in listing {
+        for (key, record) in listing {
+            let is_foreign = record.is_foreign(&self.peers.registry.cluster_name);
+            let MemberRecord {
+                identity, versions, ..
+            } = record;
             let failure_duration = self.peers.get_failure_duration(&identity);
             if versions == VersionRange::UNNEGOTIATED {
                 tracing::error!(
@@ -222,7 +257,7 @@ impl Node {
                 );
                 // It registers again for as long as it runs.
                 keys.push(key);
-            } else if self.peers.registry.is_excluded(identity.incarnation) {
+            } else if is_foreign || self.peers.registry.is_excluded(identity.incarnation) {
                 self.peers.start_ping(&identity, Duration::ZERO);
                 keys.extend((failure_duration > FOREIGN_EXPIRY_TIMEOUT).then_some(key));
             } else if failure_duration > MEMBER_EXPIRY_TIMEOUT {

@@ -28,6 +28,7 @@ mod idle_tenant;
 mod late_activation;
 mod late_requests;
 mod leases;
+mod liveness;
 mod log_probes;
 mod placement;
 mod recovery;

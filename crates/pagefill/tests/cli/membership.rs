@@ -80,6 +80,40 @@ async fn servers_on_a_copied_bucket_are_isolated_from_the_original() {
 }
 
 #[tokio::test]
+async fn server_on_another_endpoint_of_the_bucket_needs_the_cluster_name() {
+    let fixture = Fixture::new().await;
+    let cluster = fixture.start_cluster(1, &[]).await;
+    create_tenant_with_row(&cluster.servers[0]).await;
+    let location = StoreLocation {
+        endpoint: fixture.location.endpoint.replace("127.0.0.1", "localhost"),
+        ..fixture.location.clone()
+    };
+    let mut server = Server::new(&location, &fixture.get_path("other"), "other", "rack");
+    let error = server.start().await.unwrap_err().to_string();
+    let (_, advice) = error.split_once("pass --cluster-name ").expect(&error);
+    server.arguments = vec!["--cluster-name".to_owned(), advice[..16].to_owned()];
+    server.start().await.unwrap();
+    assert_eq!(list_addresses(&server).await.len(), 2);
+    let client = HranaClient::new(&server.url(), TIMEOUT);
+    assert_eq!(count_rows(&client, "app", "t").await, 1);
+}
+
+#[tokio::test]
+async fn simultaneous_servers_on_two_endpoints_of_the_bucket_do_not_both_start() {
+    let fixture = Fixture::new().await;
+    let mut servers = ["127.0.0.1", "localhost"].map(|host| {
+        let location = StoreLocation {
+            endpoint: fixture.location.endpoint.replace("127.0.0.1", host),
+            ..fixture.location.clone()
+        };
+        Server::new(&location, &fixture.get_path(host), host, "rack")
+    });
+    let results = join_all(servers.iter_mut().map(Server::start)).await;
+    let error = results.into_iter().find_map(Result::err).unwrap();
+    assert!(error.to_string().contains("--cluster-name"), "{error}");
+}
+
+#[tokio::test]
 async fn node_id_of_a_live_server_is_refused_and_a_replaced_server_exits() {
     let fixture = Fixture::new().await;
     let cluster = fixture.start_cluster(2, &[]).await;
