@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::OnceLock};
 
 use pagefill_format::{Epoch, ForkPin, LayerDescriptor, LayerId, Manifest, TenantName};
 use pagefill_store::{Priority, Store};
+use parking_lot::Mutex;
 
 use crate::{
     BackupReport, Layer, LayerStack, RestoreTarget, StorageError, TenantBucket,
@@ -47,7 +48,7 @@ async fn pin_layers(origin: TenantBucket, pin: ForkPin) -> Result<(), StorageErr
 }
 
 /// Creates `tenant` at a restore point of `source`. It shares the source's layers and copies only
-/// the small commits that were still in the log.
+/// the small commits that were still in the log. It has the source's present durability level.
 pub async fn fork_tenant(
     store: &Store,
     source: &TenantName,
@@ -82,11 +83,13 @@ pub async fn fork_tenant(
         }
         Ok::<_, StorageError>(LayerStack { page_size, layers })
     };
+    let durability = &Mutex::default();
     // The first epoch distinguishes the tenants that have had the source's name.
     let read_history = |target| async move {
         let (log, history) = History::read_log(source, target).await?;
-        let first_epoch = log.lock_head().state.first_epoch;
-        Ok::<_, StorageError>((first_epoch, history))
+        let state = &log.lock_head().state;
+        *durability.lock() = state.durability;
+        Ok::<_, StorageError>((state.first_epoch, history))
     };
     let initial_head = &OnceLock::new();
     let run_attempt = |fork_epoch| async move {
@@ -109,5 +112,9 @@ pub async fn fork_tenant(
         }
     };
     let build_layers = |fork_epoch| retry_collected(move || run_attempt(fork_epoch));
-    create_tenant(bucket, build_layers, |_| Ok(())).await
+    let inherit_durability = |manifest: &mut Manifest| {
+        manifest.state.durability = *durability.lock();
+        Ok(())
+    };
+    create_tenant(bucket, build_layers, inherit_durability).await
 }

@@ -156,3 +156,21 @@ async fn deletion_without_a_tombstone_is_not_acknowledged_and_is_completed_later
     };
     (wait_until("the tenant is unlisted", TIMEOUT, check_listing).await).unwrap();
 }
+
+#[tokio::test]
+async fn fork_has_the_durability_level_of_its_source() {
+    for durability in ["replicated", "bucket"] {
+        let (fixture, cluster) = start_with_tenant(durability).await;
+        // The restore point precedes the change of the level.
+        expect_success(fixture.build_store_command("fork", &["acme", "fork", "--txid", "1"])).await;
+        let client = HranaClient::new(&cluster.servers[1].url(), TIMEOUT);
+        (client
+            .execute("fork", "DELETE FROM items WHERE id > 10")
+            .await)
+            .unwrap();
+        let command = build_admin_command(&cluster.servers[0], &["durability", "fork", "--json"]);
+        assert_eq!(expect_json(command).await["durability"], durability);
+        expect_success(fixture.build_store_command("restore", &["fork", "fork.db"])).await;
+        assert_eq!(summarize_items(&fixture.get_path("fork.db")), (10, 0, 0));
+    }
+}
