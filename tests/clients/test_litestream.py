@@ -5,6 +5,7 @@ LITESTREAM_BINARY names Litestream 0.5. MIGRATION_SIZE_MB sets the database's in
 
 import json
 import os
+import re
 import shutil
 import signal
 import sqlite3
@@ -156,8 +157,12 @@ class LitestreamTest(TenantTestCase):
         )
         self.assertIn(expected, self.read_log("import"))
 
+    def build_cutover_command(self, *paths: Path) -> list[str]:
+        token = re.findall(r"--token (\w+)", self.read_log("import"))[-1]
+        return [self.cluster.binary, "cutover", "--token", token, *map(str, paths)]
+
     def run_cutover(self, *paths: Path) -> None:
-        subprocess.check_output([self.cluster.binary, "cutover", *paths])
+        subprocess.check_output(self.build_cutover_command(*paths))
         for path in paths:
             self.sync_replica(path)
 
@@ -255,7 +260,7 @@ class LitestreamTest(TenantTestCase):
         self.wait_for_import_output(follower, "Following")
         # From 1,000 pages, each sync attempts a checkpoint.
         with closing(self.begin_long_read(path)):
-            subprocess.check_output([self.cluster.binary, "cutover", path])
+            subprocess.check_output(self.build_cutover_command(path))
             self.assertEqual(follower.wait(TIMEOUT_SECONDS), 0, self.read_log("import"))
         self.check_tenant("long", path)
 
@@ -272,6 +277,9 @@ class LitestreamTest(TenantTestCase):
         path, directory = self.cluster.directory / "undone.db", self.cluster.directory / "undone"
         create_database(path, 5000)
         self.start_litestream({path: {"path": str(directory)}})
+        follower = self.start_import("undone", str(directory), "--follow")
+        self.wait_for_import_output(follower, "Following")
+        follower.kill()
 
         # A checkpoint within a `litestream sync` ends its read lock, with or without a cutover.
         def commit_and_wait_for_upload() -> None:
@@ -283,7 +291,7 @@ class LitestreamTest(TenantTestCase):
             wait_until(lambda: find_last_file() > previous_file, "Litestream uploads a commit")
 
         with closing(self.begin_long_read(path)):
-            subprocess.check_output([self.cluster.binary, "cutover", path])
+            subprocess.check_output(self.build_cutover_command(path))
         wait_until(lambda: is_checkpointed(path), "Litestream checkpoints behind the fence")
         subprocess.check_output([self.cluster.binary, "cutover", "--undo", "--force", path])
         for _ in range(3):
@@ -305,7 +313,7 @@ class LitestreamTest(TenantTestCase):
         follower = self.start_import("restart", str(directory), "--follow")
         self.wait_for_import_output(follower, "Following")
         self.begin_long_read(path)
-        subprocess.check_output([self.cluster.binary, "cutover", path])
+        subprocess.check_output(self.build_cutover_command(path))
         self.litestream.kill()
         self.litestream.wait()
         self.assertIsNone(follower.poll())
@@ -320,7 +328,7 @@ class LitestreamTest(TenantTestCase):
         follower = self.start_import("large", str(directory), "--follow")
         self.wait_for_import_output(follower, "Following")
         self.begin_long_read(path)
-        arguments = [self.cluster.binary, "cutover", str(path)]
+        arguments = self.build_cutover_command(path)
         cutover = subprocess.run(arguments, capture_output=True, text=True, check=False)
         if cutover.returncode != 0:
             self.assertIn("truncate-page-n", cutover.stderr)

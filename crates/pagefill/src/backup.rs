@@ -9,6 +9,7 @@ use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use pagefill_format::TenantName;
+use pagefill_import::{FILE_SUFFIXES, append_suffix};
 use pagefill_storage::{
     BackupReport, Progress, StorageError, TenantBucket, check_not_copy, fork_tenant,
     list_all_names, restore_database, verify_shipped_state, verify_tenant,
@@ -16,7 +17,6 @@ use pagefill_storage::{
 use pagefill_store::{Priority, Store, StoreOptions, Tuning};
 use serde_json::json;
 
-use crate::import_source::{FILE_SUFFIXES, append_suffix};
 use crate::output::{create_progress_bar, format_bytes, print_result};
 use crate::target::BackupTargetOptions;
 

@@ -3,32 +3,25 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::{StreamExt, stream::FuturesUnordered};
 use indicatif::{ProgressBar, ProgressFinish};
 use pagefill_format::TenantName;
-use pagefill_storage::{
-    BackupReport, Progress, StorageError, TenantBucket, check_not_copy, finish_deletion,
+use pagefill_import::{
+    ActivationOutcome, Activator, CheckOptions, CutoverToken, FullTextPolicy, ImportMethod,
+    Importer, ReplicaAccess,
 };
-use pagefill_store::{Store, Tuning};
+use pagefill_storage::{Progress, StorageError, check_not_copy};
+use pagefill_store::{Credentials, Store, Tuning};
 use serde_json::json;
-use tokio::sync::Semaphore;
 
 use crate::backup::BackupOptions;
-use crate::import_activation::Activator;
-use crate::import_discovery::{Source, SourceOptions};
-use crate::import_source::StableImage;
-use crate::litestream::{Follower, import_with_cutover};
 use crate::output::{format_bytes, print_result};
 use crate::process::run_until_signal;
-
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Each poll is a billed listing, so all replicas together are polled at most 100 times a second.
-const POLL_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(10);
 
 #[derive(Args)]
 pub struct ImportArgs {
@@ -47,6 +40,7 @@ pub struct ImportArgs {
     all: Option<PathBuf>,
 
     /// Follow the replica, and create the tenant once `pagefill cutover` has run on its database
+    /// with the token that this prints
     #[arg(long)]
     follow: bool,
 
@@ -66,6 +60,15 @@ pub struct ImportArgs {
     #[arg(long, env = "PAGEFILL_MAX_VALUE_SIZE", default_value = "16MiB")]
     max_value_size: ByteSize,
 
+    /// Rebuild for the tenant each full-text index that differs from its content
+    #[arg(long)]
+    rebuild_fts: bool,
+
+    /// Import full-text indexes as they are, although they have no content or differ from it; with
+    /// --rebuild-fts, only those without content
+    #[arg(long)]
+    accept_unverified_fts: bool,
+
     #[command(flatten)]
     source_options: SourceOptions,
 
@@ -73,132 +76,108 @@ pub struct ImportArgs {
     options: BackupOptions,
 }
 
-/// What the imports of one command share.
-struct Importer<'a> {
-    arguments: &'a ImportArgs,
-    store: &'a Store,
-    activator: &'a Activator<'a>,
-    /// An import holds a permit until it has finished, or has begun to follow.
-    permits: Semaphore,
-    poll_interval: Duration,
+#[derive(Args)]
+struct SourceOptions {
+    /// URL of the replica's S3-compatible service [default: that of --store]
+    #[arg(long, env = "PAGEFILL_SOURCE_ENDPOINT", value_name = "URL")]
+    source_endpoint: Option<String>,
+
+    /// Region of the replica [default: that of --store]
+    #[arg(long, env = "PAGEFILL_SOURCE_REGION", value_name = "NAME")]
+    source_region: Option<String>,
+
+    /// Access key for the replica [default: that of --store]
+    #[arg(long, env = "PAGEFILL_SOURCE_ACCESS_KEY_ID", value_name = "ID")]
+    #[arg(requires = "source_secret_access_key")]
+    source_access_key_id: Option<String>,
+
+    /// Its secret; the variable keeps it out of the process list
+    #[arg(long, env = "PAGEFILL_SOURCE_SECRET_ACCESS_KEY", value_name = "SECRET")]
+    #[arg(requires = "source_access_key_id")]
+    source_secret_access_key: Option<String>,
 }
 
-impl<'a> Importer<'a> {
-    fn new(
-        arguments: &'a ImportArgs,
-        store: &'a Store,
-        activator: &'a Activator<'a>,
-        source_count: usize,
-    ) -> Self {
-        Self {
-            arguments,
-            store,
-            activator,
-            permits: Semaphore::new(arguments.jobs.get().min(source_count)),
-            poll_interval: MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_REPLICA * source_count as u32),
+impl SourceOptions {
+    fn to_replica_access(&self) -> ReplicaAccess {
+        let key = (self.source_access_key_id.clone()).zip(self.source_secret_access_key.clone());
+        ReplicaAccess {
+            endpoint: self.source_endpoint.clone(),
+            region: self.source_region.clone(),
+            credentials: key.map(|(access_key_id, secret_access_key)| Credentials {
+                access_key_id,
+                secret_access_key,
+            }),
         }
-    }
-
-    async fn import_file(
-        &self,
-        tenant: &TenantName,
-        path: PathBuf,
-        progress: Progress<'_>,
-    ) -> Result<BackupReport> {
-        // Checking the file can take minutes.
-        let bucket = TenantBucket::new(self.store, tenant);
-        if self.arguments.all.is_some() && !finish_deletion(&bucket).await? {
-            bail!(StorageError::TenantExists(tenant.clone()));
-        }
-        let (source_path, is_copy_forced) = (path.clone(), self.arguments.copy);
-        let max_value_size = self.arguments.max_value_size;
-        let image = tokio::task::spawn_blocking(move || {
-            let mut image = StableImage::create(&source_path, is_copy_forced)?;
-            image.check(max_value_size).map(|()| image)
-        })
-        .await?
-        .with_context(|| format!("cannot import {}", path.display()))?;
-        image.upload(self.store, tenant, progress).await
-    }
-
-    /// Calls `report_following` with the replica's TXID once a cutover would be quick.
-    async fn import_source(
-        &self,
-        tenant: &TenantName,
-        source: Source,
-        progress: Progress<'_>,
-        report_following: impl FnOnce(u64),
-    ) -> Result<BackupReport> {
-        let permit = self.permits.acquire().await?;
-        let max_value_size = self.arguments.max_value_size;
-        let replica = match source {
-            Source::File(path) if self.arguments.follow => bail!(
-                "--follow needs a Litestream replica, but {} is not a directory or an s3:// URL; a file takes --cutover",
-                path.display()
-            ),
-            Source::File(path) if self.arguments.cutover => {
-                return import_with_cutover(
-                    self.store,
-                    tenant,
-                    path,
-                    max_value_size,
-                    self.activator,
-                    progress,
-                )
-                .await;
-            }
-            Source::Replica(_) if self.arguments.cutover => {
-                bail!("--cutover needs the database file; a replica takes --follow")
-            }
-            Source::File(path) => return self.import_file(tenant, path, progress).await,
-            Source::Replica(replica) => replica,
-            Source::LegacyReplica => {
-                let is_absent = finish_deletion(&TenantBucket::new(self.store, tenant)).await?;
-                ensure!(is_absent, StorageError::TenantExists(tenant.clone()));
-                bail!(
-                    "it is a replica of Litestream 0.3, which is not supported; import its database, or the file that `litestream restore` writes"
-                )
-            }
-        };
-        let awaits_cutover = self.arguments.follow;
-        let mut follower = Follower::start(
-            self.store,
-            tenant,
-            replica,
-            awaits_cutover,
-            max_value_size,
-            progress,
-        )
-        .await?;
-        if awaits_cutover {
-            follower.write_checkpoint(progress).await?;
-            drop(permit);
-            (follower.wait_for_fence(self.poll_interval, report_following)).await?;
-        }
-        follower.activate(self.activator, progress).await
     }
 }
 
-fn format_following(tenant: &TenantName, txid: u64) -> String {
-    format!("Following {tenant} from TXID {txid:016x}; it is ready for `pagefill cutover`.")
+fn format_following(tenant: &TenantName, txid: u64, token: CutoverToken) -> String {
+    format!(
+        "Following {tenant} from TXID {txid:016x}; it is ready for `pagefill cutover --token {token} FILE`."
+    )
+}
+
+fn print_activation_outcome(tenant: &TenantName, outcome: ActivationOutcome) {
+    match outcome {
+        ActivationOutcome::Created => eprintln!("Tenant {tenant} has been created."),
+        ActivationOutcome::Cancelled => {
+            eprintln!("Tenant {tenant} has not been created, and will not appear.")
+        }
+        ActivationOutcome::CreatorUnknown => eprintln!(
+            "error: tenant {tenant} exists, but another import or an undeletion may have created it"
+        ),
+        ActivationOutcome::Unknown(error) => eprintln!(
+            "error: tenant {tenant} may yet appear ({error:#}); run this import again, or \
+             `pagefill cutover --undo`, which cancels it"
+        ),
+    }
 }
 
 impl ImportArgs {
+    fn create_importer<'a>(
+        &self,
+        store: &'a Store,
+        activator: &'a Activator<'a>,
+        source_count: usize,
+    ) -> Importer<'a> {
+        let full_text_policy = FullTextPolicy {
+            rebuilds_stale: self.rebuild_fts,
+            accepts_unverified: self.accept_unverified_fts,
+        };
+        let method = if self.follow {
+            ImportMethod::Follow(CutoverToken::generate(full_text_policy))
+        } else if self.cutover {
+            ImportMethod::Cutover
+        } else {
+            ImportMethod::Snapshot {
+                is_copy_forced: self.copy,
+            }
+        };
+        let options = CheckOptions {
+            max_value_size: self.max_value_size,
+            full_text_policy,
+        };
+        Importer::new(store, activator, method, options, self.jobs, source_count)
+    }
+
     async fn import_all(&self, location: &Path, activator: &Activator<'_>) -> Result<()> {
         let start_time = Instant::now();
         let store = Store::connect(&self.options.store, Tuning::default())?;
         check_not_copy(&store).await?;
-        let sources = (self
-            .source_options
-            .list_sources(location, &self.options.store)
+        let (access, print_warning) = (self.source_options.to_replica_access(), |message| {
+            eprintln!("warning: {message}")
+        });
+        let sources = (access
+            .list_sources(location, &self.options.store, &print_warning)
             .await)
             .with_context(|| format!("cannot import {}", location.display()))?;
         let total_count = sources.len();
-        let importer = &Importer::new(self, &store, activator, total_count);
+        let importer = &self.create_importer(&store, activator, total_count);
         let bar = &ProgressBar::new(total_count as u64).with_finish(ProgressFinish::AndClear);
         let print_progress = |line: String| bar.suspend(|| eprintln!("{line}"));
         let import = async |(tenant, source)| {
-            let report_following = |txid| print_progress(format_following(&tenant, txid));
+            let report_following =
+                |txid, token| print_progress(format_following(&tenant, txid, token));
             let result = importer.import_source(&tenant, source, &|_, _| {}, report_following);
             let result = result.await;
             (tenant, result)
@@ -251,7 +230,9 @@ impl ImportArgs {
     pub async fn run(self) -> Result<()> {
         let activator = Activator::new(&self.options.store);
         let result = run_until_signal(self.import_sources(&activator)).await;
-        activator.settle_activations().await;
+        for (tenant, outcome) in activator.settle_activations().await {
+            print_activation_outcome(&tenant, outcome);
+        }
         result
     }
 
@@ -260,11 +241,13 @@ impl ImportArgs {
             let location = self.all.as_ref().expect("clap requires --all");
             return self.import_all(location, activator).await;
         };
-        let source = (self.source_options).resolve_source(location, &self.options.store)?;
+        let source = (self.source_options.to_replica_access())
+            .resolve_source(location, &self.options.store)?;
         let import = async |store: &Store, progress: Progress<'_>| {
             check_not_copy(store).await?;
-            let report_following = |txid| eprintln!("\n{}", format_following(tenant, txid));
-            let importer = Importer::new(self, store, activator, 1);
+            let report_following =
+                |txid, token| eprintln!("\n{}", format_following(tenant, txid, token));
+            let importer = self.create_importer(store, activator, 1);
             (importer.import_source(tenant, source, progress, report_following)).await
         };
         self.options.run_operation("Imported", tenant, import).await

@@ -4,19 +4,11 @@ mod admin_client;
 mod allocator;
 mod backup;
 mod copy;
+mod cutover;
 mod demo;
 mod dev;
 mod durability;
 mod import;
-mod import_activation;
-mod import_check;
-mod import_defaults;
-mod import_discovery;
-mod import_full_text;
-mod import_reindex;
-mod import_source;
-mod import_view_rowids;
-mod litestream;
 mod local_cluster;
 mod log_queue;
 mod operate;
@@ -59,7 +51,7 @@ enum Command {
     /// Make tenants from SQLite files, which may be in use, or from Litestream replicas
     Import(import::ImportArgs),
     /// End the writes to a SQLite file, which completes the `import --follow` of its replica
-    Cutover(litestream::CutoverArgs),
+    Cutover(cutover::CutoverArgs),
     /// Download a tenant to a plain SQLite file, without a server
     Restore(backup::RestoreArgs),
     /// Make a writable tenant from a restore point, in time independent of its size
@@ -105,6 +97,9 @@ enum Command {
     /// Rotate the cluster key
     #[command(subcommand)]
     Key(token::KeyCommand),
+    /// The child process of an import's schema check
+    #[command(name = pagefill_import::EXPLAIN_SUBCOMMAND, hide = true)]
+    ExplainWithViewRowids,
 }
 
 impl Command {
@@ -138,6 +133,9 @@ impl Command {
             Self::Token(args) => args.run(),
             Self::Revoke(args) => args.run().await,
             Self::Key(command) => command.run().await,
+            Self::ExplainWithViewRowids => {
+                tokio::task::spawn_blocking(pagefill_import::explain_standard_input).await?
+            }
         }
     }
 }
@@ -154,15 +152,15 @@ fn main() -> ExitCode {
         eprintln!("error: {error}");
         return ExitCode::FAILURE;
     }
-    // SAFETY: no other thread exists yet.
-    unsafe {
-        pagefill_sqlite::set_view_rowids_enabled(false);
-        pagefill_sqlite::install_allocator().expect("SQLite is not initialized yet");
-    }
     pagefill_storage::install_blocking_executor(&allocator::CollectingExecutor);
     let matches = hide_variable_values(Cli::command()).get_matches();
     let Cli { command, process } =
         Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    // SAFETY: no other thread exists yet.
+    unsafe {
+        pagefill_sqlite::set_view_rowids_enabled(matches!(command, Command::ExplainWithViewRowids));
+        pagefill_sqlite::install_allocator().expect("SQLite is not initialized yet");
+    }
     let is_daemon = matches!(command, Command::Serve(_) | Command::Store(_));
     let may_run_sql = !matches!(
         command,

@@ -17,7 +17,7 @@ import time
 from harness import BINARY, BugFound, Case, Cluster, RequestError, run_case, wait_until
 from support.backup import COPY_BUCKET, SOURCE_BUCKET
 from support.disk import ThinDisk, count_zeroed_pages, mount_thin_disk, reclaim_page_cache
-from support.migration import open_database, start_litestream, sync_litestream
+from support.migration import open_database, run_cutover, start_litestream, sync_litestream
 from support.sql import generate_series
 from support.store import build_store_flags, list_keys
 
@@ -49,7 +49,7 @@ def insert_and_cut_over(cluster: Cluster, disk: ThinDisk) -> None:
     open_database(source_path).execute(INSERT_SQL).connection.close()
     sync_litestream(cluster, source_path)
     time.sleep(1)
-    cluster.run_cli("cutover", source_path)
+    run_cutover(cluster, source_path)
     sync_litestream(cluster, source_path)
 
 

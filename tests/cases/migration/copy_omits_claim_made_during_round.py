@@ -5,7 +5,7 @@ Expected (docs/migration.md): the undo "refuses while ... the tenant exists". `-
 """
 
 from harness import BINARY, STORE_URL, BugFound, Case, Cluster, run_case, send_request, wait_until
-from support.migration import open_database, start_import, start_litestream
+from support.migration import open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 
 CASES = [Case(bug=231)]
@@ -34,7 +34,7 @@ def run_recovery_case(cluster: Cluster, is_control: bool) -> str:
     copier = cluster.start_process("copier", [BINARY, "copy", *cluster.store_flags, "--to", "s3://recovery"])
     # The round's first merge of the cutover records precedes the copy of any tenant.
     wait_until(lambda: is_copied("other"), "the copy of other")
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     assert importer.wait(60) == 0, read_log(cluster, "importer")
     cluster.set_store_faults(stall | {"key_contains": "cutovers", "method": "LIST", "count": MAX_STALL_COUNT})
     wait_until(

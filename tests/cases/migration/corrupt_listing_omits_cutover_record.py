@@ -7,7 +7,7 @@ a complete round has the records of cutovers. `--control` omits the fault.
 import time
 
 from harness import STORE_URL, BugFound, Case, Cluster, run_case, send_request, wait_until
-from support.migration import open_database, start_import, start_litestream
+from support.migration import open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 
 CASES = [Case(bug=231)]
@@ -22,7 +22,7 @@ def run_listing_case(cluster: Cluster, is_control: bool) -> str:
     time.sleep(3)
     importer = start_import(cluster, "importer", "acme", replica_path, "--follow")
     wait_until(lambda: "Following" in read_log(cluster, "importer"), "the line Following")
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     assert importer.wait(60) == 0, read_log(cluster, "importer")
     for attempt in range(200):
         if not is_control:

@@ -13,7 +13,14 @@ import signal
 import time
 
 from harness import BugFound, Case, Cluster, run_case, wait_until
-from support.migration import describe_bucket_replica, open_database, start_import, start_litestream, sync_litestream
+from support.migration import (
+    describe_bucket_replica,
+    open_database,
+    run_cutover,
+    start_import,
+    start_litestream,
+    sync_litestream,
+)
 from support.processes import read_log
 from support.sql import try_sql
 
@@ -37,7 +44,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
 
     import_fault = {"kind": "down", "client": "import1"}
     cluster.set_store_faults(import_fault)
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     sync_litestream(cluster, path)
     cluster.set_store_faults(import_fault, import_fault | {"client": "litestream"})
     first_import.send_signal(signal.SIGINT)

@@ -14,7 +14,7 @@ import subprocess
 import time
 
 from harness import BugFound, Case, Cluster, run_case, wait_until
-from support.migration import LITESTREAM_BINARY, open_database, start_import, sync_litestream
+from support.migration import LITESTREAM_BINARY, open_database, run_cutover, start_import, sync_litestream
 from support.processes import read_log
 
 CASES = [Case(bug=78)]
@@ -42,7 +42,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     wait_until(lambda: "Following acme" in read_log(cluster, "import"), "the import")
     source.execute("INSERT INTO orders VALUES (2)")
     sync_litestream(cluster, path)
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     if not is_control:
         source.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
     # Litestream writes to a database whose WAL is empty, which fails after a cutover.

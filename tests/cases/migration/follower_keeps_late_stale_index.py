@@ -9,7 +9,7 @@ Expected: the tenant passes `integrity_check`, and refuses a duplicate. `--contr
 import time
 
 from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
-from support.migration import open_database, start_import, start_litestream
+from support.migration import open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 from support.sql import try_sql
 
@@ -28,7 +28,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     follower = start_import(cluster, "follower", "acme", replica, "--follow")
     wait_until(lambda: "Following acme" in read_log(cluster, "follower"), "the follower")
     source.execute("INSERT INTO prices VALUES (?)", (0.5 if is_control else 0.1 + 0.2,))
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     assert follower.wait(30) == 0, read_log(cluster, "follower")
     findings = try_sql(cluster, "acme", "PRAGMA integrity_check")
     duplicate = try_sql(cluster, "acme", "INSERT INTO prices SELECT amount FROM prices")

@@ -8,7 +8,7 @@ tenant are slow. Expected (docs/migration.md): the undo "refuses while ... the t
 import time
 
 from harness import BINARY, STORE_URL, BugFound, Case, Cluster, run_case, wait_until
-from support.migration import open_database, start_import, start_litestream
+from support.migration import open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 
 CASES = [Case(bug=231)]
@@ -29,7 +29,7 @@ def run_recovery_case(cluster: Cluster, is_control: bool) -> str:
     time.sleep(3)
     importer = start_import(cluster, "importer", "acme", replica_path, "--follow")
     wait_until(lambda: "Following" in read_log(cluster, "importer"), "the line Following")
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     assert importer.wait(60) == 0, read_log(cluster, "importer")
 
     slow_reads = {"kind": "slow", "delay_ms": 700, "client": "copier", "method": "GET", "key_contains": "other"}

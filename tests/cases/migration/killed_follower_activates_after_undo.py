@@ -10,7 +10,7 @@ import sys
 import time
 
 from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
-from support.migration import open_database, start_import, start_litestream
+from support.migration import open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 from support.sql import try_sql
 
@@ -34,7 +34,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     # The activation is the first write of the manifest after that of the boot pack.
     stall = {"kind": "stall", "client": "import1", "method": "PUT"}
     cluster.set_store_faults(stall | {"key_contains": "/boot"})
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     time.sleep(5)
     if not is_control:
         cluster.set_store_faults(stall | {"key_contains": "/manifest"})

@@ -9,7 +9,7 @@ import signal
 import time
 
 from harness import BugFound, Case, Cluster, run_case, wait_until
-from support.migration import open_database, start_import, start_litestream
+from support.migration import open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 from support.sql import try_sql
 
@@ -29,7 +29,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     wait_until(lambda: "Following acme" in read_log(cluster, "follower"), "the follower")
     cluster.set_store_faults({"kind": "stall", "client": "follower", "method": "PUT", "key_contains": "/boot"})
     if not is_control:
-        cluster.run_cli("cutover", path)
+        run_cutover(cluster, path)
         time.sleep(3)
     assert follower.poll() is None
     follower.kill()

@@ -11,7 +11,7 @@ import subprocess
 import time
 
 from harness import BugFound, Case, Cluster, run_case, wait_until
-from support.migration import LITESTREAM_BINARY, open_database, start_import
+from support.migration import LITESTREAM_BINARY, open_database, run_cutover, start_import
 from support.processes import read_log
 
 CASES = [Case(bug=117)]
@@ -36,7 +36,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     reader.execute("SELECT count(*) FROM files").fetchall()
     source.execute("INSERT INTO files VALUES (randomblob(?))", [5_000_000 if is_control else 10_000_000])
     time.sleep(3)
-    cutover = cluster.run_cli("cutover", path, check=False)
+    cutover = run_cutover(cluster, path, check=False)
     reader.close()
     if cutover.returncode != 0:
         return f"`cutover` failed: {cutover.stderr}"

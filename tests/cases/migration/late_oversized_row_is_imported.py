@@ -4,7 +4,7 @@ Expected: the import fails, or the tenant can read the row. `--control` writes a
 """
 
 from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
-from support.migration import open_database, start_import, start_litestream
+from support.migration import open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 
 CASES = [Case(bug=229)]
@@ -20,7 +20,7 @@ def run_import_case(cluster: Cluster, is_control: bool) -> str:
     follower = start_import(cluster, "follower", "acme", replica_path, "--follow")
     wait_until(lambda: "Following acme" in read_log(cluster, "follower"), "the follower")
     source.execute("INSERT INTO files VALUES (zeroblob(?))", [15_000_000 if is_control else 17_000_000])
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     if follower.wait(60) != 0:
         assert not is_control and "above --max-value-size" in read_log(cluster, "follower")
         return "the import refused the row"

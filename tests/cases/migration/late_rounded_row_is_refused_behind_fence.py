@@ -3,21 +3,18 @@
 Trigger: the content is a view with `round(price, 2)`. After `Following`, SQLite 3.40.1 indexes the first price that
 it rounds differently from the servers' version. There is no fault.
 
-Expected: the import succeeds, or the source still accepts writes. `--control` uses a price that both round alike.
+Expected: `cutover` refuses while the source still accepts writes. With `--rebuild-fts`, the import succeeds.
+`--control` uses a price that both round alike.
 """
 
 import sqlite3
+import sys
 
 from harness import BugFound, Case, Cluster, run_case, wait_until
-from support.migration import open_database, start_import, start_litestream
+from support.migration import open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 
-CASES = [
-    Case(
-        bug=254,
-        expected_failure=r"refused the index, and the source refuses writes: attempt to write a readonly database",
-    )
-]
+CASES = [Case(bug=254), Case(bug=254, flags="--rebuild-fts")]
 
 SCHEMA = """
 CREATE TABLE items (id INTEGER PRIMARY KEY, price REAL);
@@ -37,18 +34,20 @@ def run_import_case(cluster: Cluster, is_control: bool) -> str:
     source.executescript(SCHEMA)
     start_litestream(cluster, {path: {"type": "file", "path": str(replica_path)}})
     wait_until(lambda: any(replica_path.glob("ltx/0/*.ltx")), "the first file of the replica")
-    process = start_import(cluster, "import", "acme", replica_path, "--follow")
+    flags = ["--rebuild-fts"] if "--rebuild-fts" in sys.argv else []
+    process = start_import(cluster, "import", "acme", replica_path, "--follow", *flags)
     wait_until(lambda: "Following" in read_log(cluster, "import"), "the line `Following`")
     source.execute("INSERT INTO items VALUES (1, ?)", (2.5 if is_control else 2.675,))
-    cluster.run_cli("cutover", path)
-    if process.wait(60) == 0:
+    cutover = run_cutover(cluster, path, check=is_control or bool(flags))
+    if cutover.returncode == 0 and process.wait(60) == 0:
+        cluster.execute_sql("acme", "INSERT INTO search (search, rank) VALUES ('integrity-check', 1)")
         return f"the tenant has {cluster.execute_sql('acme', 'SELECT * FROM labels')}"
-    assert "their original text is unknown" in read_log(cluster, "import"), read_log(cluster, "import")
+    assert not flags and "--rebuild-fts" in cutover.stderr + read_log(cluster, "import"), cutover.stderr
     try:
         source.execute("INSERT INTO items VALUES (2, 1)")
     except sqlite3.Error as error:
         raise BugFound(f"the import refused the index, and the source refuses writes: {error}") from None
-    return "the import refused the index, and the source accepts writes"
+    return "`cutover` refused the index, and the source accepts writes"
 
 
 run_case(run_import_case)

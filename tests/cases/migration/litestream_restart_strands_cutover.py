@@ -12,7 +12,7 @@ import sys
 import time
 
 from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
-from support.migration import describe_bucket_replica, open_database, start_import, start_litestream
+from support.migration import describe_bucket_replica, open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 
 CASES = [
@@ -37,7 +37,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     wait_until(lambda: "Following" in read_log(cluster, "follower"), "the follower")
     cluster.set_store_faults({"kind": "down", "client": "litestream"})
     source.execute("INSERT INTO orders VALUES (2)")
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     if not is_control:
         litestream.kill()
         litestream.wait()

@@ -11,7 +11,7 @@ import sqlite3
 import time
 
 from harness import BugFound, Case, Cluster, run_case, wait_until
-from support.migration import open_database, start_import, start_litestream
+from support.migration import open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 from support.sql import try_sql
 
@@ -30,7 +30,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     follower = start_import(cluster, "follower", "--all", replicas, "--follow")
     wait_until(lambda: read_log(cluster, "follower").count("Following") == 2, "the follower")
     cluster.set_store_faults({"kind": "stall", "client": "follower", "method": "PUT", "key_contains": "/b/"})
-    cluster.run_cli("cutover", *paths)
+    run_cutover(cluster, *paths)
     wait_until(lambda: "Imported a." in read_log(cluster, "follower"), "tenant a")
     undo = cluster.run_cli("cutover", "--undo", *cluster.store_flags, *paths[: 1 if is_control else 2], check=False)
     assert undo.returncode == 1 and "created tenant a" in undo.stderr, undo

@@ -11,7 +11,14 @@ import signal
 import time
 
 from harness import BugFound, Case, Cluster, run_case, wait_until
-from support.migration import describe_bucket_replica, open_database, start_import, start_litestream, sync_litestream
+from support.migration import (
+    describe_bucket_replica,
+    open_database,
+    run_cutover,
+    start_import,
+    start_litestream,
+    sync_litestream,
+)
 from support.processes import read_log
 from support.sql import try_sql
 
@@ -37,7 +44,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
         return process
 
     litestream, rehearsal = replicate_source(), follow_replica("import1")
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     assert rehearsal.wait(30) == 0
     litestream.send_signal(signal.SIGTERM)
     litestream.wait(30)

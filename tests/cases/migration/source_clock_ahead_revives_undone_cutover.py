@@ -3,7 +3,7 @@
 Trigger: `cutover` and Litestream run 10 minutes ahead. The replica stops receiving files before a cutover, which is
 undone. A second follower starts, and then receives the cutover ahead of the undo. With `--step`, the clock is right until
 the replica's last file, so that no file shows the offset.
-With `--force`, the undo has no store, and leaves no record. The bug is open with both flags together.
+With `--force`, the undo has no store, and leaves no record.
 
 libfaketime does not reach Litestream, a Go program. So it sets back the replica's store and the follower instead,
 except with `--step`. The script copies Litestream's files to the store, which lets it delay them.
@@ -19,14 +19,14 @@ import urllib.request
 from pathlib import Path
 
 from harness import BINARY, STORE_URL, BugFound, Case, Cluster, run_case, send_request, wait_until
-from support.migration import open_database, start_litestream
+from support.migration import open_database, read_cutover_token, start_litestream
 from support.processes import read_log
 
 CASES = [
     Case(bug=22),
     Case(bug=22, flags="--step"),
     Case(bug=22, flags="--force"),
-    Case(bug=22, flags="--force --step", expected_failure=r"created the tenant from an undone cutover"),
+    Case(bug=22, flags="--force --step"),
 ]
 
 
@@ -64,7 +64,12 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     wait_until(lambda: "Following acme" in read_log(cluster, "first_follower"), "the first follower")
     first_follower.kill()
 
-    assert cluster.start_process("cutover", [BINARY, "cutover", path], source_clock).wait(60) == 0
+    assert (
+        cluster.start_process(
+            "cutover", [BINARY, "cutover", "--token", read_cutover_token(cluster), path], source_clock
+        ).wait(60)
+        == 0
+    )
     late_files = list_synced_files() - early_files
     undo_flags = ["--force"] if "--force" in sys.argv else cluster.store_flags
     cluster.run_cli("cutover", "--undo", *undo_flags, path)

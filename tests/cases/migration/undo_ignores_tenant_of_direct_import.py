@@ -7,7 +7,7 @@ tenant before the first undo.
 """
 
 from harness import BugFound, Case, Cluster, run_case
-from support.migration import open_database
+from support.migration import open_database, run_cutover
 
 CASES = [Case(bug=194)]
 
@@ -18,7 +18,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     path = cluster.directory / "shop.db"
     source = open_database(path)
     source.executescript("CREATE TABLE orders (id); CREATE TABLE _litestream_seq (id)")
-    cluster.run_cli("cutover", path)
+    run_cutover(cluster, path)
     cluster.run_cli("import", "shop", path, "--cutover", *cluster.store_flags)
 
     def expect_refusal() -> None:

@@ -13,7 +13,7 @@ import subprocess
 import time
 
 from harness import BugFound, Case, Cluster, run_case, wait_until
-from support.migration import LITESTREAM_BINARY, open_database, start_litestream
+from support.migration import LITESTREAM_BINARY, open_database, run_cutover, start_litestream
 from support.sql import try_sql
 
 CASES = [Case(bug=115)]
@@ -45,7 +45,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     wait_for_next_sync()
     source.execute("UPDATE files SET body = randomblob(5000000)")
     if not is_control:
-        cluster.run_cli("cutover", path)
+        run_cutover(cluster, path)
     time.sleep(3)
     if not is_control:
         cluster.run_cli("cutover", "--undo", *cluster.store_flags, path)

@@ -5,8 +5,10 @@
 
 import json
 import os
+import re
 import sqlite3
 import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +16,17 @@ from harness import BINARY, STORE_URL, Cluster, wait_until
 
 LITESTREAM_BINARY = os.environ.get("LITESTREAM_BINARY", "litestream")
 OLD_BINARY = os.environ.get("PAGEFILL_OLD_BINARY", "pagefill-0.1.0")
+# Its checksum is valid, and no follower has it.
+UNUSED_TOKEN = "0000000000000000b28a"
+
+
+def load_requested_sqlite() -> None:
+    """With `--sqlite=VERSION`, restart this script on that build in `SQLITE_BUILDS`, in place of the system's."""
+    for version in (flag.removeprefix("--sqlite=") for flag in sys.argv if flag.startswith("--sqlite=")):
+        library = f"{os.environ['SQLITE_BUILDS']}/{version}/lib/libsqlite3.so.0"
+        if os.environ.pop("LD_PRELOAD", None) != library:
+            os.execve(sys.executable, sys.orig_argv, os.environ | {"LD_PRELOAD": library})
+        assert sqlite3.sqlite_version == version, f"expected SQLite {version}, got {sqlite3.sqlite_version}"
 
 
 def open_database(path: Path) -> sqlite3.Connection:
@@ -59,6 +72,17 @@ def sync_litestream(cluster: Cluster, path: Path) -> None:
 def start_import(cluster: Cluster, name: str, *arguments: Any) -> subprocess.Popen[bytes]:
     """Start `pagefill import ARGUMENTS` with its output in `NAME.log`. `name` is also its access key id."""
     return cluster.start_process(name, [BINARY, "import", *cluster.store_flags, *arguments])
+
+
+def read_cutover_token(cluster: Cluster) -> str:
+    """Return the token in the log of the follower that has written last, or else `UNUSED_TOKEN`."""
+    paths = sorted(cluster.directory.glob("*.log"), key=lambda path: path.stat().st_mtime_ns)
+    tokens = re.findall(r"--token (\w{20})", "".join(path.read_text(errors="replace") for path in paths))
+    return tokens[-1] if tokens else UNUSED_TOKEN
+
+
+def run_cutover(cluster: Cluster, *paths: Path, check: bool = True) -> subprocess.CompletedProcess[str]:
+    return cluster.run_cli("cutover", "--token", read_cutover_token(cluster), *paths, check=check)
 
 
 def run_old_cli(cluster: Cluster, *arguments: Any) -> str:

@@ -10,9 +10,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
+use pagefill_testkit::HranaClient;
 use rusqlite::Connection;
 
-use crate::fixture::{Fixture, create_database, expect_failure, expect_success, summarize_items};
+use crate::fixture::{
+    Fixture, TIMEOUT, create_database, expect_failure, expect_success, summarize_items,
+};
+use crate::writers::count_rows;
 
 /// Returns the contents of the files whose names start with `prefix`.
 fn read_files(fixture: &Fixture, prefix: &str) -> BTreeMap<OsString, Vec<u8>> {
@@ -246,31 +250,40 @@ async fn corrupt_database_is_refused_and_leaked_pages_are_not() {
         (
             "CREATE VIRTUAL TABLE search USING fts5 (body); INSERT INTO search VALUES ('text');
              DELETE FROM search_data WHERE id > 10",
-            "a full-text index is damaged",
+            "full-text index search is damaged",
         ),
         (
-            "CREATE VIRTUAL TABLE search USING fts5 (body); INSERT INTO search VALUES (0.5);
-             UPDATE search_content SET c0 = 0.25",
-            "'rebuild'",
+            "CREATE VIRTUAL TABLE search USING fts5 (body, content='');
+             INSERT INTO search VALUES ('text'); DELETE FROM search_data WHERE id > 10",
+            "full-text index search is damaged",
         ),
         (
             "CREATE VIRTUAL TABLE search USING fts5 (body); INSERT INTO search VALUES ('text');
              UPDATE search_content SET c0 = 0.1 + 0.2; DELETE FROM search_data WHERE id > 10",
-            "a full-text index is damaged",
+            "full-text index search is damaged",
         ),
         (
             "CREATE VIRTUAL TABLE search USING fts4 (content=items, value);
              INSERT INTO search (docid, value) VALUES (1, 'text');
              UPDATE search_segdir SET root = x'00ff'",
-            "a full-text index is damaged",
+            "full-text index search is damaged",
         ),
     ];
     for (sql, expected_message) in damages {
         let damaged_path = fixture.get_path("damaged.db");
         fs::copy(&path, &damaged_path).unwrap();
         (Connection::open(damaged_path).unwrap().execute_batch(sql)).unwrap();
-        let command = fixture.build_store_command("import", &["acme", "damaged.db"]);
-        expect_failure(command, expected_message).await;
+        let arguments = ["acme", "damaged.db", "--accept-unverified-fts"];
+        expect_failure(
+            fixture.build_store_command("import", &arguments),
+            expected_message,
+        )
+        .await;
+        expect_failure(
+            fixture.build_store_command("import", &arguments[..2]),
+            "index",
+        )
+        .await;
     }
 
     let sql = "CREATE TABLE leaked (id);
@@ -287,22 +300,79 @@ async fn corrupt_database_is_refused_and_leaked_pages_are_not() {
 }
 
 #[tokio::test]
-async fn full_text_index_that_differs_without_damage_is_imported() {
+async fn full_text_index_is_imported_without_a_flag_only_if_it_matches_its_content() {
     let fixture = Fixture::new().await;
-    // Earlier versions of SQLite index 0.1 + 0.2 as 0.3.
-    let sql = "PRAGMA journal_mode = WAL;
-        CREATE TABLE posts (title); INSERT INTO posts VALUES ('published'), ('draft');
-        CREATE VIRTUAL TABLE partial USING fts4 (content='posts', title);
-        INSERT INTO partial (docid, title) VALUES (1, 'published');
-        CREATE VIRTUAL TABLE \"real 4\" USING fts4 (price); INSERT INTO \"real 4\" VALUES ('0.3');
-        UPDATE \"real 4_content\" SET c0price = 0.1 + 0.2;
-        CREATE VIRTUAL TABLE real5 USING fts5 (price); INSERT INTO real5 VALUES ('0.3');
-        UPDATE real5_content SET c0 = 0.1 + 0.2";
-    let source = Connection::open(fixture.get_path("source.db")).unwrap();
-    source.execute_batch(sql).unwrap();
-    drop(source);
-    for arguments in [&["a", "source.db"][..], &["b", "source.db", "--cutover"]] {
-        expect_success(fixture.build_store_command("import", arguments)).await;
+    let content =
+        "CREATE TABLE posts (title, price); INSERT INTO posts VALUES ('post', 0.5), ('draft', 1);
+        CREATE TABLE \"key ed\" (id INTEGER PRIMARY KEY, title, oid) WITHOUT ROWID;
+        INSERT INTO \"key ed\" VALUES (7, 'post', 9);
+        CREATE VIEW roots AS SELECT rowid AS id, sqrt(4) AS title FROM posts WHERE 0";
+    let rebuild = r#"INSERT INTO "a""b" ("a""b") VALUES ('rebuild')"#;
+    let first_row = r#"INSERT INTO "a""b" (rowid, title) VALUES (1, 'post')"#;
+    let (differs, lacks_content) = (Some("differs from its content"), Some("has no content"));
+    for (index, (module, rows, expected_message)) in [
+        ("fts5 (title, price)", first_row, None),
+        ("fts3 (title)", first_row, None),
+        ("FTS5 (title, price, CONTENT = [POSTS])", rebuild, None),
+        (
+            "fts5 (title, content=posts, content_rowid=oid, prefix=2, detail=none)",
+            rebuild,
+            None,
+        ),
+        (
+            "fts5 (title, content='key ed', content_rowid=oid, columnsize=0)",
+            rebuild,
+            None,
+        ),
+        ("fts5 (title, content=roots, content_rowid=id)", "", None),
+        ("fts4 (content=posts)", rebuild, None),
+        ("fts4 (content=posts, title)", first_row, differs),
+        ("fts5 (title, content=posts)", first_row, differs),
+        ("fts5 (title, content=posts)", "", differs),
+        (
+            "fts5 (title, absent, content=posts)",
+            "",
+            Some("no such column"),
+        ),
+        ("fts5 (title, content='')", first_row, lacks_content),
+        (
+            "fts5 (title, content='', contentless_delete=1)",
+            first_row,
+            lacks_content,
+        ),
+        (
+            "fts5 (title, note UNINDEXED, content='', contentless_unindexed=1)",
+            first_row,
+            lacks_content,
+        ),
+        ("fts4 (title, content='')", first_row, lacks_content),
+        ("fts5 (title, content=absent)", first_row, lacks_content),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let name = format!("tenant-{index}");
+        let path = fixture.get_path(&name);
+        let sql = format!(r#"{content}; CREATE VIRTUAL TABLE "a""b" USING {module}; {rows}"#);
+        Connection::open(&path)
+            .unwrap()
+            .execute_batch(&sql)
+            .unwrap();
+        let bytes = fs::read(&path).unwrap();
+        let mut import = fixture.build_store_command("import", &[&name, &name]);
+        if let Some(message) = expected_message {
+            expect_failure(
+                fixture.build_store_command("import", &[&name, &name]),
+                message,
+            )
+            .await;
+            import.arg("--accept-unverified-fts");
+        }
+        expect_success(import).await;
+        assert!(fs::read(&path).unwrap() == bytes, "{module}");
+        fs::remove_file(&path).unwrap();
+        expect_success(fixture.build_store_command("restore", &[&name, &name])).await;
+        assert!(fs::read(&path).unwrap() == bytes, "{module}");
     }
 }
 
@@ -398,6 +468,23 @@ async fn schema_that_uses_the_rowid_of_a_view_is_refused() {
              CREATE TRIGGER s BEFORE UPDATE OF a ON t BEGIN SELECT centroid; END",
             Some("a trigger of t"),
         ),
+        (
+            "CREATE TRIGGER r AFTER INSERT ON t BEGIN
+                 DELETE FROM t WHERE rowid IN (SELECT rowid FROM (SELECT a FROM t)); END",
+            Some("a trigger of t"),
+        ),
+        (
+            "ANALYZE; CREATE TRIGGER r INSTEAD /* comment */ OF INSERT ON v BEGIN
+                 SELECT * FROM sqlite_stat1; DELETE FROM t WHERE rowid IN (SELECT rowid FROM v); END",
+            Some("a trigger of v"),
+        ),
+        (
+            "CREATE TRIGGER r INSTEAD OF UPDATE ON v BEGIN
+                 DELETE FROM t WHERE rowid = \"Old\" /* comment */ . [_ROWID_]; END",
+            Some("a trigger of v"),
+        ),
+        ("CREATE VIEW w AS SELECT a AS oid FROM v WHERE oid = 1", Some("view w")),
+        ("CREATE VIEW w AS SELECT a FROM v UNION SELECT a AS oid FROM t ORDER BY oid", None),
         (
             "CREATE VIRTUAL TABLE f USING fts5(a, content=t);
              CREATE TRIGGER r AFTER UPDATE ON t BEGIN
@@ -506,7 +593,7 @@ async fn schema_that_needs_an_extension_is_refused_with_its_name() {
 }
 
 #[tokio::test]
-async fn added_column_is_refused_only_if_versions_read_its_default_differently() {
+async fn added_column_is_refused_unless_its_default_is_in_the_allowlist() {
     let fixture = Fixture::new().await;
     let tables = [
         "(a, b)",
@@ -515,58 +602,34 @@ async fn added_column_is_refused_only_if_versions_read_its_default_differently()
     ];
     let columns = [
         ("TEXT DEFAULT 0.00", true),
-        ("TEXT DEFAULT (-1e3)", true),
         ("TEXT DEFAULT FALSE", true),
+        ("TEXT DEFAULT 003000000000", true),
         ("INTEGER DEFAULT 0x100000000", true),
-        ("DEFAULT 1.0", true),
-        ("DEFAULT (CAST('1e3' AS INTEGER))", true),
-        ("TEXT DEFAULT (CAST('9007199254740993' AS REAL))", true),
-        ("DEFAULT (CAST('0.00' AS DECIMAL))", false),
-        ("TEXT DEFAULT (CAST('empty' AS TEXT))", false),
-        ("TEXT DEFAULT (/* v2 */ 0.00)", true),
-        ("TEXT DEFAULT (CAST(0.30000000000000004 AS REAL))", true),
-        ("TEXT DEFAULT (0.00 /* user's price */)", true),
-        ("TEXT DEFAULT ((/* v2 */ 0.00))", true),
-        ("TEXT DEFAULT (CAST(1e15 AS REAL))", true),
-        ("DEFAULT (CAST(1.50 AS \"TEXT\"))", true),
-        ("TEXT DEFAULT (- -0.30000000000000004)", true),
-        ("TEXT DEFAULT ('/* 0.00' /* user's price */)", false),
-        ("REAL DEFAULT 0.002877", true),
-        ("DECIMAL DEFAULT '-2.8770e-3'", true),
-        ("REAL DEFAULT 0.002876", false),
-        ("REAL DEFAULT 0.11657", true),
-        ("REAL DEFAULT 0.11658", false),
-        ("REAL DEFAULT 0.1", false),
-        ("REAL DEFAULT 0.19", false),
-        ("REAL DEFAULT 9.99", false),
-        ("REAL DEFAULT 1e-250", true),
-        ("REAL DEFAULT 3e200", true),
-        ("REAL DEFAULT 1e308", false),
-        ("DEFAULT '0.002877'", false),
-        ("DEFAULT (-x'3130')", true),
-        ("DEFAULT x'3130'", false),
-        ("TEXT DEFAULT '1e3'", false),
-        ("TEXT DEFAULT 0", false),
-        ("TEXT DEFAULT -1.5", false),
-        ("TEXT DEFAULT '0.00'", false),
-        ("REAL DEFAULT 0.0", false),
-        ("DECIMAL(10, 2) DEFAULT 0.00", false),
-        ("BOOLEAN DEFAULT FALSE", false),
-        (r##"JSON DEFAULT '{"color":"#1e293b"}'"##, false),
-        ("UUID DEFAULT '1e293b'", false),
+        ("REAL DEFAULT 9007199254740993", true),
+        ("REAL DEFAULT 9.99", true),
+        ("REAL DEFAULT (CAST('0.002877.' AS REAL))", true),
         ("JSON DEFAULT ' +1e293 '", true),
-        ("REAL DEFAULT (-'0.11657 each')", true),
-        ("REAL DEFAULT (CAST('0.11657_1' AS REAL))", true),
-        ("REAL DEFAULT 0.116_57", true),
-        ("REAL DEFAULT 0.116_58", false),
-        ("REAL DEFAULT '0.116_57'", false),
+        ("DECIMAL DEFAULT \"0.002877\"", true),
+        ("DECIMAL DEFAULT [0.002877]", true),
+        ("DEFAULT (-x'3130')", true),
+        ("TEXT DEFAULT (/* it's */ 0.00 /* it's */)", true),
+        ("DEFAULT NULL", false),
+        ("TEXT DEFAULT -1", false),
+        ("INTEGER DEFAULT '0'", false),
+        ("BOOLEAN DEFAULT false", false),
+        ("DEFAULT x'3130'", false),
+        ("VARCHAR(9) DEFAULT '0.00'", false),
+        ("DATE DEFAULT '2020-01-01'", false),
+        ("DEFAULT 'it''s'", false),
+        (r##"JSON DEFAULT '{"color":"#1e293b"}'"##, false),
     ];
     for (index, (column, is_refused)) in columns.into_iter().enumerate() {
         let name = format!("tenant-{index}");
         let source = Connection::open(fixture.get_path(&name)).unwrap();
         let sql = format!(
             "CREATE TABLE t {}; INSERT INTO t VALUES (2, 2);
-             ALTER TABLE t ADD COLUMN c {column}; INSERT INTO t (a, b) VALUES (1, 3)",
+             ALTER TABLE t ADD COLUMN c {column}; INSERT INTO t (a, b) VALUES (1, 3);
+             ALTER TABLE t ADD COLUMN later DEFAULT 1",
             tables[index % tables.len()]
         );
         source.execute_batch(&sql).unwrap();
@@ -581,99 +644,15 @@ async fn added_column_is_refused_only_if_versions_read_its_default_differently()
 }
 
 #[tokio::test]
-async fn external_index_is_unchanged_without_earlier_terms_and_refused_with_unknown_ones() {
+async fn views_of_a_tenant_have_no_rowid() {
     let fixture = Fixture::new().await;
-    let path = fixture.get_path("source.db");
-    let source = Connection::open(&path).unwrap();
-    let sql = "CREATE TABLE notes (body, price); INSERT INTO notes VALUES ('new', 0.1 + 0.2);
-        CREATE VIRTUAL TABLE exact USING fts5 (body, price, content=notes);
-        INSERT INTO exact (exact) VALUES ('rebuild');
-        CREATE VIRTUAL TABLE partial USING fts5 (body, price, content=notes);
-        INSERT INTO partial (rowid, body) VALUES (1, 'new');
-        CREATE VIRTUAL TABLE orphaned USING fts5 (body, content=absent);
-        CREATE VIRTUAL TABLE outdated USING fts5 (body, price, content=notes)";
-    source.execute_batch(sql).unwrap();
-    let restored_path = fixture.round_trip("intact", "source.db").await;
-    assert!(fs::read(restored_path).unwrap() == fs::read(&path).unwrap());
-
-    let sql = "INSERT INTO outdated (rowid, body, price) VALUES (1, 'old', '0.3')";
-    source.execute_batch(sql).unwrap();
-    let build_import = || fixture.build_store_command("import", &["acme", "source.db"]);
-    let remedy = r#"INSERT INTO "outdated" ("outdated") VALUES ('delete-all')"#;
-    expect_failure(build_import(), remedy).await;
-    source.execute_batch(remedy).unwrap();
-    expect_success(build_import()).await;
-}
-
-#[tokio::test]
-async fn external_index_is_refused_only_if_a_formatted_number_differs_from_its_terms() {
-    let fixture = Fixture::new().await;
-    let contents = [
-        "CREATE VIEW priced AS SELECT id, body, round(price, 2) AS label FROM notes",
-        "CREATE VIEW nested AS SELECT id, body, printf('%.2f', price) AS label FROM notes;
-         CREATE VIEW priced AS SELECT * FROM nested",
-        "ALTER TABLE notes ADD label TEXT AS (round(price, 2)); ALTER TABLE notes RENAME TO priced",
-    ];
-    for (index, content) in contents.into_iter().enumerate() {
-        let name = format!("tenant-{index}");
-        let path = fixture.get_path(&name);
-        let source = Connection::open(&path).unwrap();
-        // The index omits a row and a label, and has another body for the last row.
-        let sql = format!(
-            "CREATE TABLE notes (id INTEGER PRIMARY KEY, body, price);
-             INSERT INTO notes VALUES (1, 'a', 2.675), (2, 'b', 2.675), (3, 'c', 2.675); {content};
-             CREATE VIRTUAL TABLE search USING fts5 (body, label, content=priced, content_rowid=id);
-             INSERT INTO search (rowid, body, label) VALUES (2, 'b', NULL), (3, 'other', '2.67')"
-        );
-        source.execute_batch(&sql).unwrap();
-        let restored_path = fixture.round_trip(&name, &name).await;
-        assert!(fs::read(restored_path).unwrap() == fs::read(&path).unwrap());
-
-        // SQLite 3.40.1 computes this label.
-        let sql = "INSERT INTO search (rowid, body, label) VALUES (1, 'a', '2.68')";
-        source.execute_batch(sql).unwrap();
-        let command = fixture.build_store_command("import", &["acme", &name]);
-        expect_failure(command, "VALUES ('delete-all')").await;
-    }
-}
-
-#[tokio::test]
-async fn external_index_without_offsets_gets_the_current_number_of_terms() {
-    let fixture = Fixture::new().await;
-    for detail in ["none", "column"] {
-        // SQLite 3.40.1 stops at the NUL.
-        let sql = format!(
-            "CREATE TABLE notes (body); INSERT INTO notes VALUES ('aaa' || char(0) || 'aaa');
-             CREATE VIRTUAL TABLE search USING fts5 (body, content=notes, tokenize=trigram, detail={detail});
-             INSERT INTO search (rowid, body) VALUES (1, 'aaa')"
-        );
-        let source = Connection::open(fixture.get_path(detail)).unwrap();
-        source.execute_batch(&sql).unwrap();
-        let restored = Connection::open(fixture.round_trip(detail, detail).await).unwrap();
-        let sql = "INSERT INTO search (search, rank) VALUES ('integrity-check', 1);
-            INSERT INTO search (search, rowid, body) SELECT 'delete', rowid, body FROM notes";
-        restored.execute_batch(sql).unwrap();
-    }
-}
-
-#[tokio::test]
-async fn each_column_of_a_content_view_is_compared_with_its_own_earlier_text() {
-    let fixture = Fixture::new().await;
-    let source = Connection::open(fixture.get_path("source.db")).unwrap();
-    let sql = "CREATE TABLE orders (id INTEGER PRIMARY KEY, total, suffix, note);
-        INSERT INTO orders VALUES (1, 0.1 + 0.2, '.', 'at 37.774929500000006');
-        CREATE VIEW documents AS SELECT id, total || suffix AS label, note FROM orders;
-        CREATE VIRTUAL TABLE search USING fts5 (label, note, content=documents, content_rowid=id);
-        INSERT INTO search (rowid, label, note) SELECT id, '0.3.', note FROM orders";
-    source.execute_batch(sql).unwrap();
-    let restored = Connection::open(fixture.round_trip("repaired", "source.db").await).unwrap();
-    let sql = "INSERT INTO search (search, rank) VALUES ('integrity-check', 1)";
-    restored.execute_batch(sql).unwrap();
-
-    // The text does not show which of its decimals was a REAL.
-    let sql = "INSERT INTO orders VALUES (2, 0.1 + 0.2, ' at 37.774929500000006', NULL);
-        INSERT INTO search (rowid, label) VALUES (2, '0.3 at 37.774929500000006')";
-    source.execute_batch(sql).unwrap();
-    let command = fixture.build_store_command("import", &["acme", "source.db"]);
-    expect_failure(command, "their original text is unknown").await;
+    let source = create_database(&fixture.get_path("source.db"), "", 3);
+    (source.execute_batch("CREATE VIEW kept AS SELECT id AS item FROM items WHERE id < 3"))
+        .unwrap();
+    expect_success(fixture.build_store_command("import", &["acme", "source.db"])).await;
+    let cluster = fixture.start_cluster(1, &["--wal-size", "8MiB"]).await;
+    let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
+    let sql = "DELETE FROM items WHERE NOT EXISTS (SELECT 1 FROM kept WHERE item = rowid)";
+    client.execute("acme", sql).await.unwrap();
+    assert_eq!(count_rows(&client, "acme", "items").await, 2);
 }

@@ -1,8 +1,10 @@
 //! `import` of Litestream replicas and of many databases, and `cutover`.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Stdio;
 
+use pagefill_import::{CutoverToken, FullTextPolicy};
 use pagefill_s3sim::{Fault, FaultKind};
 use pagefill_storage::{Log, StorageError, TenantBucket};
 use pagefill_store::{Priority, Store, StoreOptions};
@@ -22,8 +24,11 @@ use crate::temporary_files::zero_open_files;
 const INCREMENT: &str = "UPDATE items SET value = value + 1";
 const IMPORT: [&str; 2] = ["acme", "replica"];
 const DIRECT_IMPORT: [&str; 3] = ["acme", "source.db", "--cutover"];
+/// It has the token that a follower of the fixture has printed last.
+const TOKEN_FILE_NAME: &str = ".token";
 
 struct FollowProcess {
+    token_path: PathBuf,
     child: Child,
     stderr: Lines<BufReader<ChildStderr>>,
 }
@@ -48,7 +53,12 @@ impl FollowProcess {
         command.stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = command.kill_on_drop(true).spawn().unwrap();
         let stderr = BufReader::new(child.stderr.take().unwrap()).lines();
-        Self { child, stderr }
+        let token_path = fixture.get_path(TOKEN_FILE_NAME);
+        Self {
+            token_path,
+            child,
+            stderr,
+        }
     }
 
     async fn wait_for_output(&mut self, expected: &str) -> String {
@@ -59,6 +69,9 @@ impl FollowProcess {
                 result => panic!("expected {expected:?}, got {result:?} after: {output}"),
             }
         }
+        if let Some((_, rest)) = output.rsplit_once("--token ") {
+            fs::write(&self.token_path, rest.split(' ').next().unwrap()).unwrap();
+        }
         output
     }
 
@@ -68,9 +81,16 @@ impl FollowProcess {
     }
 }
 
-async fn run_cutover(fixture: &Fixture, source_name: &str, writer: &mut ReplicaWriter) {
+/// It passes the token of the last follower, or else one that no follower has.
+fn build_cutover(fixture: &Fixture, source_name: &str) -> std::process::Command {
+    let token = fs::read_to_string(fixture.get_path(TOKEN_FILE_NAME))
+        .unwrap_or_else(|_| CutoverToken::generate(FullTextPolicy::default()).to_string());
     let path = fixture.get_path(source_name);
-    expect_success(build_command(&["cutover", path.to_str().unwrap()])).await;
+    build_command(&["cutover", "--token", &token, path.to_str().unwrap()])
+}
+
+async fn run_cutover(fixture: &Fixture, source_name: &str, writer: &mut ReplicaWriter) {
+    expect_success(build_cutover(fixture, source_name)).await;
     writer.commit("");
 }
 
@@ -87,7 +107,7 @@ fn replace_replica(fixture: &Fixture, directory_name: &str) {
     fs::rename(fixture.get_path(directory_name), replica_path).unwrap();
 }
 
-async fn restore_tenant(fixture: &Fixture, tenant: &str) -> std::path::PathBuf {
+async fn restore_tenant(fixture: &Fixture, tenant: &str) -> PathBuf {
     expect_success(fixture.build_store_command("restore", &[tenant, tenant])).await;
     fixture.get_path(tenant)
 }
@@ -210,13 +230,15 @@ async fn replaced_replica_is_read_from_its_snapshot_and_a_second_follower_fences
     let mut earlier = ReplicaWriter::new(&fixture, "earlier.db", "replica");
     earlier.commit(INCREMENT);
     let (mut first, _) = FollowProcess::start(&fixture).await;
+    let first_cutover = build_cutover(&fixture, "later.db");
     let (mut second, _) = FollowProcess::start(&fixture).await;
     second.child.kill().await.unwrap();
 
     let mut later = ReplicaWriter::new(&fixture, "later.db", "next");
     later.commit("UPDATE items SET value = 7");
     later.commit("DELETE FROM items WHERE id = 1");
-    run_cutover(&fixture, "later.db", &mut later).await;
+    expect_success(first_cutover).await;
+    later.commit("");
     replace_replica(&fixture, "next");
     later.directory = fixture.get_path("replica");
     first.wait_for_output("another writer has changed").await;
@@ -328,9 +350,9 @@ async fn cutover_refuses_writes_until_it_is_undone() {
     let fixture = Fixture::new().await;
     let source = create_database(&fixture.get_path("source.db"), "", 10);
     let path = fixture.get_path("source.db").display().to_string();
-    expect_failure(build_command(&["cutover", &path]), "needs WAL").await;
+    expect_failure(build_cutover(&fixture, "source.db"), "needs WAL").await;
     source.execute_batch("PRAGMA journal_mode = WAL").unwrap();
-    expect_failure(build_command(&["cutover", &path]), "never replicated").await;
+    expect_failure(build_cutover(&fixture, "source.db"), "never replicated").await;
     let schema = r#"CREATE TABLE _litestream_seq (id); CREATE TABLE "a ""b" (id);
         CREATE VIRTUAL TABLE search USING fts5 (body);
         CREATE VIRTUAL TABLE places USING rtree (id, low, high);
@@ -353,7 +375,7 @@ async fn cutover_refuses_writes_until_it_is_undone() {
     ];
     (source.execute_batch("CREATE TABLE _litestream_lock (id)")).unwrap();
     for _ in 0..2 {
-        expect_success(build_command(&["cutover", &path])).await;
+        expect_success(build_cutover(&fixture, "source.db")).await;
     }
     // The first connection is older than the cutover. Closing it checkpoints the WAL.
     let mut older_connection = Some(source);
@@ -437,31 +459,20 @@ async fn cutover_gets_the_lock_from_a_writer_that_never_pauses() {
 }
 
 #[tokio::test]
-async fn follower_ignores_a_cutover_that_precedes_it() {
-    for (is_replica_late, clock_offset_ms) in
-        [(false, 0), (false, 3_600_000), (true, 0), (true, 3_600_000)]
-    {
+async fn restarted_follower_ignores_a_cutover_that_was_undone_without_a_record() {
+    for is_replica_late in [false, true] {
         let fixture = Fixture::new().await;
         let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-        writer.clock_offset_ms = clock_offset_ms;
-        let mut upload_delay = std::time::Duration::ZERO;
-        // A follower that starts before the fence arrives estimates the offset from this file.
-        if is_replica_late {
-            let upload_start = std::time::Instant::now();
-            writer.commit("");
-            upload_delay = upload_start.elapsed();
-        }
-        let path = fixture.get_path("source.db").display().to_string();
-        expect_success(build_command(&["cutover", &path])).await;
+        let (mut follower, _) = FollowProcess::start(&fixture).await;
+        follower.child.kill().await.unwrap();
+        expect_success(build_cutover(&fixture, "source.db")).await;
         let fence_txid = writer.record_state("");
-        // This leaves no record in the store.
+        let path = fixture.get_path("source.db").display().to_string();
         expect_success(build_command(&["cutover", "--undo", "--force", &path])).await;
         let undo_txid = writer.record_state(INCREMENT);
         if !is_replica_late {
             writer.write_file(0, fence_txid, fence_txid);
         }
-        // The follower knows the source's clock only to within this delay.
-        tokio::time::sleep(upload_delay).await;
         let (mut follower, output) = FollowProcess::start(&fixture).await;
         if is_replica_late {
             writer.write_file(0, fence_txid, fence_txid);
@@ -469,6 +480,7 @@ async fn follower_ignores_a_cutover_that_precedes_it() {
         } else {
             assert!(output.contains("ignoring a cutover"), "{output}");
         }
+        expect_no_tenant(&fixture).await;
         writer.write_file(0, undo_txid, undo_txid);
         run_cutover(&fixture, "source.db", &mut writer).await;
         assert!(follower.wait_for_exit().await);
@@ -478,91 +490,61 @@ async fn follower_ignores_a_cutover_that_precedes_it() {
 }
 
 #[tokio::test]
-async fn cutover_after_following_counts_despite_a_past_clock_error() {
-    let fixture = Fixture::new().await;
-    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-    for clock_offset_ms in [6000, 0] {
-        writer.clock_offset_ms = clock_offset_ms;
-        writer.commit(INCREMENT);
-    }
-    let (follower, _) = FollowProcess::start(&fixture).await;
-    run_cutover(&fixture, "source.db", &mut writer).await;
-    assert!(follower.wait_for_exit().await);
-    let restored_path = restore_tenant(&fixture, "acme").await;
-    assert_eq!(summarize_items(&restored_path), (300, 2, 2));
-}
-
-#[tokio::test]
-async fn late_newest_file_neither_revives_a_cutover_nor_blocks_the_next() {
-    let fixture = Fixture::new().await;
-    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-    // The clock is 1 hour ahead, and uploads after the first take 30 minutes.
-    for clock_offset_ms in [3_600_000, 1_800_000] {
-        writer.clock_offset_ms = clock_offset_ms;
-        writer.commit("");
-    }
-    let path = fixture.get_path("source.db").display().to_string();
-    let mut follower = FollowProcess::spawn(&fixture, &["acme", "replica", "--follow"]);
-    follower.wait_for_output("delaying `Following`").await;
-    expect_success(build_command(&["cutover", &path])).await;
-    let fence_txid = writer.record_state("");
-    expect_success(build_command(&["cutover", "--undo", "--force", &path])).await;
-    writer.write_file(0, fence_txid, fence_txid);
-    follower.wait_for_output("ignoring a cutover").await;
-    writer.clock_offset_ms = 3_600_000;
-    writer.commit(INCREMENT);
-    run_cutover(&fixture, "source.db", &mut writer).await;
-    assert!(follower.wait_for_exit().await);
-    let restored_path = restore_tenant(&fixture, "acme").await;
-    assert_eq!(summarize_items(&restored_path), (300, 1, 1));
-}
-
-#[tokio::test]
-async fn follower_fails_if_a_file_of_the_clock_estimate_is_unreadable() {
-    let fixture = Fixture::new().await;
-    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-    let client = build_http_client(TIMEOUT);
-    let endpoint = fixture.location.endpoint.trim_end_matches('/');
-    let upload_file = async |level: u8, min_txid: usize, max_txid: usize, body: Vec<u8>| {
-        let name = format!("{level:04x}/{min_txid:016x}-{max_txid:016x}.ltx");
-        let request = client.put(format!("{endpoint}/replicas/acme/{name}"));
-        let response = request.body(body).send().await;
-        response.unwrap().error_for_status().unwrap();
-    };
-    // Only the first file shows the offset, and the snapshot replaces it in the chain.
-    for (level, clock_offset_ms) in [(1, 3_600_000), (9, 0)] {
-        writer.clock_offset_ms = clock_offset_ms;
-        let txid = writer.record_state("");
-        let body = fs::read(writer.write_file(level, 1, txid)).unwrap();
-        upload_file(level, 1, txid, body).await;
-    }
-    let fault = Fault::new(FaultKind::AccessDenied).with_key_contains("acme/0001/0");
-    fixture.store.set_faults(vec![fault]);
-    let mut follower = FollowProcess::spawn(&fixture, &["acme", "s3://replicas/acme", "--follow"]);
-    follower
-        .wait_for_output("cannot read the source's clock")
-        .await;
-    assert!(!follower.wait_for_exit().await);
-}
-
-#[tokio::test]
-async fn imports_reject_each_undone_cutover_whatever_the_clocks_say() {
+async fn cutover_with_an_outdated_token_is_finished_by_the_command_in_the_warning() {
     let fixture = Fixture::new().await;
     let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
     let (mut follower, _) = FollowProcess::start(&fixture).await;
     follower.child.kill().await.unwrap();
-    // No file that a follower finds at its start shows this step.
-    writer.clock_offset_ms = 3_600_000;
-    let path = fixture.get_path("source.db").display().to_string();
+    let outdated_cutover = build_cutover(&fixture, "source.db");
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    fs::remove_file(&follower.token_path).unwrap();
+    expect_success(outdated_cutover).await;
+    writer.commit("");
+    follower
+        .wait_for_output("finish with `pagefill cutover --token")
+        .await;
+    expect_no_tenant(&fixture).await;
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    assert!(follower.wait_for_exit().await);
+    assert_eq!(
+        count_fence_objects(&restore_tenant(&fixture, "acme").await),
+        0
+    );
+}
+
+#[tokio::test]
+async fn cutover_without_a_valid_token_leaves_the_source_writable() {
+    let fixture = Fixture::new().await;
+    ReplicaWriter::new(&fixture, "source.db", "replica");
+    for (arguments, expected_message) in [
+        (&["source.db"][..], "--token <TOKEN>"),
+        (
+            &["source.db", "--token", "0123456789abcdef0000"],
+            "20 hex digits",
+        ),
+    ] {
+        expect_failure(
+            fixture.build_store_command("cutover", arguments),
+            expected_message,
+        )
+        .await;
+        assert!(accepts_writes(&fixture, "source.db"));
+    }
+}
+
+#[tokio::test]
+async fn imports_reject_each_undone_cutover_although_it_has_the_token() {
+    let fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
     let mut fence_txids = Vec::new();
     for _ in 0..2 {
-        expect_success(build_command(&["cutover", &path])).await;
+        expect_success(build_cutover(&fixture, "source.db")).await;
         fence_txids.push(writer.record_state(""));
     }
     expect_success(build_undo(&fixture, &[])).await;
     let undo_txid = writer.record_state(INCREMENT);
 
-    let (mut follower, _) = FollowProcess::start(&fixture).await;
     for txid in fence_txids {
         writer.write_file(0, txid, txid);
         (follower.wait_for_output("ignoring a cutover that has been undone")).await;
@@ -575,12 +557,7 @@ async fn imports_reject_each_undone_cutover_whatever_the_clocks_say() {
     let restored_path = restore_tenant(&fixture, "acme").await;
     assert_eq!(summarize_items(&restored_path), (300, 1, 1));
     expect_failure(build_undo(&fixture, &[]), "has created tenant acme").await;
-    assert!(
-        Connection::open(&path)
-            .unwrap()
-            .execute_batch(INCREMENT)
-            .is_err()
-    );
+    assert!(!accepts_writes(&fixture, "source.db"));
 }
 
 #[tokio::test]
@@ -940,9 +917,9 @@ async fn cutover_through_a_symlink_waits_for_litestream() {
 async fn check_wait_for_litestream(file_name: &str) {
     let fixture = Fixture::new().await;
     let mut writer = ReplicaWriter::new(&fixture, "source.db", ".source.db-litestream");
-    let (path, argument) = (fixture.get_path("source.db"), fixture.get_path(file_name));
+    let path = fixture.get_path("source.db");
     std::os::unix::fs::symlink("source.db", fixture.get_path("link.db")).unwrap();
-    let mut command = Command::from(build_command(&["cutover", argument.to_str().unwrap()]));
+    let mut command = Command::from(build_cutover(&fixture, file_name));
     let mut cutover = (command.stdout(Stdio::piped()).kill_on_drop(true).spawn()).unwrap();
     let mut output = BufReader::new(cutover.stdout.take().unwrap()).lines();
     // Litestream reads the WAL until the fence's transaction is in it.
@@ -1079,7 +1056,7 @@ async fn cutover_refuses_a_source_with_page_checksums_and_leaves_it_unchanged() 
     let bytes = create_source_with_page_trailer(&fixture, *b"checksum");
     for command in [
         fixture.build_store_command("import", &DIRECT_IMPORT),
-        fixture.build_store_command("cutover", &["source.db"]),
+        build_cutover(&fixture, "source.db"),
     ] {
         expect_failure(command, "checksum VFS").await;
         assert!(fs::read(fixture.get_path("source.db")).unwrap() == bytes);
@@ -1107,7 +1084,7 @@ async fn cutover_refuses_page_checksums_that_are_enabled_only_in_the_wal() {
         fs::write(&path, &bytes).unwrap();
         for command in [
             fixture.build_store_command("import", &DIRECT_IMPORT),
-            fixture.build_store_command("cutover", &["source.db"]),
+            build_cutover(&fixture, "source.db"),
         ] {
             expect_failure(command, "checksum VFS").await;
             assert!(fs::read(&path).unwrap() == bytes);
@@ -1414,24 +1391,6 @@ async fn failed_output_does_not_prevent_the_undo_of_later_files() {
     assert!(accepts_writes(&fixture, "source.db") && accepts_writes(&fixture, "last.db"));
 }
 
-#[tokio::test]
-async fn follower_fails_if_a_timestamp_of_the_clock_estimate_is_corrupt() {
-    let fixture = Fixture::new().await;
-    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-    writer.commit(INCREMENT);
-    writer.commit(INCREMENT);
-    let path = writer.write_file(1, 2, 2);
-    // The snapshot replaces the corrupt file in the chain.
-    writer.write_file(9, 1, 3);
-    let mut bytes = fs::read(&path).unwrap();
-    bytes[33] ^= 1;
-    fs::write(&path, bytes).unwrap();
-    let mut follower = FollowProcess::spawn(&fixture, &["acme", "replica", "--follow"]);
-    let output = follower.wait_for_output("the source's clock").await;
-    assert!(output.contains("checksum mismatch"), "{output}");
-    assert!(!follower.wait_for_exit().await);
-}
-
 const IMPORT_METHODS: [&[&str]; 4] = [
     &["file", "source.db"],
     &["copied", "source.db", "--copy"],
@@ -1439,10 +1398,12 @@ const IMPORT_METHODS: [&[&str]; 4] = [
     &DIRECT_IMPORT,
 ];
 
-/// Imports `schema` as the tenant `acme` with a cutover, and commits `late_change` after the import's check.
+/// Starts a cutover of `schema` as the tenant `acme`, and commits `late_change` after the import's
+/// first check. A direct import finds it only behind its fence.
 async fn import_with_late_change(
     fixture: &Fixture,
     is_direct: bool,
+    flags: &[&str],
     schema: &str,
     late_change: &str,
 ) -> FollowProcess {
@@ -1450,90 +1411,158 @@ async fn import_with_late_change(
     writer.commit(schema);
     if is_direct {
         let source = Connection::open(fixture.get_path("source.db")).unwrap();
-        // The import waits for this lock after its check and its checkpoint.
+        // The import waits for this lock after its checks and its checkpoint.
         source.execute_batch("BEGIN IMMEDIATE").unwrap();
-        let import = FollowProcess::spawn(fixture, &DIRECT_IMPORT);
-        wait_for_checkpoint(fixture).await;
+        let arguments = [&DIRECT_IMPORT, flags, &["--log", "info"]].concat();
+        let mut import = FollowProcess::spawn(fixture, &arguments);
+        import.wait_for_output("stopping the writes").await;
         (source.execute_batch(&format!("{late_change}; COMMIT"))).unwrap();
         return import;
     }
-    let (follower, _) = FollowProcess::start(fixture).await;
+    let mut follower = FollowProcess::spawn(fixture, &[&IMPORT, flags, &["--follow"]].concat());
+    follower.wait_for_output("Following acme").await;
     writer.commit(late_change);
     run_cutover(fixture, "source.db", &mut writer).await;
     follower
 }
 
+const ADD_COLUMN: &str = "ALTER TABLE items ADD COLUMN fee VARCHAR(20) DEFAULT 0.00";
+const DEFAULT_REMEDY: &str = r#"UPDATE "items" SET "fee" = "fee""#;
+const FULL_TEXT_SCHEMA: &str = "CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT, price REAL);
+    CREATE VIEW labels AS SELECT id, 'EUR ' || price AS label FROM notes;
+    CREATE VIRTUAL TABLE bodies USING fts5 (body, price UNINDEXED, content=notes, tokenize=trigram);
+    CREATE VIRTUAL TABLE prices USING fts5 (price, content=notes, detail=none, columnsize=0);
+    CREATE VIRTUAL TABLE computed USING fts5 (label, content=labels, content_rowid=id);
+    CREATE VIRTUAL TABLE internal USING fts4 (price)";
+/// The indexes get the terms of SQLite 3.40.1.
+const STALE_ROWS: &str = "INSERT INTO notes VALUES (1, 'hello a' || char(0) || 'bcd', 0.1 + 0.2);
+    INSERT INTO bodies (rowid, body) VALUES (1, 'hello a');
+    INSERT INTO prices (rowid, price) VALUES (1, '0.3');
+    INSERT INTO computed (rowid, label) VALUES (1, 'EUR 0.3');
+    INSERT INTO internal VALUES ('0.3'); UPDATE internal_content SET c0price = 0.1 + 0.2";
+
 #[tokio::test]
 async fn each_import_method_refuses_rows_that_precede_a_version_dependent_default() {
-    let add_column = "ALTER TABLE items ADD COLUMN fee VARCHAR(20) DEFAULT 0.00";
-    let remedy = r#"UPDATE "items" SET "fee" = "fee""#;
     let fixture = Fixture::new().await;
     let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-    writer.commit(add_column);
+    writer.commit(ADD_COLUMN);
     for arguments in IMPORT_METHODS {
-        expect_failure(fixture.build_store_command("import", arguments), remedy).await;
+        expect_failure(
+            fixture.build_store_command("import", arguments),
+            DEFAULT_REMEDY,
+        )
+        .await;
     }
-    writer.commit(remedy);
+    writer.commit(DEFAULT_REMEDY);
     for arguments in IMPORT_METHODS {
         expect_success(fixture.build_store_command("import", arguments)).await;
-    }
-    for is_direct in [false, true] {
-        let fixture = Fixture::new().await;
-        let mut import = import_with_late_change(&fixture, is_direct, INCREMENT, add_column).await;
-        import.wait_for_output(remedy).await;
-        assert!(!import.wait_for_exit().await);
     }
 }
 
 #[tokio::test]
-async fn each_import_method_replaces_earlier_terms_in_a_partial_external_index() {
-    let schema = "CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT, price REAL);
-        CREATE VIEW labels AS SELECT id, 'EUR ' || price AS label FROM notes;
-        CREATE VIRTUAL TABLE bodies USING fts5 (body, price UNINDEXED, content=notes, tokenize=trigram);
-        CREATE VIRTUAL TABLE prices USING fts5 (price, content=notes, detail=none, columnsize=0);
-        CREATE VIRTUAL TABLE computed USING fts5 (label, content=labels, content_rowid=id)";
-    // The indexes get the terms of SQLite 3.40.1, and omit row 3.
-    let rows = "INSERT INTO notes VALUES (1, 'hello a' || char(0) || 'bcd', 0.1 + 0.2),
-            (2, 'a' || char(0) || 'bcd', 0.3), (3, 'a' || char(0) || 'bcd', 0.1 + 0.2),
-            (4, '', 123456789012345.5), (5, '', 123456789012345.5);
-        INSERT INTO bodies (rowid, body) VALUES (1, 'hello a'), (2, 'a');
-        INSERT INTO prices (rowid, price) VALUES (1, '0.3'), (2, '0.3'),
-            (4, '123456789012345.0'), (5, '123456789012346.0');
-        INSERT INTO computed (rowid, label) VALUES (1, 'EUR 0.3'), (2, 'EUR 0.3')";
-    let check_tenant = async |fixture: &Fixture, tenant: &str| {
-        let path = restore_tenant(fixture, tenant).await;
-        assert_eq!(summarize_items(&path), (300, 0, 0));
-        let connection = Connection::open(path).unwrap();
-        for (query, expected_rowids) in [
-            ("bodies('bcd')", "1,2"),
-            ("bodies('hello')", "1"),
-            ("prices('3')", "2"),
-            ("prices('30000000000000004')", "1"),
-            ("prices('5')", "4,5"),
-            ("computed('3')", "2"),
-            ("computed('eur')", "1,2"),
-        ] {
-            let sql = format!("SELECT group_concat(rowid) FROM {query}");
-            let rowids: Option<String> = connection.query_row(&sql, [], |row| row.get(0)).unwrap();
-            assert_eq!(
-                rowids.as_deref(),
-                Some(expected_rowids),
-                "{tenant}: {query}"
-            );
-        }
-    };
+async fn change_during_an_import_is_refused_before_the_fence_or_else_behind_it() {
+    let view = "CREATE VIEW numbered AS SELECT rowid FROM (SELECT value FROM items)";
+    let contentless = "CREATE VIRTUAL TABLE search USING fts5 (body, content='')";
+    for (late_change, expected_message) in [
+        (ADD_COLUMN, DEFAULT_REMEDY),
+        (STALE_ROWS, "--rebuild-fts"),
+        (view, "view numbered"),
+        (contentless, "--accept-unverified-fts"),
+    ] {
+        let fixture = Fixture::new().await;
+        let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+        writer.commit(FULL_TEXT_SCHEMA);
+        let stall = stall_puts(&fixture, "/acme/import");
+        let mut import = FollowProcess::spawn(&fixture, &DIRECT_IMPORT);
+        stall.await;
+        let source = Connection::open(fixture.get_path("source.db")).unwrap();
+        source.execute_batch(late_change).unwrap();
+        fixture.store.set_faults(Vec::new());
+        import.wait_for_output(expected_message).await;
+        assert!(!import.wait_for_exit().await);
+        expect_failure(build_cutover(&fixture, "source.db"), expected_message).await;
+        assert!(accepts_writes(&fixture, "source.db"));
+
+        let fixture = Fixture::new().await;
+        let mut import =
+            import_with_late_change(&fixture, true, &[], FULL_TEXT_SCHEMA, late_change).await;
+        let output = import.wait_for_output(expected_message).await;
+        assert!(output.contains("may refuse writes"), "{output}");
+        assert!(!import.wait_for_exit().await);
+        expect_no_tenant(&fixture).await;
+    }
+}
+
+async fn check_rebuilt_indexes(fixture: &Fixture, tenant: &str) {
+    let path = restore_tenant(fixture, tenant).await;
+    assert_eq!(summarize_items(&path), (300, 0, 0));
+    let connection = Connection::open(path).unwrap();
+    for (table, term, expected_count) in [
+        ("bodies", "bcd", 1),
+        ("prices", "3", 0),
+        ("prices", "30000000000000004", 1),
+        ("computed", "3", 0),
+        ("computed", "eur", 1),
+        ("internal", "3", 0),
+        ("internal", "30000000000000004", 1),
+    ] {
+        let sql = format!("SELECT count(*) FROM {table} WHERE {table} MATCH '{term}'");
+        let count = connection.query_row(&sql, [], |row| row.get(0));
+        assert_eq!(count, Ok(expected_count), "{tenant}: {sql}");
+    }
+}
+
+#[tokio::test]
+async fn each_import_method_refuses_a_stale_full_text_index_or_rebuilds_it_on_request() {
     let fixture = Fixture::new().await;
     let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-    writer.commit(&format!("{schema}; {rows}"));
+    writer.commit(&format!("{FULL_TEXT_SCHEMA}; {STALE_ROWS}"));
     for arguments in IMPORT_METHODS {
-        expect_success(fixture.build_store_command("import", arguments)).await;
-        check_tenant(&fixture, arguments[0]).await;
+        expect_failure(
+            fixture.build_store_command("import", arguments),
+            "--rebuild-fts",
+        )
+        .await;
+        assert!(fs::read(fixture.get_path("source.db")).unwrap() == writer.get_database());
+        let rebuild_arguments = [arguments, &["--rebuild-fts"]].concat();
+        expect_success(fixture.build_store_command("import", &rebuild_arguments)).await;
+        check_rebuilt_indexes(&fixture, arguments[0]).await;
     }
     for is_direct in [false, true] {
         let fixture = Fixture::new().await;
-        let import = import_with_late_change(&fixture, is_direct, schema, rows).await;
-        assert!(import.wait_for_exit().await);
-        check_tenant(&fixture, "acme").await;
+        let flags = ["--rebuild-fts"];
+        let import =
+            import_with_late_change(&fixture, is_direct, &flags, FULL_TEXT_SCHEMA, STALE_ROWS);
+        assert!(import.await.wait_for_exit().await);
+        check_rebuilt_indexes(&fixture, "acme").await;
+    }
+}
+
+#[tokio::test]
+async fn cutover_applies_the_full_text_flags_of_its_import_to_an_index_of_plain_text() {
+    let schema =
+        "CREATE TABLE posts (title TEXT); INSERT INTO posts VALUES ('post'), ('draft post');
+        CREATE VIRTUAL TABLE partial USING fts5 (title, content=posts);
+        INSERT INTO partial (rowid, title) VALUES (1, 'post')";
+    let contentless = "CREATE VIRTUAL TABLE search USING fts5 (body, content='')";
+    for (flags, late_change, expected_count) in [
+        (&["--rebuild-fts"][..], "SELECT 1", 2),
+        (&["--accept-unverified-fts"], contentless, 1),
+        (
+            &["--rebuild-fts", "--accept-unverified-fts"],
+            contentless,
+            2,
+        ),
+    ] {
+        for is_direct in [false, true] {
+            let fixture = Fixture::new().await;
+            let import = import_with_late_change(&fixture, is_direct, flags, schema, late_change);
+            assert!(import.await.wait_for_exit().await);
+            let restored = Connection::open(restore_tenant(&fixture, "acme").await).unwrap();
+            let count =
+                restored.query_row("SELECT count(*) FROM partial('post')", [], |row| row.get(0));
+            assert_eq!(count, Ok(expected_count), "{flags:?}");
+        }
     }
 }
 
@@ -1545,7 +1574,7 @@ async fn cutover_refuses_a_zeroed_page_trailer_while_the_wal_has_every_page() {
     source.execute_batch("VACUUM").unwrap();
     let build_import = || fixture.build_store_command("import", &DIRECT_IMPORT);
     expect_failure(build_import(), "checksum VFS").await;
-    let cutover = fixture.build_store_command("cutover", &["source.db"]);
+    let cutover = build_cutover(&fixture, "source.db");
     expect_failure(cutover, "checksum VFS").await;
     (source.execute_batch("PRAGMA wal_checkpoint(TRUNCATE); PRAGMA user_version = 1")).unwrap();
     expect_success(build_import()).await;

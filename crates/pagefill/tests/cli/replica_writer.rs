@@ -19,8 +19,6 @@ pub struct ReplicaWriter {
     /// The WAL offset that files reach. They have no WAL position if it is 0.
     pub wal_end_offset: u64,
     pub wal_salts: u64,
-    /// How far the source's clock is ahead in later states, in both the header and a cutover's marker.
-    pub clock_offset_ms: u64,
 }
 
 impl ReplicaWriter {
@@ -35,7 +33,6 @@ impl ReplicaWriter {
             states: vec![(Vec::new(), 0)],
             wal_end_offset: 0,
             wal_salts: 1,
-            clock_offset_ms: 0,
         };
         writer.commit("PRAGMA journal_mode = WAL");
         writer
@@ -49,22 +46,11 @@ impl ReplicaWriter {
     pub fn record_state(&mut self, sql: &str) -> usize {
         let connection = Connection::open(&self.source_path).unwrap();
         connection.execute_batch(sql).unwrap();
-        let marker_sql = "SELECT timestamp_ms FROM _pagefill_cutover";
-        let marker_time_ms = connection.query_row(marker_sql, [], |row| row.get::<_, i64>(0));
         // Closing the only connection checkpoints the WAL.
         drop(connection);
-        let mut database = fs::read(&self.source_path).unwrap();
-        if let Ok(time_ms) = marker_time_ms
-            && self.clock_offset_ms > 0
-        {
-            // SQLite stores the time in 6 bytes. The cutover's checksum omits its page.
-            let [old, new] = [0, self.clock_offset_ms]
-                .map(|offset_ms| (time_ms as u64 + offset_ms).to_be_bytes());
-            let offset = database.windows(6).position(|bytes| bytes == &old[2..]);
-            database[offset.unwrap()..][..6].copy_from_slice(&new[2..]);
-        }
+        let database = fs::read(&self.source_path).unwrap();
         let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        (self.states).push((database, timestamp_ms + self.clock_offset_ms));
+        (self.states).push((database, timestamp_ms));
         // The next TXID, of any lineage, has a later timestamp.
         std::thread::sleep(std::time::Duration::from_millis(2));
         self.states.len() - 1

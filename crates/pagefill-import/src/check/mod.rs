@@ -1,0 +1,60 @@
+//! Refuses a database that the servers could not serve, or for which they would give other answers
+//! than the application's SQLite.
+
+mod column_defaults;
+mod computed_indexes;
+mod extensions;
+mod full_text;
+mod pages;
+mod row_sizes;
+mod view_rowids;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use rusqlite::Connection;
+
+pub use computed_indexes::rebuild_stale_indexes;
+use full_text::{Baseline, check_full_text_indexes};
+pub use full_text::{FullTextPolicy, rebuild_full_text_indexes};
+pub use row_sizes::{check_row_sizes, find_max_payload_size};
+pub use view_rowids::{EXPLAIN_SUBCOMMAND, explain_standard_input};
+
+#[derive(Clone, Copy)]
+pub struct CheckOptions {
+    /// The servers' limit on the size of a row.
+    pub max_value_size: ByteSize,
+    pub full_text_policy: FullTextPolicy,
+}
+
+/// The context of an error of `check_pages`.
+#[derive(Debug, thiserror::Error)]
+#[error("the integrity check failed")]
+pub struct IntegrityCheckFailure;
+
+fn check_schema(connection: &Connection) -> Result<()> {
+    extensions::check_extensions(connection)?;
+    view_rowids::check_view_rowids(connection)
+}
+
+/// Runs every check, which reads all pages. Returns the full-text indexes that the tenant's copy must rebuild.
+pub fn check_database(connection: &Connection, options: CheckOptions) -> Result<Vec<String>> {
+    check_schema(connection)?;
+    let has_finding = pages::check_pages(connection).context(IntegrityCheckFailure)?;
+    check_row_sizes(connection, options.max_value_size)?;
+    column_defaults::check_column_defaults(connection)?;
+    let baseline = Baseline::PageCheck { has_finding };
+    check_full_text_indexes(connection, options.full_text_policy, baseline)
+}
+
+/// Checks what the application can have changed since `check_database` returned `stale_indexes`, and
+/// returns the new list. It runs just before a cutover's fence, so that a refusal leaves the source
+/// writable, and again behind it.
+pub fn check_late_changes(
+    connection: &Connection,
+    policy: FullTextPolicy,
+    stale_indexes: &[String],
+) -> Result<Vec<String>> {
+    check_schema(connection)?;
+    column_defaults::check_column_defaults(connection)?;
+    check_full_text_indexes(connection, policy, Baseline::EarlierState(stale_indexes))
+}

@@ -1,0 +1,157 @@
+//! Refuses a view or trigger whose meaning depends on whether views and subqueries have a rowid.
+//!
+//! They have one before SQLite 3.36 and in Debian's 3.40.1. The servers take such a name as an outer
+//! table's rowid, an alias or a string, without an error. So each statement is compiled in both modes,
+//! and the bytecode is compared. The mode is fixed when a process starts, so a child runs the other.
+
+use std::io::{self, Write};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+
+use super::extensions::list_writes;
+use crate::sql::{query_texts, quote_identifier};
+
+/// With this argument, the running binary must enable view rowids and call `explain_standard_input`.
+pub const EXPLAIN_SUBCOMMAND: &str = "explain-with-view-rowids";
+/// Selects the rows of `sqlite_schema` that may name `rowid`, `_rowid_` or `oid`.
+const ROWID_CONDITION: &str =
+    "(lower(sql) GLOB '*rowid*' OR lower(sql) GLOB '*[^a-z0-9_]oid[^a-z0-9_]*' OR sql LIKE '%oid')";
+/// Ends the error of a write for which a view has no trigger.
+const NO_TRIGGER_MESSAGE: &str = "because it is a view";
+
+#[derive(Serialize, Deserialize)]
+struct ExplainRequest {
+    /// The statements that create the schema.
+    definitions: Vec<String>,
+    statements: Vec<String>,
+}
+
+/// The instructions of a statement and of its triggers, or its error message.
+type Program = Result<Vec<String>, String>;
+
+fn explain_statement(connection: &Connection, sql: &str) -> rusqlite::Result<Vec<String>> {
+    let mut statement = connection.prepare(&format!("EXPLAIN {sql}"))?;
+    let instructions = statement.query_map([], |row| {
+        // The `p4` of these opcodes can be the address of a virtual table.
+        let has_address = row.get_ref("opcode")?.as_str()?.starts_with('V');
+        let columns = ["opcode", "p1", "p2", "p3", "p5", "p4"].into_iter();
+        let values = columns.take(6 - usize::from(has_address));
+        let values: Result<Vec<_>, _> = values.map(|column| row.get_ref(column)).collect();
+        Ok(format!("{:?}", values?))
+    })?;
+    instructions.collect()
+}
+
+impl ExplainRequest {
+    fn explain_statements(&self) -> Result<Vec<Program>> {
+        let connection = Connection::open_in_memory()?;
+        // A trigger can read the tables that `ANALYZE` creates.
+        connection.execute_batch("PRAGMA foreign_keys = OFF; ANALYZE")?;
+        for sql in &self.definitions {
+            // A statement that needs the object reports that it is missing.
+            _ = connection.execute(sql, []);
+        }
+        let explain =
+            |sql: &String| explain_statement(&connection, sql).map_err(|error| error.to_string());
+        Ok(self.statements.iter().map(explain).collect())
+    }
+
+    fn explain_in_child_process(&self) -> Result<Vec<Program>> {
+        let mut child = (Command::new("/proc/self/exe").arg(EXPLAIN_SUBCOMMAND))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()?;
+        let request = serde_json::to_vec(self)?;
+        let write_result = (child.stdin.take().expect("it is piped")).write_all(&request);
+        let output = child.wait_with_output()?;
+        ensure!(output.status.success(), "it ended with {}", output.status);
+        write_result?;
+        Ok(serde_json::from_slice(&output.stdout)?)
+    }
+}
+
+/// Answers the request of a parent process. See `EXPLAIN_SUBCOMMAND`.
+pub fn explain_standard_input() -> Result<()> {
+    (Connection::open_in_memory()?.prepare("SELECT rowid FROM (SELECT 1)"))
+        .context("view rowids are disabled")?;
+    let request: ExplainRequest = serde_json::from_reader(io::stdin().lock())?;
+    let programs = serde_json::to_vec(&request.explain_statements()?)?;
+    Ok(io::stdout().write_all(&programs)?)
+}
+
+/// Returns each statement to compare, after the name of the object that it runs.
+fn list_statements(connection: &Connection) -> Result<Vec<(String, String)>> {
+    let list_tables = |object_type: &str| {
+        let sql = format!(
+            "SELECT DISTINCT tbl_name FROM sqlite_schema WHERE type = ? AND {ROWID_CONDITION}"
+        );
+        query_texts(connection, &sql, [object_type])
+    };
+    let mut statements = Vec::new();
+    for view in list_tables("view")? {
+        let sql = format!("SELECT * FROM {}", quote_identifier(&view));
+        statements.push((format!("view {view}"), sql));
+    }
+    for table in list_tables("trigger")? {
+        let sql = "SELECT 1 FROM pragma_table_list(?) WHERE type != 'view' AND NOT wr";
+        let rowid_update = (connection.prepare(sql)?.exists([&table])?).then(|| {
+            let table = quote_identifier(&table);
+            format!("UPDATE {table} SET rowid = 0, oid = 0, _rowid_ = 0")
+        });
+        let writes = list_writes(connection, &table)
+            .into_iter()
+            .chain(rowid_update);
+        statements.extend(writes.map(|sql| (format!("a trigger of {table}"), sql)));
+    }
+    Ok(statements)
+}
+
+fn describe_problem(sql: &str, actual: &Program, legacy: &Program) -> Option<String> {
+    match (actual, legacy) {
+        (Ok(actual), Ok(legacy)) => (actual != legacy)
+            .then(|| "older versions resolve a name to the rowid of a view or subquery".to_owned()),
+        // Only a source without view rowids can run it.
+        (Ok(_), Err(_)) => None,
+        // The error also prevents the comparison of the table's other triggers.
+        (Err(message), Err(_)) => (!sql.starts_with("SELECT")
+            && !message.ends_with(NO_TRIGGER_MESSAGE))
+        .then(|| message.clone()),
+        (Err(message), Ok(_)) => Some(message.clone()),
+    }
+}
+
+/// This process must have view rowids disabled.
+pub fn check_view_rowids(connection: &Connection) -> Result<()> {
+    let (objects, statements): (Vec<_>, Vec<_>) = list_statements(connection)?.into_iter().unzip();
+    if statements.is_empty() {
+        return Ok(());
+    }
+    // A virtual table creates its shadow tables, and can take its columns from a table or view.
+    let sql = "SELECT sql FROM sqlite_schema WHERE sql NOT NULL
+            AND name NOT IN (SELECT name FROM pragma_table_list WHERE type = 'shadow')
+        ORDER BY type IN ('index', 'trigger'), sql LIKE 'CREATE VIRTUAL %', rowid";
+    let request = ExplainRequest {
+        definitions: query_texts(connection, sql, [])?,
+        statements,
+    };
+    let legacy_programs = (request.explain_in_child_process())
+        .with_context(|| format!("cannot run `pagefill {EXPLAIN_SUBCOMMAND}`"))?;
+    let mut problems = Vec::new();
+    for (index, program) in request.explain_statements()?.iter().enumerate() {
+        let problem =
+            describe_problem(&request.statements[index], program, &legacy_programs[index]);
+        problems.extend(problem.map(|problem| format!("\n  {}: {problem}", objects[index])));
+    }
+    problems.dedup();
+    ensure!(
+        problems.is_empty(),
+        "the schema may use the rowid of a view or subquery, which the servers' SQLite {} lacks; \
+         qualify a `rowid` or `oid` that means an outer table's, or drop or redefine what uses it:{}",
+        rusqlite::version(),
+        problems.concat()
+    );
+    Ok(())
+}

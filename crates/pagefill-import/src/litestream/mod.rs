@@ -1,0 +1,8 @@
+//! Reads and follows the replicas of Litestream 0.5.
+
+mod chain;
+mod follower;
+pub mod ltx;
+pub mod replica;
+
+pub use follower::Follower;
