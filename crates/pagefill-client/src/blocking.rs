@@ -78,6 +78,16 @@ macro_rules! define_statement_methods {
             runtime.block_on(inner.execute_many(sql, parameter_sets))
         }
 
+        /// See [`crate::Connection::query_many`].
+        pub fn query_many(
+            &mut self,
+            sql: &str,
+            parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
+        ) -> Result<QueryResult> {
+            let (runtime, inner) = $get_inner(self);
+            runtime.block_on(inner.query_many(sql, parameter_sets))
+        }
+
         /// See [`crate::Connection::execute_script`].
         pub fn execute_script(&mut self, sql: &str) -> Result<()> {
             let (runtime, inner) = $get_inner(self);

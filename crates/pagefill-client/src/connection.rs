@@ -124,6 +124,26 @@ impl Connection {
         sql: &str,
         parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
     ) -> Result<u64> {
+        let result = self.run_many(sql, parameter_sets, false).await?;
+        Ok(result.affected_row_count)
+    }
+
+    /// Like [`Self::execute_many`], but also returns the rows of all runs, in order.
+    pub async fn query_many(
+        &mut self,
+        sql: &str,
+        parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
+    ) -> Result<QueryResult> {
+        self.run_many(sql, parameter_sets, true).await
+    }
+
+    async fn run_many(
+        &mut self,
+        sql: &str,
+        parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
+        returns_rows: bool,
+    ) -> Result<QueryResult> {
+        self.check_counters([sql])?;
         if Effects::predict(None, [sql]).has_transaction_control {
             return Err(Error::misuse(
                 "execute_many cannot run BEGIN, COMMIT, ROLLBACK, SAVEPOINT or RELEASE",
@@ -134,7 +154,7 @@ impl Connection {
                 sql: None,
                 sql_id: Some(STORED_SQL_ID),
             },
-            want_rows: Some(false),
+            want_rows: Some(returns_rows),
             ..Stmt::default()
         };
         let options = BatchOptions {
@@ -143,7 +163,7 @@ impl Connection {
         };
         let is_autocommit = !self.is_in_transaction();
         let mut parameter_sets = parameter_sets.into_iter().map(Into::into).peekable();
-        let (mut completed_count, mut affected_row_count) = (0, 0);
+        let (mut completed_count, mut total) = (0, StepResult::default());
         while parameter_sets.peek().is_some() {
             let (mut statements, mut byte_count) = (Vec::new(), 0);
             while let Some(parameters) = parameter_sets.next_if(|parameters: &Parameters| {
@@ -157,9 +177,13 @@ impl Connection {
             let results =
                 results.map_err(|error| error.after_statements(completed_count, is_autocommit))?;
             completed_count += results.len();
-            affected_row_count += (results.iter().map(|step| step.affected_row_count)).sum::<u64>();
+            for mut result in results {
+                total.rows.append(&mut result.rows);
+                total.affected_row_count += result.affected_row_count;
+                (total.cols, total.last_insert_rowid) = (result.cols, result.last_insert_rowid);
+            }
         }
-        Ok(affected_row_count)
+        Ok(total.into())
     }
 
     /// Sends `sql` unchanged, and runs its statements until one fails. Discards their rows.

@@ -63,6 +63,15 @@ impl Transaction<'_> {
         connection.execute_many(sql, parameter_sets).await
     }
 
+    /// See [`Connection::query_many`].
+    pub async fn query_many(
+        &mut self,
+        sql: &str,
+        parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
+    ) -> Result<QueryResult> {
+        self.get_connection()?.query_many(sql, parameter_sets).await
+    }
+
     /// See [`Connection::execute_script`].
     pub async fn execute_script(&mut self, sql: &str) -> Result<()> {
         self.get_connection()?.execute_script(sql).await

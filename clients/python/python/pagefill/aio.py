@@ -1,0 +1,160 @@
+"""The asyncio interface. Its methods are those of `aiosqlite`.
+
+Cancelling a call is the same as losing its response: an open transaction can then only roll back.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import sqlite3
+from collections.abc import Awaitable, Coroutine, Generator, Iterable
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
+
+from ._base_connection import BaseConnection, Parameters, parse_isolation_level
+from ._base_cursor import BaseCursor
+from ._native import Task
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
+__all__ = ["Connection", "Cursor", "connect"]
+
+ResourceT = TypeVar("ResourceT", "Connection", "Cursor")
+
+
+class Opening(Awaitable[ResourceT], Generic[ResourceT]):
+    """Can be awaited, or used in `async with`, which closes the result at its end."""
+
+    def __init__(self, coroutine: Coroutine[Any, Any, ResourceT]) -> None:
+        self._coroutine: Coroutine[Any, Any, ResourceT] = coroutine
+
+    def __await__(self) -> Generator[Any, None, ResourceT]:
+        return self._coroutine.__await__()
+
+    async def __aenter__(self) -> ResourceT:
+        self._resource: ResourceT = await self._coroutine
+        return self._resource
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self._resource.close()
+
+
+async def return_value(value: ResourceT) -> ResourceT:
+    return value
+
+
+class Cursor(BaseCursor["Connection"]):
+    async def execute(self, sql: str, parameters: Parameters | None = None) -> Cursor:
+        await self._execute(sql, () if parameters is None else parameters)
+        return self
+
+    async def executemany(
+        self, sql: str, parameter_sets: Iterable[Parameters], *, returning: bool = False
+    ) -> Cursor:
+        await self._execute_many(sql, parameter_sets, returning)
+        return self
+
+    async def executescript(self, sql: str) -> Cursor:
+        await self._execute_script(sql)
+        return self
+
+    async def fetchone(self) -> Any:
+        rows = self._fetch_rows(1)
+        return rows[0] if rows else None
+
+    async def fetchmany(self, size: int | None = None) -> list[Any]:
+        return self._fetch_rows(self.arraysize if size is None else size)
+
+    async def fetchall(self) -> list[Any]:
+        return self._fetch_rows(None)
+
+    async def close(self) -> None:
+        self._close()
+
+    def __aiter__(self) -> Cursor:
+        return self
+
+    async def __anext__(self) -> Any:
+        for row in self._fetch_rows(1):
+            return row
+        raise StopAsyncIteration
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+
+class Connection(BaseConnection):
+    """Runs the calls of concurrent tasks one at a time, in the same transaction."""
+
+    _is_async = True
+
+    async def _complete(self, result: Task) -> Any:
+        loop, is_finished = asyncio.get_running_loop(), asyncio.Event()
+        try:
+            if not result.start(lambda: loop.call_soon_threadsafe(is_finished.set)):
+                await is_finished.wait()
+        except BaseException:
+            result.cancel()
+            raise
+        return result.take_result()
+
+    def _create_cursor(self) -> Cursor:
+        self._get_native()
+        cursor = Cursor(self)
+        cursor.row_factory = self.row_factory
+        return cursor
+
+    def cursor(self) -> Opening[Cursor]:
+        return Opening(return_value(self._create_cursor()))
+
+    def execute(self, sql: str, parameters: Parameters | None = None) -> Opening[Cursor]:
+        return Opening(self._create_cursor().execute(sql, parameters))
+
+    def executemany(self, sql: str, parameter_sets: Iterable[Parameters]) -> Opening[Cursor]:
+        return Opening(self._create_cursor().executemany(sql, parameter_sets))
+
+    def executescript(self, sql: str) -> Opening[Cursor]:
+        return Opening(self._create_cursor().executescript(sql))
+
+    async def commit(self) -> None:
+        await self._commit()
+
+    async def rollback(self) -> None:
+        """Needs no server, so it also ends a transaction that was lost."""
+        await self._rollback()
+
+    async def close(self) -> None:
+        await self._close()
+
+    def stop(self) -> None:
+        """Closes the connection without an event loop. The rollback runs in the background."""
+        self._native = None
+
+    async def set_isolation_level(self, level: str | None) -> None:
+        """Unlike the assignment to `isolation_level`, this can commit the open transaction."""
+        if level is None:
+            await self._commit()
+        self._isolation_level = parse_isolation_level(level)
+
+    async def get_total_changes(self) -> int:
+        return await self._get_total_changes()
+
+    def _commit_for_setter(self, begins_next: bool) -> None:
+        if self.in_transaction:
+            raise sqlite3.ProgrammingError(
+                "this assignment would commit the open transaction; await commit() first"
+            )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+
+def connect(url: str, token: str | None = None, **options: Any) -> Opening[Connection]:
+    """Takes the arguments of `pagefill.connect`, but any thread's event loop may use the result."""
+    return Opening(return_value(Connection(url, token, **{"check_same_thread": False, **options})))
