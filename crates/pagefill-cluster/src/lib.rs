@@ -47,4 +47,4 @@ pub use transport::{
     keys::{ClusterKey, KeyId, KeySource, KeyStatus},
     tcp::bind_listener,
 };
-pub use workload::{MAX_INLINE_PARSE_BYTES, run_parser};
+pub use workload::{MAX_INLINE_PARSE_BYTES, ParsedPipeline, run_parser};

@@ -1,19 +1,23 @@
-//! Parses and classifies a pipeline, in bounded time and without blocking an async worker thread.
+//! Parses and classifies a pipeline once, in bounded time and without blocking an async worker thread.
 
-use std::sync::Arc;
+use std::fmt;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use pagefill_hrana::{PipelineRequest, StreamRequest};
-use pagefill_sql::{ClientProfile, Intent, StoredSql};
+use pagefill_hrana::{PipelineRequest, Stmt, StreamRequest};
+use pagefill_sql::{ClientProfile, StoredSql};
 use pagefill_sqlite::Workload;
 use pagefill_storage::run_blocking;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{ErrorKind, RequestError};
+use crate::{Baton, ErrorKind, RequestError};
 
 /// Parsing more than this would delay the other tasks of an async worker thread.
 pub const MAX_INLINE_PARSE_BYTES: usize = 256 << 10;
 /// The limit on a pipeline's SQL, in which stored text counts once for each reference.
 const MAX_EXPANDED_SQL_BYTES: usize = 256 << 20;
+/// The approximate JSON size of a request or a batch step, without its SQL and arguments.
+const STATEMENT_OVERHEAD_BYTES: usize = 64;
 
 /// Runs `parse`, whose time is linear in `byte_count`, on a blocking thread unless that is small.
 pub async fn run_parser<T: Send + 'static>(
@@ -43,12 +47,12 @@ fn check_sql_size(
 /// so it is a member of the first request's object, which a server that predates it ignores.
 const NATIVE_PREFIX: &[u8] = br#"[{"profile":"native","#;
 
-fn encode_json(requests: &[StreamRequest], profile: ClientProfile) -> serde_json::Result<Vec<u8>> {
-    let json = serde_json::to_vec(requests)?;
-    Ok(match (profile, json.strip_prefix(b"[{")) {
+fn encode_json(requests: &[StreamRequest], profile: ClientProfile) -> Vec<u8> {
+    let json = serde_json::to_vec(requests).expect("a request is valid JSON");
+    match (profile, json.strip_prefix(b"[{")) {
         (ClientProfile::Native, Some(members)) => [NATIVE_PREFIX, members].concat(),
         _ => json,
-    })
+    }
 }
 
 fn decode_json(json: &[u8]) -> serde_json::Result<(Vec<StreamRequest>, ClientProfile)> {
@@ -59,29 +63,145 @@ fn decode_json(json: &[u8]) -> serde_json::Result<(Vec<StreamRequest>, ClientPro
     Ok((serde_json::from_slice(json)?, profile))
 }
 
-/// Returns the JSON encoding of `requests`, and their intent on a new stream.
-pub(crate) async fn encode_requests(
-    requests: Vec<StreamRequest>,
-    profile: ClientProfile,
-) -> Result<(Bytes, Intent), RequestError> {
-    let json = encode_json(&requests, profile)
-        .map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
-    let workload = create_workload(requests, profile, StoredSql::default(), json.len()).await?;
-    Ok((json.into(), workload.intent))
+/// Approximates the size of the JSON encoding of `request`.
+fn estimate_request_bytes(request: &StreamRequest) -> usize {
+    let estimate_stmt_bytes = |stmt: &Stmt| {
+        let values = (stmt.args.iter()).chain(stmt.named_args.iter().map(|arg| &arg.value));
+        let value_bytes: u64 = values.map(|value| value.estimate_bytes()).sum();
+        STATEMENT_OVERHEAD_BYTES
+            + stmt.source.sql.as_ref().map_or(0, String::len)
+            + value_bytes as usize
+    };
+    match request {
+        StreamRequest::Execute { stmt } => estimate_stmt_bytes(stmt),
+        StreamRequest::Batch { batch } | StreamRequest::SpoolBatch { batch } => (batch
+            .steps
+            .iter()
+            .map(|step| estimate_stmt_bytes(&step.stmt)))
+        .sum(),
+        StreamRequest::Sequence(source) | StreamRequest::Describe(source) => {
+            STATEMENT_OVERHEAD_BYTES + source.sql.as_ref().map_or(0, String::len)
+        }
+        StreamRequest::StoreSql { sql, .. } => STATEMENT_OVERHEAD_BYTES + sql.len(),
+        _ => STATEMENT_OVERHEAD_BYTES,
+    }
 }
 
-/// `stored_sql` is what earlier requests of the stream have stored.
-pub(crate) async fn parse_workload(
-    json: &Bytes,
-    stored_sql: StoredSql,
-) -> Result<Arc<Workload>, RequestError> {
-    let (json_bytes, json) = (json.len(), json.clone());
-    let requests = run_parser(json_bytes, move || decode_json(&json)).await;
-    let (requests, profile) =
-        requests.map_err(|error| ErrorKind::InvalidRequest.with_message(error))?;
-    Ok(create_workload(requests, profile, stored_sql, json_bytes)
-        .await?
-        .into())
+/// A client's pipeline on the server that has received it. Clones share their memory.
+#[derive(Clone)]
+pub struct ParsedPipeline {
+    /// `None` opens a new stream.
+    pub baton: Option<Baton>,
+    /// For a stream without stored SQL.
+    pub workload: Arc<Workload>,
+    byte_count: usize,
+}
+
+impl ParsedPipeline {
+    pub async fn new(
+        request: PipelineRequest,
+        profile: ClientProfile,
+    ) -> Result<Self, RequestError> {
+        let baton = request.baton.as_deref().map(Baton::decode).transpose()?;
+        let byte_count = request.requests.iter().map(estimate_request_bytes).sum();
+        let workload =
+            create_workload(request.requests, profile, StoredSql::default(), byte_count).await?;
+        Ok(Self {
+            baton,
+            workload,
+            byte_count,
+        })
+    }
+
+    /// Returns whether the pipeline may commit a write, its own or one of its stream's transaction.
+    pub async fn may_commit(&self) -> bool {
+        let (workload, has_baton) = (self.workload.clone(), self.baton.is_some());
+        let sql_bytes = workload.stored_sql.count_sql_bytes(&workload.requests);
+        run_parser(sql_bytes, move || {
+            pagefill_sql::may_commit(&workload.requests, has_baton)
+        })
+        .await
+    }
+}
+
+/// A pipeline's requests in a message. Serializing encodes them as JSON, once for all clones.
+#[derive(Clone)]
+pub(crate) enum PipelineRequests {
+    /// The message has not left the server that has the client.
+    Parsed(ParsedPipeline, Arc<OnceLock<Bytes>>),
+    /// From a peer. They are parsed only after their admission.
+    Encoded(Bytes),
+}
+
+impl From<&ParsedPipeline> for PipelineRequests {
+    fn from(pipeline: &ParsedPipeline) -> Self {
+        Self::Parsed(pipeline.clone(), Arc::default())
+    }
+}
+
+impl PipelineRequests {
+    /// Returns the size of the JSON encoding, or an estimate of it.
+    pub fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Parsed(pipeline, _) => pipeline.byte_count,
+            Self::Encoded(json) => json.len(),
+        }
+    }
+
+    /// Returns whether the only request is `request`, which has no fields.
+    pub fn is_only(&self, request: StreamRequest) -> bool {
+        match self {
+            Self::Parsed(pipeline, _) => pipeline.workload.requests == [request],
+            Self::Encoded(json) => {
+                json.len() <= 4 * STATEMENT_OVERHEAD_BYTES
+                    && decode_json(json).is_ok_and(|(requests, _)| requests == [request])
+            }
+        }
+    }
+
+    /// `stored_sql` is what earlier requests of the stream have stored.
+    pub async fn load_workload(
+        &self,
+        stored_sql: StoredSql,
+    ) -> Result<Arc<Workload>, RequestError> {
+        let byte_count = self.get_byte_count();
+        let (requests, profile) = match self.clone() {
+            Self::Parsed(pipeline, _) if stored_sql.is_empty() => return Ok(pipeline.workload),
+            Self::Parsed(ParsedPipeline { workload, .. }, _) => {
+                run_parser(byte_count, move || {
+                    (workload.requests.clone(), workload.profile)
+                })
+                .await
+            }
+            Self::Encoded(json) => (run_parser(byte_count, move || decode_json(&json)).await)
+                .map_err(|error| ErrorKind::InvalidRequest.with_message(error))?,
+        };
+        create_workload(requests, profile, stored_sql, byte_count).await
+    }
+}
+
+impl Serialize for PipelineRequests {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let json = match self {
+            Self::Parsed(ParsedPipeline { workload, .. }, json) => {
+                json.get_or_init(|| encode_json(&workload.requests, workload.profile).into())
+            }
+            Self::Encoded(json) => json,
+        };
+        json.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for PipelineRequests {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Bytes::deserialize(deserializer).map(Self::Encoded)
+    }
+}
+
+impl fmt::Debug for PipelineRequests {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} bytes of requests", self.get_byte_count())
+    }
 }
 
 async fn create_workload(
@@ -89,19 +209,10 @@ async fn create_workload(
     profile: ClientProfile,
     stored_sql: StoredSql,
     json_bytes: usize,
-) -> Result<Workload, RequestError> {
+) -> Result<Arc<Workload>, RequestError> {
     let sql_bytes = check_sql_size(&requests, &stored_sql)?;
-    let create = move || Workload::new(requests, profile, stored_sql);
+    let create = move || Workload::new(requests, profile, stored_sql).into();
     Ok(run_parser(sql_bytes.max(json_bytes), create).await)
-}
-
-/// Applies `PipelineRequest::may_commit` to the requests in `json`.
-pub(crate) async fn may_commit(baton: Option<String>, json: &Bytes) -> Result<bool, RequestError> {
-    let workload = parse_workload(json, StoredSql::default()).await?;
-    let requests = workload.requests.clone();
-    let sql_bytes = StoredSql::default().count_sql_bytes(&requests);
-    let request = PipelineRequest { baton, requests };
-    Ok(run_parser(sql_bytes, move || pagefill_sql::may_commit(&request)).await)
 }
 
 pub(crate) async fn may_read_after_commit(workload: &Arc<Workload>) -> bool {
@@ -138,11 +249,35 @@ mod tests {
         requests.into_iter().cycle().take(count).collect()
     }
 
+    async fn parse_requests(requests: Vec<StreamRequest>) -> Result<ParsedPipeline, RequestError> {
+        let request = PipelineRequest {
+            baton: None,
+            requests,
+        };
+        ParsedPipeline::new(request, ClientProfile::Hrana).await
+    }
+
+    #[tokio::test]
+    async fn requests_are_shared_locally_and_sent_as_json_bytes() {
+        let pipeline = parse_requests(vec![StreamRequest::Close]).await.unwrap();
+        let requests = PipelineRequests::from(&pipeline);
+        let workload = requests.load_workload(StoredSql::default()).await.unwrap();
+        assert!(Arc::ptr_eq(&workload, &pipeline.workload));
+        assert!(matches!(&requests, PipelineRequests::Parsed(_, json) if json.get().is_none()));
+        let message = postcard::to_stdvec(&requests).unwrap();
+        let json = Bytes::from(r#"[{"type":"close"}]"#);
+        assert_eq!(message, postcard::to_stdvec(&json).unwrap());
+        for requests in [requests, postcard::from_bytes(&message).unwrap()] {
+            assert!(requests.is_only(StreamRequest::Close));
+            assert!(!requests.is_only(StreamRequest::ReadSpool));
+        }
+    }
+
     #[test]
     fn profile_is_encoded_so_that_an_older_server_ignores_it() {
         for requests in [vec![StreamRequest::Close], create_references(3)] {
             for profile in [ClientProfile::Hrana, ClientProfile::Native] {
-                let json = encode_json(&requests, profile).unwrap();
+                let json = encode_json(&requests, profile);
                 assert_eq!(decode_json(&json).unwrap(), (requests.clone(), profile));
                 let older_requests: Vec<StreamRequest> = serde_json::from_slice(&json).unwrap();
                 assert_eq!(older_requests, requests);
@@ -159,13 +294,16 @@ mod tests {
         for (reference_count, is_accepted) in [(255, true), (256, false)] {
             let references = create_references(reference_count);
             let json = serde_json::to_vec(&references).unwrap().into();
-            let result = parse_workload(&json, stored_sql.clone()).await;
+            let result = PipelineRequests::Encoded(json)
+                .load_workload(stored_sql.clone())
+                .await;
             assert_eq!(result.is_ok(), is_accepted);
-            let result = encode_requests(
-                [vec![store.clone()], references].concat(),
-                ClientProfile::Hrana,
-            )
-            .await;
+            let pipeline = parse_requests(references.clone()).await.unwrap();
+            let result = PipelineRequests::from(&pipeline)
+                .load_workload(stored_sql.clone())
+                .await;
+            assert_eq!(result.is_ok(), is_accepted);
+            let result = parse_requests([vec![store.clone()], references].concat()).await;
             assert_eq!(result.is_ok(), is_accepted);
         }
     }
@@ -181,8 +319,7 @@ mod tests {
         let store = StreamRequest::StoreSql { sql_id: 1, sql };
         for (reference_count, is_inline) in [(2, true), (100, false)] {
             let requests = [vec![store.clone()], create_references(reference_count)].concat();
-            let result =
-                futures::FutureExt::now_or_never(encode_requests(requests, ClientProfile::Hrana));
+            let result = futures::FutureExt::now_or_never(parse_requests(requests));
             assert_eq!(result.is_some(), is_inline);
         }
     }

@@ -2,18 +2,17 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use pagefill_cluster::{Grant, Node, RequestError};
+use pagefill_cluster::{Grant, Node, ParsedPipeline, RequestError};
 use pagefill_format::TenantName;
-use pagefill_hrana::PipelineRequest;
 
 /// Executes SQL for any tenant, whichever server owns it.
 #[async_trait]
 pub trait Backend: Send + Sync {
-    /// Executes `request` and returns the JSON encoding of its `PipelineResponse`.
+    /// Executes `pipeline` and returns the JSON encoding of its `PipelineResponse`.
     async fn execute(
         &self,
         tenant: &TenantName,
-        request: PipelineRequest,
+        pipeline: &ParsedPipeline,
         grant: Grant,
     ) -> Result<Bytes, RequestError>;
 }
@@ -23,9 +22,9 @@ impl Backend for Node {
     async fn execute(
         &self,
         tenant: &TenantName,
-        request: PipelineRequest,
+        pipeline: &ParsedPipeline,
         grant: Grant,
     ) -> Result<Bytes, RequestError> {
-        Node::execute(self, tenant, request, grant).await
+        self.execute_parsed(tenant, pipeline, grant).await
     }
 }

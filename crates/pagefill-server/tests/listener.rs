@@ -7,8 +7,8 @@ use axum::Router;
 use axum::routing::get;
 use bytes::Bytes;
 use pagefill_cluster::Grant;
+use pagefill_cluster::ParsedPipeline;
 use pagefill_format::TenantName;
-use pagefill_hrana::PipelineRequest;
 use pagefill_server::{AppState, Authenticator, Backend, Listener, RequestError, build_router};
 use tokio::sync::Barrier;
 use tokio::task::JoinHandle;
@@ -20,7 +20,7 @@ impl Backend for UnusedBackend {
     async fn execute(
         &self,
         _: &TenantName,
-        _: PipelineRequest,
+        _: &ParsedPipeline,
         _: Grant,
     ) -> Result<Bytes, RequestError> {
         unreachable!("no SQL is sent")

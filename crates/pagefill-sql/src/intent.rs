@@ -1,6 +1,6 @@
 //! Predicts the effect of a pipeline from its text, for routing.
 
-use pagefill_hrana::{Batch, BatchCond, PipelineRequest, SqlSource, StreamRequest};
+use pagefill_hrana::{Batch, BatchCond, SqlSource, StreamRequest};
 
 use crate::StoredSql;
 use crate::lexer::{StatementKind, classify_statement, split_statements};
@@ -56,16 +56,16 @@ pub fn classify_requests(requests: &[StreamRequest]) -> Intent {
     }
 }
 
-/// Returns whether `request` may commit a write, its own or one of its stream's transaction.
-pub fn may_commit(request: &PipelineRequest) -> bool {
-    match classify_requests(&request.requests) {
+/// Returns whether `requests` may commit a write, their own or one of their stream's transaction.
+pub fn may_commit(requests: &[StreamRequest], has_baton: bool) -> bool {
+    match classify_requests(requests) {
         Intent::Write => true,
-        _ if request.baton.is_none() => false,
-        Intent::Stateful => request.requests != [StreamRequest::ReadSpool],
+        _ if !has_baton => false,
+        Intent::Stateful => requests != [StreamRequest::ReadSpool],
         // Inside a transaction, a COMMIT after the request's own BEGIN or SAVEPOINT ends the outer one.
         Intent::ReadOnly => {
             let mut has_end = false;
-            StoredSql::default().visit_statements(&request.requests, |sql, _| {
+            StoredSql::default().visit_statements(requests, |sql, _| {
                 has_end |= (split_statements(sql).map(classify_statement))
                     .any(|kind| matches!(kind, StatementKind::End | StatementKind::Release));
             });

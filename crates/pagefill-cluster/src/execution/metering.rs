@@ -2,11 +2,7 @@
 //!
 //! Counts stay with the server that did the work, so a tenant that moves takes none along.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use nix::time::ClockId;
 use pagefill_format::{ExecutionCost, TenantName, Usage, UsageRecord};
@@ -34,10 +30,7 @@ pub(crate) fn read_thread_cpu_time() -> Duration {
 
 /// Returns whether `pipeline` only fetches a further chunk of a cursor or a dump.
 pub(crate) fn is_spool_read(pipeline: &Pipeline) -> bool {
-    static ENCODING: LazyLock<Vec<u8>> = LazyLock::new(|| {
-        serde_json::to_vec(&[StreamRequest::ReadSpool]).expect("a request is valid JSON")
-    });
-    pipeline.requests == *ENCODING
+    pipeline.requests.is_only(StreamRequest::ReadSpool)
 }
 
 /// The counts since the previous flush.

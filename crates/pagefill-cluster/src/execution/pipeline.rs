@@ -27,13 +27,11 @@ use crate::{
         replica::Replica,
     },
     request_log::log_slow_request,
-    workload::{may_read_after_commit, parse_workload},
+    workload::may_read_after_commit,
 };
 
 /// A new stream's request is repeated for this long after a `RunError::PageMemory`.
 const REPETITION_TIMEOUT: Duration = Duration::from_secs(10);
-/// The encoding of `[StreamRequest::Close]`. A pipeline with a rejected token is not parsed.
-const LONE_CLOSE_JSON: &str = r#"[{"type":"close"}]"#;
 
 /// What a follower has done with a read while its group was confirming the state.
 enum EarlyRun {
@@ -94,7 +92,10 @@ async fn create_owner_job(
     let mut transaction_start = owner.streams.get_transaction_start(&pipeline.baton);
     let connection = owner.streams.resume(&pipeline.baton)?;
     let stored_sql = (connection.as_ref()).map(|connection| connection.session.get_stored_sql());
-    let workload = parse_workload(&pipeline.requests, stored_sql.unwrap_or_default()).await?;
+    let workload = pipeline
+        .requests
+        .load_workload(stored_sql.unwrap_or_default())
+        .await?;
     if !connection
         .as_ref()
         .is_some_and(|connection| connection.session.is_in_transaction())
@@ -186,7 +187,7 @@ impl Node {
         if !outcome.is_aborted {
             return Ok(outcome);
         }
-        let _permits = self.admit_cold_request(&replica, pipeline.requests.len())?;
+        let _permits = self.admit_cold_request(&replica, pipeline.requests.get_byte_count())?;
         let misses = replica.database.prefetch(&workload).await;
         self.run_prefetched_job(job, misses).await
     }
@@ -218,7 +219,8 @@ impl Node {
         );
         Ok(match self.run_job(job).await {
             Ok(outcome) if outcome.is_aborted => {
-                let permits = self.admit_cold_request(replica, pipeline.requests.len())?;
+                let permits =
+                    self.admit_cold_request(replica, pipeline.requests.get_byte_count())?;
                 EarlyRun::Prefetched(permits, replica.database.prefetch(&workload).await)
             }
             Ok(outcome) => EarlyRun::Finished(state, outcome.into()),
@@ -259,7 +261,7 @@ impl Node {
     ) -> Result<Option<Reply>, RunError> {
         if let Err(error) = self.check_grant(replica, pipeline.grant) {
             // The client has abandoned the stream, which would count toward the limit until its timeout.
-            if pipeline.requests == LONE_CLOSE_JSON
+            if pipeline.requests.is_only(StreamRequest::Close)
                 && let Ok(Some(connection)) = owner.streams.resume(&pipeline.baton)
             {
                 run_blocking(move || drop(connection)).await;
@@ -383,7 +385,7 @@ impl Node {
         pipeline: &Pipeline,
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RequestError> {
-        let workload = parse_workload(&pipeline.requests, Default::default()).await?;
+        let workload = pipeline.requests.load_workload(Default::default()).await?;
         replica.follower.lock().last_use = Instant::now();
         let job = Job {
             replica: replica.clone(),

@@ -26,7 +26,7 @@ use crate::{
         owner::{DURABILITY_TIMEOUT, Owner},
         replica::Replica,
     },
-    workload::parse_workload,
+    workload::PipelineRequests,
 };
 
 /// A read is run again when the volume or its owner changes under it.
@@ -89,7 +89,7 @@ impl Node {
                 return Ok(reply);
             }
             let replica = self.open_replica(tenant, Priority::Urgent).await?;
-            let _permits = self.admit_request(&replica, pipeline.requests.len())?;
+            let _permits = self.admit_request(&replica, pipeline.requests.get_byte_count())?;
             let reply = match replica.get_owner() {
                 Some(owner) => {
                     self.execute_as_owner(
@@ -199,7 +199,7 @@ impl Node {
                 replica.request_count.fetch_add(1, Relaxed);
                 None
             } else {
-                Some(self.admit_request(&replica, pipeline.requests.len())?)
+                Some(self.admit_request(&replica, pipeline.requests.get_byte_count())?)
             };
             let (request_id, lease) = (attempt.request_id, Some(lease));
             self.execute_as_owner(&replica, &owner, &pipeline, request_id, lease, arrived_at)
@@ -240,7 +240,7 @@ impl Node {
     pub(crate) async fn handle_acquire(
         self: &Arc<Self>,
         tenant: &TenantName,
-        prefetch: Option<Bytes>,
+        prefetch: Option<PipelineRequests>,
         known_route: Option<Route>,
     ) -> Result<Reply, RequestError> {
         // A lookup may precede the commit that the admitted requests wait for, so it needs no admission.
@@ -255,7 +255,7 @@ impl Node {
         let find_route = async |replica: Arc<Replica>| {
             replica.follower.lock().last_use = Instant::now();
             let workload = match &prefetch {
-                Some(requests) => Some(parse_workload(requests, Default::default()).await?),
+                Some(requests) => Some(requests.load_workload(Default::default()).await?),
                 None => None,
             };
             let has_request = workload

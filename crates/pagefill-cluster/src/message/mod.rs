@@ -22,6 +22,7 @@ use crate::{
         commit_notice::CommitNotice,
         group::{GroupReply, GroupRequest, Payload},
     },
+    workload::PipelineRequests,
 };
 
 /// Who owned a tenant at a durable position of its log. It is a hint, and may be out of date.
@@ -77,8 +78,7 @@ pub enum Operation {
 /// A client's pipeline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Pipeline {
-    /// The JSON encoding of its stream requests.
-    pub requests: Bytes,
+    pub requests: PipelineRequests,
     pub baton: Baton,
     pub grant: Grant,
 }
@@ -146,7 +146,7 @@ pub(crate) enum TenantRequest {
     /// Asks for a route to a live owner, and takes over if there is none.
     /// The pages that `prefetch` needs are fetched meanwhile.
     Acquire {
-        prefetch: Option<Bytes>,
+        prefetch: Option<PipelineRequests>,
         known_route: Option<Route>,
     },
     /// The owner of `epoch` asks the receiver to succeed it.

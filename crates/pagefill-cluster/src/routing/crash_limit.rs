@@ -2,13 +2,15 @@
 
 use std::{future::pending, time::Duration};
 
-use bytes::Bytes;
 use futures::future::join_all;
 use pagefill_format::NodeIdentity;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::{CallError, ErrorKind, RequestError, message::wire::Message, peers::Peers};
+use crate::{
+    CallError, ErrorKind, RequestError, message::wire::Message, peers::Peers,
+    workload::PipelineRequests,
+};
 
 /// One more than the loss of an owner and its standby needs. No router can tell that loss from two
 /// crashes that the request has caused.
@@ -18,13 +20,13 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A client's SQL, and the servers whose connections closed while they had it.
 pub(crate) struct TrackedSql<'a> {
-    pub requests: &'a Bytes,
+    pub requests: &'a PipelineRequests,
     peers: &'a Peers,
     lost_peers: Mutex<Vec<NodeIdentity>>,
 }
 
 impl<'a> TrackedSql<'a> {
-    pub fn new(requests: &'a Bytes, peers: &'a Peers) -> Self {
+    pub fn new(requests: &'a PipelineRequests, peers: &'a Peers) -> Self {
         Self {
             requests,
             peers,

@@ -21,13 +21,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     CallError, ErrorKind, Grant, Node, RequestError,
-    execution::baton::Baton,
     message::{Attempt, Pipeline, Reply, Request, Retry, Route, TenantRequest},
     peers::{FAILURE_TIMEOUT, request_lease::LeaseGrantor},
     placement::rank_members,
     request_log::log_rerouted_request,
     routing::crash_limit::TrackedSql,
-    workload::{encode_requests, may_commit},
+    workload::ParsedPipeline,
 };
 
 /// Passing over a standby or a later candidate makes another server open the tenant. That adds load
@@ -340,7 +339,8 @@ impl Node {
         skips_owner: bool,
     ) -> Result<(), RequestError> {
         let route = self.get_route(tenant);
-        let prefetch = prefetch.filter(|sql| sql.requests.len() <= MAX_PREFETCH_REQUEST_BYTES);
+        let prefetch =
+            prefetch.filter(|sql| sql.requests.get_byte_count() <= MAX_PREFETCH_REQUEST_BYTES);
         let request = TenantRequest::Acquire {
             prefetch: prefetch.map(|sql| sql.requests.clone()),
             known_route: route.clone(),
@@ -589,16 +589,21 @@ impl Node {
         request: PipelineRequest,
         grant: impl Into<Grant>,
     ) -> Result<Bytes, RequestError> {
-        let baton = request
-            .baton
-            .as_deref()
-            .map(Baton::decode)
-            .transpose()?
-            .unwrap_or_default();
         let grant = grant.into();
-        let (requests, intent) = encode_requests(request.requests, grant.profile).await?;
+        let pipeline = ParsedPipeline::new(request, grant.profile).await?;
+        self.execute_parsed(tenant, &pipeline, grant).await
+    }
+
+    /// Like `execute`. The pipeline is encoded only if it goes to another server.
+    pub async fn execute_parsed(
+        &self,
+        tenant: &TenantName,
+        parsed: &ParsedPipeline,
+        grant: Grant,
+    ) -> Result<Bytes, RequestError> {
+        let (baton, intent) = (parsed.baton.unwrap_or_default(), parsed.workload.intent);
         let pipeline = Pipeline {
-            requests,
+            requests: parsed.into(),
             baton,
             grant,
         };
@@ -618,10 +623,7 @@ impl Node {
         if let Err(error) = &mut result
             && error.kind == ErrorKind::OutcomeUnknown
         {
-            let is_query = intent == Intent::ReadOnly
-                && !may_commit(request.baton, &pipeline.requests)
-                    .await
-                    .unwrap_or(true);
+            let is_query = intent == Intent::ReadOnly && !parsed.may_commit().await;
             match is_query {
                 true => error.kind = ErrorKind::Unavailable,
                 false => grantor.wait_for_expiry().await,

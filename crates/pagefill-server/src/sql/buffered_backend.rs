@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefill_cluster::Grant;
+use pagefill_cluster::{Grant, ParsedPipeline};
 use pagefill_format::TenantName;
 use pagefill_hrana::{PipelineRequest, StreamRequest};
 use pagefill_sql::Access;
-use pagefill_storage::run_blocking;
 use serde::Deserialize;
 
 use crate::buffer_budget::Reservation;
@@ -19,11 +18,6 @@ pub(crate) struct BufferedBackend {
     pub buffers: BufferBudget,
 }
 
-#[derive(Deserialize)]
-struct ResponseBaton {
-    baton: Option<String>,
-}
-
 impl BufferedBackend {
     /// Returns the JSON response, with the reservation to hold until the client has received it.
     /// A response that exceeds the budget is dropped, and its stream is closed.
@@ -33,29 +27,22 @@ impl BufferedBackend {
         request: PipelineRequest,
         grant: Grant,
     ) -> Result<(Bytes, Option<Reservation>), ApiError> {
-        let json = self.backend.execute(tenant, request.clone(), grant).await?;
+        let pipeline = ParsedPipeline::new(request, grant.profile).await?;
+        let json = self.backend.execute(tenant, &pipeline, grant).await?;
         let refusal = match self.buffers.reserve_if_large(tenant, json.len()) {
             Ok(reservation) => return Ok((json, reservation)),
             Err(refusal) => refusal,
         };
-        let (baton, may_have_committed) = run_blocking(move || {
-            let response = serde_json::from_slice::<ResponseBaton>(&json).ok();
-            let may_have_committed =
-                grant.access == Access::ReadWrite && pagefill_sql::may_commit(&request);
-            (
-                response.and_then(|response| response.baton),
-                may_have_committed,
-            )
-        })
-        .await;
-        if baton.is_some() {
-            let requests = vec![StreamRequest::Close];
-            _ = (self
-                .backend
-                .execute(tenant, PipelineRequest { baton, requests }, grant))
-            .await;
+        if let Some(baton) = find_baton(&json) {
+            let (baton, requests) = (Some(baton.to_owned()), vec![StreamRequest::Close]);
+            drop(json);
+            if let Ok(close) =
+                ParsedPipeline::new(PipelineRequest { baton, requests }, grant.profile).await
+            {
+                _ = self.backend.execute(tenant, &close, grant).await;
+            }
         }
-        if !may_have_committed {
+        if grant.access == Access::ReadOnly || !pipeline.may_commit().await {
             return Err(refusal);
         }
         Err(ApiError::from(RequestError {
@@ -63,4 +50,10 @@ impl BufferedBackend {
             message: format!("the request has run, but its response was dropped: {refusal}"),
         }))
     }
+}
+
+/// Returns the baton of an encoded `PipelineResponse`, without parsing its results.
+pub(super) fn find_baton(json: &[u8]) -> Option<&str> {
+    let value = json.strip_prefix(br#"{"baton":"#)?;
+    Option::deserialize(&mut serde_json::Deserializer::from_slice(value)).ok()?
 }

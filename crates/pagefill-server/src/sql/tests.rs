@@ -15,9 +15,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
-use pagefill_cluster::{Baton, Grant, TransactionState};
+use pagefill_cluster::{Baton, Grant, ParsedPipeline, TransactionState};
 use pagefill_format::{Epoch, RequestId, TenantName};
-use pagefill_hrana::{PipelineRequest, PipelineResponse};
+use pagefill_hrana::PipelineResponse;
 use pagefill_sql::{Limits, Session};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -56,12 +56,12 @@ impl Backend for SqliteBackend {
     async fn execute(
         &self,
         tenant: &TenantName,
-        request: PipelineRequest,
+        pipeline: &ParsedPipeline,
         grant: Grant,
     ) -> Result<Bytes, RequestError> {
         let _call = websocket_disconnect::RunningCall::start(&self.running_call_count);
         *self.latest_grant.lock() = Some(grant);
-        if request.baton.is_none() {
+        if pipeline.baton.is_none() {
             drop(self.new_stream_gate.read().await);
         }
         if let Some(kind) = self.next_error.lock().take() {
@@ -69,8 +69,7 @@ impl Backend for SqliteBackend {
             return Err(RequestError { kind, message });
         }
         let mut sessions = self.sessions.lock();
-        let baton = request.baton.as_deref().map(Baton::decode).transpose()?;
-        let mut session = match baton.unwrap_or_default().stream {
+        let mut session = match pipeline.baton.unwrap_or_default().stream {
             Some((epoch, _)) => sessions.remove(&epoch).ok_or(RequestError {
                 kind: ErrorKind::StreamExpired,
                 message: "expired".into(),
@@ -81,7 +80,7 @@ impl Backend for SqliteBackend {
                 Session::new(connection.unwrap(), Limits::default(), Box::new(|| None)).unwrap()
             }
         };
-        let results = session.execute(&request.requests, grant.access);
+        let results = session.execute(&pipeline.workload.requests, grant.access);
         *self.baton_count.lock() += 1;
         let epoch = (!session.is_closed()).then(|| Epoch::new(*self.baton_count.lock()));
         let baton = epoch.map(|epoch| Baton {

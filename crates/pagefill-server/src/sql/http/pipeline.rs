@@ -5,12 +5,12 @@ use axum::response::Response;
 use bytes::Bytes;
 use pagefill_hrana::{PipelineRequest, PipelineResponse, StreamRequest, StreamResult};
 use pagefill_sql::{ClientProfile, find_discarded_state};
-use serde::Deserialize;
 
 use super::authorized::Authorized;
 use super::create_json_response;
 use super::expired_stream::{answer_expired_rollback, report_stream_error};
 use crate::buffer_budget::attach_reservation;
+use crate::sql::buffered_backend::find_baton;
 use crate::sql::stream::report_invalid_response;
 use crate::{ApiError, AppState};
 
@@ -58,12 +58,6 @@ pub(super) async fn serve_pipeline(
         },
     };
     Ok(create_json_response(json))
-}
-
-/// Returns the baton of an encoded `PipelineResponse`, without parsing its results.
-fn find_baton(json: &[u8]) -> Option<&str> {
-    let value = json.strip_prefix(br#"{"baton":"#)?;
-    Option::deserialize(&mut serde_json::Deserializer::from_slice(value)).ok()?
 }
 
 fn encode_response(response: &PipelineResponse) -> Bytes {
