@@ -17,3 +17,5 @@ A model-run check of the fix found three (`tests/cases/sql/drop_table_loses_defe
 - Under `query_only` it failed `DROP TABLE IF EXISTS` of an absent table. That error is now ignored.
 
 The test is `setting_the_change_count_has_no_other_effect` in pagefill-sqlite's `dependency`.
+
+`DROP TABLE` has since lost its implicit `DELETE` ([bug 266](bug-266-knex-rebuild-deletes-child-rows.md)), and changes no counter. `drop_changes_no_counter` replaces the case and the test above.

@@ -170,7 +170,7 @@ impl Executor {
     /// Runs as one statement: after a failure nothing has changed.
     pub fn alter_column(&mut self, alteration: &AlterColumn<'_>) -> Result<(), Error> {
         self.check_write_access()?;
-        let counters = self.counter_offsets.lock().get_counters(&self.connection);
+        let counters = self.get_counters();
         let was_modified = self.sandbox.lock().is_connection_modified;
         let has_foreign_keys = self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?;
         let was_autocommit = self.connection.is_autocommit();
@@ -192,9 +192,7 @@ impl Executor {
             }
         }
         self.sandbox.lock().is_connection_modified = was_modified;
-        self.counter_offsets
-            .lock()
-            .set_counters(&self.connection, counters);
+        self.set_counters(counters);
         result
     }
 

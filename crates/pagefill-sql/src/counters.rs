@@ -5,11 +5,10 @@ use std::sync::Arc;
 use pagefill_hrana::Error;
 use parking_lot::Mutex;
 use rusqlite::Connection;
-use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::functions::FunctionFlags;
 use serde::{Deserialize, Serialize};
 
-use crate::lexer::{StatementKind, classify_statement, starts_with_keywords};
+use crate::lexer::{StatementKind, classify_statement};
 use crate::statement::Executor;
 
 /// The results of `last_insert_rowid()`, `changes()` and `total_changes()`; zero on a new stream.
@@ -18,8 +17,8 @@ pub struct Counters {
     last_insert_rowid: i64,
     change_count: u64,
     total_change_count: u64,
-    /// Whether the stream has set `PRAGMA foreign_keys = ON`, although that is the default.
-    has_set_foreign_keys: bool,
+    /// Part of the encoding. A server of `0fdca77` runs foreign key actions in DROP TABLE if it is true.
+    reserved: bool,
 }
 
 impl Counters {
@@ -28,7 +27,7 @@ impl Counters {
             last_insert_rowid: connection.last_insert_rowid(),
             change_count: connection.changes(),
             total_change_count: connection.total_changes(),
-            has_set_foreign_keys: false,
+            reserved: false,
         }
     }
 }
@@ -83,16 +82,7 @@ impl CounterOffsets {
             counters.change_count = self.stream.change_count;
         }
         counters.total_change_count = new_change_count.wrapping_add(self.stream.total_change_count);
-        counters.has_set_foreign_keys = self.stream.has_set_foreign_keys;
         counters
-    }
-
-    pub fn has_set_foreign_keys(&self) -> bool {
-        self.stream.has_set_foreign_keys
-    }
-
-    pub fn record_foreign_keys_pragma(&mut self) {
-        self.stream.has_set_foreign_keys = true;
     }
 
     pub fn set_counters(&mut self, connection: &Connection, counters: Counters) {
@@ -112,6 +102,16 @@ impl CounterOffsets {
 }
 
 impl Executor {
+    pub fn get_counters(&self) -> Counters {
+        self.counter_offsets.lock().get_counters(&self.connection)
+    }
+
+    pub fn set_counters(&self, counters: Counters) {
+        self.counter_offsets
+            .lock()
+            .set_counters(&self.connection, counters);
+    }
+
     /// Calls `run`, which runs a statement of `kind`. If that is a write that `changes()` has aborted,
     /// gives the connection the stream's count and calls `run` again.
     pub fn run_with_exact_changes<T>(
@@ -122,7 +122,7 @@ impl Executor {
         if kind != StatementKind::RowWrite || self.sandbox.lock().should_stop.is_some() {
             return run(self);
         }
-        let counters = self.counter_offsets.lock().get_counters(&self.connection);
+        let counters = self.get_counters();
         let is_count_ambiguous = counters.change_count != self.connection.changes();
         let has_pending_deferral = is_count_ambiguous && self.has_pending_deferral()?;
         self.counter_offsets.lock().is_count_ambiguous = is_count_ambiguous;
@@ -138,32 +138,9 @@ impl Executor {
             return result;
         }
         let result = self.set_change_count(counters.change_count, has_pending_deferral);
-        (self.counter_offsets.lock()).set_counters(&self.connection, counters);
+        self.set_counters(counters);
         self.row_counts.set(row_counts);
         result.and_then(|()| run(self))
-    }
-
-    /// Must precede `sql`. If that is a DROP TABLE, its implicit DELETE may set the count to 0, which
-    /// `get_counters` detects only if the connection had another count.
-    pub fn prepare_implicit_delete(&self, sql: &str) -> Result<(), Error> {
-        let counters = self.counter_offsets.lock().get_counters(&self.connection);
-        if !counters.has_set_foreign_keys
-            || counters.change_count == 0
-            || self.connection.changes() != 0
-            || !starts_with_keywords(sql, &["DROP", "TABLE"])
-            || !self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?
-            || self.check_write_access().is_err()
-            || self.sandbox.lock().should_stop.is_some()
-        {
-            return Ok(());
-        }
-        let result = self.set_change_count(1, self.has_pending_deferral()?);
-        (self.counter_offsets.lock()).set_counters(&self.connection, counters);
-        match result {
-            // `query_only` refuses the DELETE too.
-            Err(error) if error.code == "SQLITE_READONLY" => Ok(()),
-            result => result,
-        }
     }
 
     /// Records that `sql` has started and then failed with `error`. SQLite then sets the count of a row

@@ -1,4 +1,4 @@
-//! DROP TABLE without foreign key actions, and the check that this makes necessary at a commit.
+//! The check of foreign keys at the commit of a transaction that has dropped or rebuilt a table.
 //!
 //! SQLite only counts deferred violations. DROP TABLE and ALTER COLUMN run with foreign keys off, so
 //! they add and remove violations without counting. A write that repairs an uncounted orphan is still
@@ -6,27 +6,26 @@
 //!
 //! Rule: after such a statement, the count decides a commit only if it is zero and no write can have
 //! repaired an uncounted orphan. Otherwise it is replaced by a check of every foreign key that the
-//! transaction can have violated.
+//! transaction can have violated. The children of a dropped parent are always checked.
+
+mod drop_table;
+mod key;
 
 use std::collections::BTreeSet;
 use std::ffi::c_int;
+use std::ops::ControlFlow;
 
 use pagefill_hrana::Error;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
-use rusqlite::{Connection, ffi};
+use rusqlite::ffi;
 
+use self::drop_table::DroppedParents;
+use self::key::{ForeignKey, list_foreign_keys};
 use crate::alter_column::{list_tokens, unquote_name};
 use crate::lexer::{
     StatementKind, is_any_keyword, is_full_rollback, split_tokens, starts_with_keywords,
 };
-use crate::pragma::PragmaKind;
 use crate::statement::Executor;
-
-/// Every foreign key, with its table names in lower case.
-const KEYS_SQL: &str = r#"
-    SELECT DISTINCT child.schema, lower(child.name), lower(key."table")
-    FROM pragma_table_list AS child, pragma_foreign_key_list(child.name, child.schema) AS key
-    WHERE child.type = 'table'"#;
 
 /// Whether an UPDATE of the column `?2` of the table `?1` can change a child key, and a parent key.
 const UPDATED_KEYS_SQL: &str = r#"
@@ -79,26 +78,13 @@ impl TableWrites {
 pub(crate) struct UncountedKeys {
     parents: TableSet,
     children: TableSet,
+    dropped_parents: DroppedParents,
     /// Whether a violation from before the recorded writes, and so of any key, was pending.
     has_earlier_violation: bool,
     /// Whether the previous statement was ROLLBACK TO, which can bring such a violation back.
     follows_rollback: bool,
     /// Whether an INSERT may delete rows, of which the authorizer is not told.
     may_replace: bool,
-}
-
-/// Returns the parent of a violation in `child` for which `is_checked` holds.
-fn find_missing_parent(
-    connection: &Connection,
-    (schema, child): (&str, &str),
-    is_checked: impl Fn(&str) -> bool,
-) -> Result<Option<String>, Error> {
-    let mut statement = connection.prepare("SELECT parent FROM pragma_foreign_key_check(?, ?)")?;
-    let mut parents = statement.query_map([child, schema], |row| row.get::<_, String>(0))?;
-    let parent = parents.find(|parent| {
-        (parent.as_ref()).map_or(true, |parent| is_checked(&parent.to_ascii_lowercase()))
-    });
-    Ok(parent.transpose()?)
 }
 
 /// Returns the old and the new name, if `sql` renames a table.
@@ -115,65 +101,7 @@ fn has_replace_keyword(sql: &str) -> bool {
         .any(|(token, next_token)| is_any_keyword(token, &["REPLACE"]) && next_token != "(")
 }
 
-/// Whether the next `PRAGMA foreign_keys = ON` is Knex's. Knex reads that pragma before a rebuild's
-/// transaction. Only if it is on does Knex turn it off and restore it.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum KnexRestore {
-    /// No rebuild has begun since foreign keys were turned off.
-    #[default]
-    Unknown,
-    Pending,
-    /// The program itself has turned foreign keys off.
-    Excluded,
-}
-
-/// Returns whether `sql` creates the table by which Knex replaces the one that it drops next.
-fn starts_knex_rebuild(sql: &str) -> bool {
-    let is_knex_name = |name| unquote_name(name).starts_with("_knex_temp_alter");
-    starts_with_keywords(sql, &["CREATE", "TABLE"])
-        && split_tokens(sql).nth(2).is_some_and(is_knex_name)
-}
-
 impl Executor {
-    /// Returns whether DROP TABLE deletes the table's rows first, if foreign keys are on.
-    /// Knex cannot turn them off for a rebuild inside a transaction.
-    fn has_implicit_delete(&self) -> bool {
-        self.counter_offsets.lock().has_set_foreign_keys() && !self.transaction.is_in_knex_rebuild
-    }
-
-    /// Must follow every statement. `PRAGMA foreign_keys = ON` enables the implicit DELETE,
-    /// unless Knex sends it to restore the value from before a rebuild, even a failed one.
-    pub fn track_implicit_delete(&mut self, sql: &str, kind: StatementKind<'_>, is_ok: bool) {
-        let has_foreign_keys =
-            || self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY) == Ok(true);
-        let (transaction, restore) = (&mut self.transaction, &mut self.knex_restore);
-        match kind {
-            StatementKind::SchemaWrite => {
-                let is_rebuild = starts_knex_rebuild(sql);
-                if is_ok {
-                    transaction.is_in_knex_rebuild = is_rebuild;
-                }
-                if is_rebuild && !has_foreign_keys() && *restore != KnexRestore::Excluded {
-                    *restore = KnexRestore::Pending;
-                }
-            }
-            _ if !is_ok => {}
-            StatementKind::Pragma { name, kind }
-                if name.eq_ignore_ascii_case("foreign_keys") && self.connection.is_autocommit() =>
-            {
-                let is_setting = kind == PragmaKind::Setting;
-                if is_setting && has_foreign_keys() {
-                    if std::mem::take(restore) != KnexRestore::Pending {
-                        self.counter_offsets.lock().record_foreign_keys_pragma();
-                    }
-                } else if !is_setting && !has_foreign_keys() && *restore == KnexRestore::Unknown {
-                    *restore = KnexRestore::Excluded;
-                }
-            }
-            _ => {}
-        }
-    }
-
     /// Returns whether SQLite's count is above zero. A negative count cannot be observed.
     fn has_pending_violations(&self) -> bool {
         let (mut current, mut highest) = (0, 0);
@@ -216,18 +144,9 @@ impl Executor {
         ))?)
     }
 
-    /// Returns the schema, the child and the parent of each foreign key.
-    fn list_foreign_keys(&self) -> Result<Vec<(String, String, String)>, Error> {
-        self.run_queries(|connection| {
-            let mut statement = connection.prepare(KEYS_SQL)?;
-            let keys = statement.query_map([], |row| row.try_into())?;
-            Ok(keys.collect::<Result<_, _>>()?)
-        })
-    }
-
-    /// Records that `keys`, each a child and a parent, may have uncounted orphans.
+    /// Records that `keys` may have uncounted orphans.
     /// The caller turns foreign keys off, after which SQLite compiles and authorizes every write again.
-    fn record_uncounted_keys(&mut self, keys: Vec<(String, String)>) -> Result<(), Error> {
+    fn record_uncounted_keys(&mut self, keys: &[ForeignKey]) -> Result<(), Error> {
         let mut uncounted = match self.uncounted_keys.take() {
             Some(uncounted) => uncounted,
             None => UncountedKeys {
@@ -244,9 +163,9 @@ impl Executor {
                 ..UncountedKeys::default()
             },
         };
-        for (child, parent) in keys {
-            uncounted.children.insert(child);
-            uncounted.parents.insert(parent);
+        for key in keys {
+            uncounted.children.insert(key.child.clone());
+            uncounted.parents.insert(key.parent.clone());
         }
         self.uncounted_keys = Some(uncounted);
         Ok(())
@@ -254,40 +173,9 @@ impl Executor {
 
     /// Records that `table` was rebuilt with foreign keys off, and so may have a new key or have lost one.
     pub fn record_rebuilt_table(&mut self, table: &str) -> Result<(), Error> {
-        let keys = (self.list_foreign_keys()?.into_iter())
-            .filter(|(_, child, _)| child.eq_ignore_ascii_case(table));
-        self.record_uncounted_keys(keys.map(|(_, child, parent)| (child, parent)).collect())
-    }
-
-    /// Returns whether foreign keys must be off while `sql` runs, which is then recorded.
-    ///
-    /// DROP TABLE deletes the table's rows first, and with them their children. Migrations that
-    /// rebuild a table turn foreign keys off, but many clients lose that setting on the way.
-    pub fn should_suspend_foreign_keys(&mut self, sql: &str) -> Result<bool, Error> {
-        if !starts_with_keywords(sql, &["DROP", "TABLE"])
-            || self.has_implicit_delete()
-            || !self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?
-        {
-            return Ok(false);
-        }
-        let table =
-            (list_tokens(sql).last()).map_or_else(String::new, |token| unquote_name(token.text));
-        let query = format!(
-            "WITH keys (schema, child, parent) AS ({KEYS_SQL})
-             SELECT child, parent FROM keys WHERE parent = lower(?1) AND child != parent
-                 AND schema IN (SELECT schema FROM pragma_table_list(?1))"
-        );
-        let keys: Vec<_> = self.run_queries(|connection| {
-            let mut statement = connection.prepare(&query)?;
-            let keys = statement.query_map([&table], |row| row.try_into())?;
-            Ok(keys.collect::<Result<_, _>>()?)
-        })?;
-        if keys.is_empty() && self.uncounted_keys.is_none() {
-            // No row is orphaned, and the implicit DELETE only subtracts the table's own violations.
-            return Ok(!self.has_pending_violations());
-        }
-        self.record_uncounted_keys(keys)?;
-        Ok(true)
+        let mut keys = self.run_queries(list_foreign_keys)?;
+        keys.retain(|key| key.child.eq_ignore_ascii_case(table));
+        self.record_uncounted_keys(&keys)
     }
 
     /// Records which keys the updated columns belong to. The schema must not have changed since.
@@ -328,9 +216,6 @@ impl Executor {
             self.resolve_updates()?;
         }
         let is_pending = self.uncounted_keys.is_some() && self.has_pending_violations();
-        let has_implicit_delete = self.uncounted_keys.is_some()
-            && starts_with_keywords(sql, &["DROP", "TABLE"])
-            && self.has_implicit_delete();
         let Some(uncounted) = &mut self.uncounted_keys else {
             return Ok(None);
         };
@@ -340,9 +225,9 @@ impl Executor {
         let has_foreign_keys = self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?;
         let mut sandbox = self.sandbox.lock();
         let writes = &mut sandbox.table_writes;
-        writes.is_recording =
-            has_foreign_keys && (kind == StatementKind::RowWrite || has_implicit_delete);
+        writes.is_recording = has_foreign_keys && kind == StatementKind::RowWrite;
         if let Some([old_name, new_name]) = parse_rename(sql) {
+            (uncounted.dropped_parents).record_rename(&old_name, &new_name);
             let (parents, children) = (&mut uncounted.parents, &mut uncounted.children);
             for tables in [
                 parents,
@@ -362,71 +247,57 @@ impl Executor {
             StatementKind::Release => !self.transaction.has_begin,
             _ => false,
         };
-        if !may_commit {
-            return Ok(None);
-        }
-        let TableWrites {
-            inserted,
-            mut deleted,
-            updated_children,
-            updated_parents,
-            ..
-        } = writes.clone();
         drop(sandbox);
-        if uncounted.may_replace {
-            deleted.extend(inserted.iter().cloned());
-        }
-        let checks_all = uncounted.has_earlier_violation;
-        let is_count_exact = inserted.is_disjoint(&uncounted.parents)
-            && deleted.is_disjoint(&uncounted.children)
-            && updated_parents.is_disjoint(&uncounted.parents)
-            && updated_children.is_disjoint(&uncounted.children);
-        match is_count_exact && !is_pending {
-            true => Ok(None),
-            false => self.check_foreign_keys(|child, parent| {
-                checks_all
-                    || inserted.contains(child)
-                    || deleted.contains(parent)
-                    || updated_children.contains(child)
-                    || updated_parents.contains(parent)
-            }),
+        match &self.uncounted_keys {
+            Some(uncounted) if may_commit => self.check_commit(uncounted, is_pending),
+            _ => Ok(None),
         }
     }
 
-    /// Returns the error for a violation of a key for whose child and parent `is_checked` holds.
-    /// Clears SQLite's count if there is none.
-    fn check_foreign_keys(
+    /// Returns the error for a violation that the transaction has made, and clears SQLite's count
+    /// if there is none. `is_pending` is whether that count is above zero.
+    fn check_commit(
         &self,
-        is_checked: impl Fn(&str, &str) -> bool,
+        uncounted: &UncountedKeys,
+        is_pending: bool,
     ) -> Result<Option<Error>, Error> {
-        let keys = self.list_foreign_keys()?;
-        let tables: BTreeSet<_> = (keys.iter())
-            .filter(|(_, child, parent)| is_checked(child, parent))
-            .map(|(schema, child, _)| (schema.as_str(), child.as_str()))
-            .collect();
-        let mut is_complete = true;
-        for table @ (_, child) in tables {
-            match self.run_queries(|connection| {
-                find_missing_parent(connection, table, |parent| is_checked(child, parent))
-            }) {
-                Ok(None) => {}
-                Ok(Some(parent)) => {
+        let mut writes = self.sandbox.lock().table_writes.clone();
+        if uncounted.may_replace {
+            writes.deleted.extend(writes.inserted.iter().cloned());
+        }
+        let is_count_valid = !is_pending
+            && writes.inserted.is_disjoint(&uncounted.parents)
+            && writes.deleted.is_disjoint(&uncounted.children)
+            && writes.updated_parents.is_disjoint(&uncounted.parents)
+            && writes.updated_children.is_disjoint(&uncounted.children);
+        if is_count_valid && uncounted.dropped_parents.is_empty() {
+            return Ok(None);
+        }
+        for key @ ForeignKey { child, parent, .. } in &self.run_queries(list_foreign_keys)? {
+            let may_be_violated = uncounted.has_earlier_violation
+                || writes.inserted.contains(child)
+                || writes.updated_children.contains(child)
+                || writes.deleted.contains(parent)
+                || writes.updated_parents.contains(parent);
+            let error = self.run_queries(|connection| {
+                if is_count_valid || !may_be_violated {
+                    return uncounted.dropped_parents.find_new_orphan(connection, key);
+                }
+                let has_orphan = key
+                    .visit_orphans(connection, |_| ControlFlow::Break(()))?
+                    .is_break();
+                Ok(has_orphan.then(|| {
                     let message = format!(
                         "FOREIGN KEY constraint failed: a row of {child} has no parent in {parent}"
                     );
-                    return Ok(Some(Error::from_raw_code(
-                        ffi::SQLITE_CONSTRAINT_FOREIGNKEY,
-                        message,
-                    )));
-                }
-                // SQLite cannot check a table that has a key whose parent columns are not unique.
-                Err(error) if error.message.starts_with("foreign key mismatch") => {
-                    is_complete = false
-                }
-                Err(error) => return Err(error),
+                    Error::from_raw_code(ffi::SQLITE_CONSTRAINT_FOREIGNKEY, message)
+                }))
+            })?;
+            if error.is_some() {
+                return Ok(error);
             }
         }
-        if is_complete {
+        if !is_count_valid {
             self.clear_violation_count()?;
         }
         Ok(None)

@@ -205,19 +205,11 @@ impl Session {
     }
 
     pub fn get_counters(&self) -> Counters {
-        let executor = &self.executor;
-        executor
-            .counter_offsets
-            .lock()
-            .get_counters(&executor.connection)
+        self.executor.get_counters()
     }
 
     pub fn set_counters(&mut self, counters: Counters) {
-        let executor = &self.executor;
-        executor
-            .counter_offsets
-            .lock()
-            .set_counters(&executor.connection, counters);
+        self.executor.set_counters(counters);
     }
 
     /// Returns whether the results of the last [`Self::execute`] can depend on the database size
@@ -231,7 +223,6 @@ impl Session {
     pub fn reset(&mut self) -> bool {
         let is_rolled_back = self.close_stream().is_ok();
         self.is_closed = false;
-        self.executor.knex_restore = Default::default();
         self.set_counters(Counters::default());
         let connection = &self.executor.connection;
         is_rolled_back

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use pagefill_hrana::{Changes, Col, DescribeParam, DescribeResult, Error, Stmt, Value};
 use parking_lot::Mutex;
-use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_DEFENSIVE, SQLITE_DBCONFIG_ENABLE_FKEY};
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 use rusqlite::{Connection, Row, Statement, StatementStatus};
 
 use crate::allocation_guard::{HeapReserveScope, Refusal, guard_allocations};
@@ -17,7 +17,7 @@ use crate::alter_column::{AlterColumn, list_tokens, unquote_name};
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
-use crate::foreign_keys::{KnexRestore, UncountedKeys};
+use crate::foreign_keys::UncountedKeys;
 use crate::lexer::{
     StatementKind, classify_statement, is_delete, is_full_rollback, may_free_memory,
     split_statements,
@@ -74,7 +74,6 @@ pub(crate) struct Executor {
     pub request: RequestState,
     /// Present once the transaction has made SQLite's count of foreign key violations inexact.
     pub uncounted_keys: Option<UncountedKeys>,
-    pub knex_restore: KnexRestore,
     pub row_counts: Cell<RowCounts>,
     /// Whether every write statement of the transaction, the running one included, is a DELETE.
     pub has_only_deletes: Arc<AtomicBool>,
@@ -108,7 +107,6 @@ impl Executor {
             transaction: TransactionState::default(),
             request: RequestState::default(),
             uncounted_keys: None,
-            knex_restore: KnexRestore::default(),
             row_counts: Cell::default(),
             has_only_deletes: Arc::default(),
             is_snapshot_stale: Cell::new(false),
@@ -126,15 +124,12 @@ impl Executor {
         mut sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
         let _reserve = HeapReserveScope::enter(may_free_memory(sql, kind));
-        if kind == StatementKind::SchemaWrite {
-            self.prepare_implicit_delete(sql)?;
-        }
         self.run_with_exact_changes(kind, |executor| {
             executor.execute_once(sql, kind, stmt, sink.as_deref_mut())
         })
     }
 
-    fn execute_once(
+    pub fn execute_once(
         &mut self,
         sql: &str,
         kind: StatementKind<'_>,
@@ -158,8 +153,21 @@ impl Executor {
                 .for_each(|sink| sink.set_columns(Vec::new()));
             return Ok(Changes::default());
         }
-        let suspends_foreign_keys =
-            kind == StatementKind::SchemaWrite && self.should_suspend_foreign_keys(sql)?;
+        if kind == StatementKind::SchemaWrite && self.is_checked_drop(sql)? {
+            return self.drop_table(sql, stmt, sink);
+        }
+        self.run_in_sandbox(sql, kind, stmt, sink, lost_violation)
+    }
+
+    /// Gives `sql` to SQLite. With a `lost_violation`, a commit fails with that error.
+    pub fn run_in_sandbox(
+        &mut self,
+        sql: &str,
+        kind: StatementKind<'_>,
+        stmt: &Stmt,
+        sink: Option<&mut (dyn RowSink + '_)>,
+        lost_violation: Option<Error>,
+    ) -> Result<Changes, Error> {
         self.start_activity(match kind {
             StatementKind::Pragma { .. } => Activity::Pragma,
             StatementKind::Vacuum => Activity::Vacuum,
@@ -180,9 +188,6 @@ impl Executor {
             self.check_write_access()?;
         }
         self.sandbox.lock().depends_on_allocation |= kind.is_write();
-        if suspends_foreign_keys {
-            (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
-        }
         let result = self.run_guarded(|| {
             let replaces_like = matches!(kind, StatementKind::Pragma { name, kind: PragmaKind::Setting }
                 if name.eq_ignore_ascii_case("case_sensitive_like"));
@@ -199,10 +204,6 @@ impl Executor {
         });
         if is_rollback && result.is_ok() {
             (self.take_file_failure)();
-        }
-        if suspends_foreign_keys {
-            // This sets a flag, and fails only for an unknown option.
-            _ = (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true);
         }
         self.counter_offsets.lock().has_row_write |=
             result.is_ok() && kind == StatementKind::RowWrite;

@@ -21,8 +21,6 @@ pub(crate) struct TransactionState {
     pub is_read_only: bool,
     /// False if SAVEPOINT has opened the transaction.
     pub has_begin: bool,
-    /// Whether the last schema change has created the new table of a rebuild by Knex.
-    pub is_in_knex_rebuild: bool,
     /// Whether a request of Knex's form has opened the transaction.
     has_knex_begin: bool,
     /// When the last statement outside a transaction began, and so when an open transaction did.
@@ -40,7 +38,6 @@ impl Default for TransactionState {
         Self {
             is_read_only: false,
             has_begin: false,
-            is_in_knex_rebuild: false,
             has_knex_begin: false,
             accepts_begin: false,
             started_at: Instant::now(),
@@ -119,7 +116,7 @@ impl Executor {
             let is_deferred = matches!(kind, StatementKind::Begin | StatementKind::Savepoint);
             let defers_foreign_keys = is_deferred && self.has_pending_deferral()?;
             let create_read_log = || {
-                let counters = self.counter_offsets.lock().get_counters(&self.connection);
+                let counters = self.get_counters();
                 ReadLog::new(counters, defers_foreign_keys)
             };
             self.transaction = TransactionState {
@@ -148,7 +145,6 @@ impl Executor {
             }
             Err(_) => {}
         }
-        self.track_implicit_delete(sql, kind, result.is_ok());
         self.track_knex_transaction(stmt, result.as_ref().err());
         result
     }
@@ -243,9 +239,9 @@ impl Executor {
         let hashing_sink = hasher.as_mut().map(|hasher| hasher as &mut dyn RowSink);
         let result = match self.execute_statement(sql, kind, stmt, hashing_sink) {
             Err(error) if self.is_snapshot_stale.take() => {
-                let counters = self.counter_offsets.lock().get_counters(&self.connection);
+                let counters = self.get_counters();
                 if let Err(cause) = self.repeat_reads(read_log, error) {
-                    (self.counter_offsets.lock()).set_counters(&self.connection, counters);
+                    self.set_counters(counters);
                     self.roll_back_connection()?;
                     return Err(cause);
                 }
@@ -282,7 +278,7 @@ impl Executor {
     /// has taken the write lock for the rest of the request, so the new snapshot stays the newest.
     fn repeat_reads(&mut self, read_log: ReadLog, conflict: Error) -> Result<(), Error> {
         self.roll_back_connection()?;
-        (self.counter_offsets.lock()).set_counters(&self.connection, read_log.counters);
+        self.set_counters(read_log.counters);
         if read_log.defers_foreign_keys {
             self.restore_deferral()?;
         }

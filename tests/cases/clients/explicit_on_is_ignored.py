@@ -1,6 +1,6 @@
-"""A program's own `PRAGMA foreign_keys = ON` after a Knex rebuild no longer gives DROP TABLE its implicit DELETE.
+"""A DROP TABLE after a Knex rebuild and the program's own `PRAGMA foreign_keys = ON` commits orphans.
 
-The docs of `2c31e40` promise it. The DROP TABLE succeeds and leaves orphans. `--control` omits the rebuild.
+Expected: it fails, and the parent and its child rows stay. `--control` omits the rebuild.
 `--transaction` runs the rebuild in a transaction. `--check` also ends that with `PRAGMA foreign_key_check`.
 """
 
@@ -11,8 +11,8 @@ from support.clients import build_node_command, run_client
 
 CASES = [
     Case(bug=266),
-    Case(bug=266, flags="--transaction", expected_failure=r"after DROP TABLE customer, got 3$"),
-    Case(bug=266, flags="--check", expected_failure=r"after DROP TABLE customer, got 3$"),
+    Case(bug=266, flags="--transaction"),
+    Case(bug=266, flags="--check"),
 ]
 
 CLIENT_SOURCE = """
@@ -27,8 +27,7 @@ const rebuildTable = async (connection) => {
 };
 if (!IS_CONTROL) await (HAS_TRANSACTION || HAS_CHECK ? database.transaction(rebuildTable) : rebuildTable(database));
 await database.raw("PRAGMA foreign_keys = ON");
-await database.schema.dropTable("customer");
-console.log("null");
+console.log(JSON.stringify(await database.schema.dropTable("customer").catch((error) => error.code)));
 process.exit(0);
 """
 SCHEMA = [
@@ -46,17 +45,19 @@ def check_orphans(cluster: Cluster, is_control: bool) -> str:
     cluster.call_admin("PUT", "tenants/acme")
     cluster.execute_sql("acme", *SCHEMA)
     command = build_node_command(cluster, CLIENT_SOURCE)
-    run_client(
+    error_code = run_client(
         command,
         URL=f"ws://{server.host}:8080/t/acme/",
         IS_CONTROL="1" * is_control,
         HAS_TRANSACTION="1" * ("--transaction" in sys.argv),
         HAS_CHECK="1" * ("--check" in sys.argv),
     )
-    [(orphan_count,)] = cluster.execute_sql("acme", "SELECT count(*) FROM invoice")
-    if orphan_count != 0:
-        raise BugFound(f"expected 0 invoice rows after DROP TABLE customer, got {orphan_count}")
-    return f"{orphan_count=}"
+    if error_code != "SQLITE_CONSTRAINT":
+        raise BugFound(f"expected DROP TABLE customer to fail with SQLITE_CONSTRAINT, got {error_code}")
+    [(row_count,)] = cluster.execute_sql("acme", "SELECT count(*) FROM invoice JOIN customer ON id = customer_id")
+    if row_count != 3:
+        raise BugFound(f"expected 3 invoice rows with a customer, got {row_count}")
+    return f"{row_count=}"
 
 
 run_case(check_orphans)

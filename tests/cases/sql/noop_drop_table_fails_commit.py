@@ -1,6 +1,6 @@
 """`DROP TABLE IF EXISTS` of a missing table makes a valid transaction fail for an old orphan in an unrelated table.
 
-The orphan was left by an earlier DROP TABLE, as the manual allows. `--control` leaves the second DROP TABLE out.
+The orphan was left by an earlier DROP TABLE with foreign keys off. `--control` leaves the second DROP TABLE out.
 """
 
 from harness import BugFound, Case, Cluster, RequestError, run_case
@@ -18,6 +18,7 @@ def check_commit(cluster: Cluster, is_control: bool) -> str:
         "CREATE TABLE archive (retired_id REFERENCES retired)",
         "INSERT INTO retired VALUES (1)",
         "INSERT INTO archive VALUES (1)",
+        "PRAGMA foreign_keys = OFF",
         "DROP TABLE retired",
         "CREATE TABLE parent (id INTEGER PRIMARY KEY)",
         "CREATE TABLE child (parent_id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",

@@ -1,4 +1,4 @@
-"""After a table rebuild or DROP TABLE, an UPDATE of a child's non-key column makes a valid COMMIT fail.
+"""After a table rebuild or ALTER COLUMN, an UPDATE of a child's non-key column makes a valid COMMIT fail.
 
 No statement writes a foreign key column, and no violation is pending. The orphan either predates the transaction, as
 in a file that was written with SQLite's default `foreign_keys = OFF`, or is one that the manual says is not checked.
@@ -17,7 +17,6 @@ MIGRATIONS = {
         "CREATE TABLE new_users (id INTEGER PRIMARY KEY, name)", "INSERT INTO new_users (id) SELECT id FROM users",
         "DROP TABLE users", "ALTER TABLE new_users RENAME TO users",
     ]),
-    "drop": (1, ["DROP TABLE users"]),
     "new-key": (1, ["ALTER TABLE orders ALTER COLUMN seller_id TO seller_id REFERENCES users"]),
 }  # fmt: skip
 

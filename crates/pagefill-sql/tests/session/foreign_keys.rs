@@ -42,12 +42,11 @@ fn dropped_table_does_not_fail_a_valid_commit() {
             "CREATE TABLE labels (name); CREATE TABLE mismatched (name REFERENCES labels (name));
              {RECREATE_SQL}; INSERT INTO child VALUES (9); INSERT INTO t (id) VALUES (1), (9)"
         ),
-        "CREATE TABLE old (id PRIMARY KEY); CREATE TABLE orphans (id REFERENCES old);
-         INSERT INTO old VALUES (1); INSERT INTO orphans VALUES (1); DROP TABLE old; COMMIT;
+        "COMMIT; PRAGMA foreign_keys = OFF; CREATE TABLE orphans (id REFERENCES old);
+         INSERT INTO orphans VALUES (1); PRAGMA foreign_keys = ON;
          BEGIN; DROP TABLE IF EXISTS old; CREATE TABLE scratch (id); DROP TABLE scratch;
          INSERT INTO child VALUES (9); INSERT INTO t (id) VALUES (9)"
             .to_owned(),
-        "CREATE TABLE log (id); DROP TABLE t; INSERT INTO log VALUES (1)".to_owned(),
     ] {
         let database = Database::new();
         let script = format!("{CHILD_SCHEMA}; BEGIN; {script}; COMMIT");
@@ -132,7 +131,7 @@ fn dropping_a_parent_and_then_its_child_with_a_pending_violation_commits() {
 }
 
 #[test]
-fn implicit_delete_after_an_altered_column_fails_the_commit() {
+fn drop_after_an_altered_column_fails_the_commit() {
     let database = Database::new();
     let mut session = database.open_session();
     let script = format!(
@@ -147,7 +146,7 @@ fn implicit_delete_after_an_altered_column_fails_the_commit() {
 #[test]
 fn update_of_another_column_checks_no_key() {
     for script in [
-        "DROP TABLE t",
+        &format!("{RECREATE_SQL}; INSERT INTO t (id) VALUES (1)"),
         "ALTER TABLE child ALTER COLUMN seller TO seller REFERENCES t; UPDATE t SET name = name || 'x'",
     ] {
         let script = format!(
@@ -255,11 +254,10 @@ fn list_orphans(connection: &Connection) -> Vec<String> {
     rows.map(Result::unwrap).map(describe_row).collect()
 }
 
-/// The reference is SQLite with foreign keys off. It runs the statements that the session accepts, and
-/// lists the rows that a DROP TABLE orphans in `excused`.
+/// The reference is SQLite with foreign keys off. It runs the statements that the session accepts.
 #[test]
 fn random_transactions_commit_if_valid_and_add_no_violation() {
-    let mut schema = "CREATE TABLE jobs (id); CREATE TABLE excused (orphan);".to_owned();
+    let mut schema = "CREATE TABLE jobs (id);".to_owned();
     for (index, table) in TABLES.into_iter().enumerate() {
         schema += &format_table(table, index, true);
         schema += &format!("; INSERT INTO {table} VALUES (1, 1, '{table}1'), (2, 2, '{table}2');");
@@ -285,28 +283,18 @@ fn random_transactions_commit_if_valid_and_add_no_violation() {
                 if run_sql(&mut session, &sql).is_err() {
                     continue;
                 }
-                let old_orphans = list_orphans(&reference);
                 if !sql.contains("ALTER COLUMN") {
                     reference.execute_batch(&sql).expect(&sql);
-                }
-                for orphan in list_orphans(&reference) {
-                    if sql.starts_with("DROP TABLE") && !old_orphans.contains(&orphan) {
-                        (reference.execute("INSERT INTO excused VALUES (?)", [orphan])).unwrap();
-                    }
                 }
                 script.push(sql);
             }
         }
         let (result, orphans) = (run_sql(&mut session, commit), list_orphans(&reference));
-        let mut excused = (reference.prepare("SELECT 1 FROM excused WHERE orphan = ?")).unwrap();
         let message = format!("seed {seed}: {result:?} with {orphans:?} after {script:#?}");
         if orphans.is_empty() {
             valid_count += 1;
             assert!(result.is_ok(), "{message}");
-        } else if !orphans
-            .iter()
-            .all(|orphan| excused.exists([orphan]).unwrap())
-        {
+        } else {
             invalid_count += 1;
             assert!(result.is_err(), "{message}");
         }

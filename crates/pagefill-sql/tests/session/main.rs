@@ -1,6 +1,7 @@
 mod alter_column;
 mod close;
 mod dialect;
+mod drop_table;
 mod dump;
 mod failures;
 mod foreign_keys;

@@ -362,40 +362,6 @@ fn failed_write_resets_the_change_count_only_if_it_has_run() {
 }
 
 #[test]
-fn drop_table_sets_the_change_count_only_through_an_implicit_delete() {
-    const SETUP: &str = "PRAGMA foreign_keys = ON; CREATE TABLE empty (id INTEGER PRIMARY KEY);
-        CREATE TABLE child (a REFERENCES t, b REFERENCES empty, c REFERENCES unused);
-        CREATE TABLE unused (id INTEGER PRIMARY KEY); INSERT INTO unused VALUES (1);
-        INSERT INTO child (a) VALUES (1), (1), (1)";
-    const COUNTERS: &str = "SELECT concat_ws(' ', changes(), total_changes(), last_insert_rowid())";
-    for table in [
-        "empty",
-        "t",
-        "unused",
-        "child",
-        "missing",
-        "IF EXISTS missing",
-    ] {
-        for prefix in ["", "BEGIN;"] {
-            let (database, reference) = (Database::new(), Database::new());
-            let (mut first, reference) = (database.open_session(), reference.connect());
-            run_script(&mut first, SETUP);
-            reference.execute_batch(SETUP).unwrap();
-            // The connection's own count is 0, which a DELETE of no row does not change.
-            let mut second = database.open_session();
-            second.set_counters(first.get_counters());
-            let sql = format!("{prefix} DROP TABLE {table}");
-            let request = StreamRequest::Sequence(sql.as_str().into());
-            let result = send_request(&mut second, request, Access::ReadWrite);
-            assert_eq!(result.is_ok(), reference.execute_batch(&sql).is_ok());
-            let expected: String = reference.query_one(COUNTERS, [], |row| row.get(0)).unwrap();
-            assert_eq!(query_text(&mut second, COUNTERS), expected, "{sql}");
-            assert_eq!(second.has_stream_state(), !prefix.is_empty(), "{sql}");
-        }
-    }
-}
-
-#[test]
 fn statement_sees_the_schema_change_of_another_connection() {
     let database = Database::new();
     let mut session = database.open_session();

@@ -86,28 +86,6 @@ fn writes_that_were_pipelined_after_a_failed_begin_are_refused() {
 }
 
 #[test]
-fn drop_table_cascades_only_if_the_stream_has_turned_foreign_keys_on() {
-    for (prefix, expected_count) in [
-        ("BEGIN", "1"),
-        ("BEGIN; PRAGMA foreign_keys = ON", "1"),
-        ("PRAGMA foreign_keys = ON; BEGIN", "0"),
-    ] {
-        let database = Database::new();
-        let mut session = database.open_session();
-        let script = format!(
-            "CREATE TABLE child (id REFERENCES t ON DELETE CASCADE); INSERT INTO child VALUES (1);
-             {prefix}; DROP TABLE t; COMMIT"
-        );
-        run_script(&mut session, &script);
-        assert_eq!(
-            query_text(&mut session, "SELECT count(*) FROM child"),
-            expected_count
-        );
-        assert_eq!(query_text(&mut session, "PRAGMA foreign_keys"), "1");
-    }
-}
-
-#[test]
 fn only_state_that_no_statement_uses_counts_as_discarded() {
     for (script, is_discarded) in [
         ("PRAGMA journal_mode = WAL; PRAGMA Foreign_Keys('no')", true),
