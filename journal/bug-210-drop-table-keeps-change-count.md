@@ -1,7 +1,6 @@
 # Bug 210: `changes()` kept its count after the implicit DELETE of a DROP TABLE
 
 - **Found by:** a model-run comparison of SQL results with SQLite's.
-- **Case:** `tests/cases/sql/drop_table_keeps_change_count.py`.
 - **Symptom:** after `PRAGMA foreign_keys = ON`, the `DROP TABLE` of an empty parent, or one that failed, left `changes()` at 3. SQLite returns 0. A result's `affected_row_count` was not stale: it is 0 for every schema change.
 - **Cause:** a schema change counts as a write only if it moves the pooled connection's counts. A DELETE of no row does not, if that connection's own count is 0.
 - **Fix:** in that case the connection first gets the count 1, so SQLite itself shows whether it has run a DELETE.
@@ -18,4 +17,4 @@ A model-run check of the fix found three (`tests/cases/sql/drop_table_loses_defe
 
 The test is `setting_the_change_count_has_no_other_effect` in pagefill-sqlite's `dependency`.
 
-`DROP TABLE` has since lost its implicit `DELETE` ([bug 266](bug-266-knex-rebuild-deletes-child-rows.md)), and changes no counter. `drop_changes_no_counter` replaces the case and the test above.
+`DROP TABLE` has since lost its implicit `DELETE` ([bug 266](bug-266-knex-rebuild-deletes-child-rows.md)), and changes no counter. `drop_changes_no_counter` replaces its case and its test.

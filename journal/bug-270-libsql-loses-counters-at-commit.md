@@ -1,18 +1,19 @@
-# Bug 270: in the `libsql` packages, `last_insert_rowid()` and `changes()` are 0 after a commit
+# Bug 270: `last_insert_rowid()` and `changes()` were 0 on a client's next stream
 
-- **Status:** narrowed.
+- **Status:** fixed.
 - **Found by:** a model-run check of the clients.
-- **Case:** `tests/cases/clients/libsql_loses_counters_at_commit.py`, also with `--node`. With `--changes` or `--begin` it is an expected failure.
-- **Symptom:** `SELECT last_insert_rowid()` returned 0 after Python's `commit()`. In Node.js, the write after an autocommitted `INSERT` stored that 0.
-- **Cause:** the packages close their stream with each commit and drop its baton, so their next request is that of a new connection. No server can restore the counters.
-- **Fix:** their prepared query or row write fails with `STREAM_STATE_DISCARDED` if it calls `last_insert_rowid()`, before any `RETURNING`, on a stream with no state and zero counters.
-- **Test:** `libsql_cannot_read_the_last_rowid_of_a_closed_stream`.
-- **Cost:** the same call fails on a new connection, where SQLite returns 0, and in a program that ignores its value.
-- **Open:** 0 is a meaningful result of `changes()` and `total_changes()`, and of `last_insert_rowid()` after an ignored `INSERT` in a transaction. Scripts, whose form Rust's `Connection::execute` shares, are not refused: Python's `Connection.executescript` would hide the error and lose the write. A call in a view or trigger is not seen.
+- **Case:** `tests/cases/clients/counters_of_a_closed_stream_are_zero.py`, also with `--websocket`.
+- **Symptom:** after `execute("INSERT ...")` of `@libsql/client`, the next statement stored 0 for `last_insert_rowid()`.
+- **Cause:** the client closes its stream after each statement and drops the baton, so its next request is that of a new connection. No server can restore the counters.
+- **Fix:** the three SQL functions fail with `STREAM_STATE_DISCARDED` while their stream has not set them, unless the client is native.
+- **Tests:** `crates/pagefill-sql/tests/session/counters.rs`.
+- **Cost:** a program that reads 0 from a new connection, as a baseline for `total_changes()`, now gets the error.
 
-## An `INSERT`'s later rows
+## The first fix predicted from the text
 
-- **Found by:** a model-run check of the fix.
-- **Case:** `multirow_insert_is_refused.py`, also with `--python`. This regression refused a row that reads the rowid of its statement's previous row.
-- **Fix:** a call after an `INSERT`'s first `VALUES` row or `UNION ALL` is not refused. The test above covers both.
-- **Open:** as in `2c31e40`, such a call silently stores 0 if the statement has set no rowid by then. `RETURNING`, a trigger (`--trigger`) or a `SELECT` from the target makes SQLite evaluate all rows first. A `WITHOUT ROWID` target or an upserted first row sets no rowid. A call in one `SELECT` that a `CASE` skips for the first row is still refused.
+It refused a statement of the `libsql` packages that had the token `last_insert_rowid` on a new stream. That missed `@libsql/client`, `changes()`, views, triggers and defaults. It also refused an `INSERT` whose later rows read the rowid of its earlier ones, and the exemption for those stored 0 again whenever SQLite evaluated all rows first. Failing in the function needs no prediction.
+
+## What the simple rule missed
+
+- **A trigger that tests `changes() = 0`** after its own `UPDATE` is a common upsert, and must work in a stream's first write. SQLite has no call that tells a trigger's count from the connection's. So the write is run again with the connection's count at 251, and `changes()` fails only if it still reads 251. A trigger can change exactly 251 rows, so one more run uses 257.
+- **A write that changes no row, and rowid 0,** set a counter to the value of a new stream. Two flags record that. The baton's encoding had one spare boolean, but a server of `0fdca77` would have read it as permission to cascade in `DROP TABLE`. So the flags follow the baton's text, and reach the owner beside the client profile.

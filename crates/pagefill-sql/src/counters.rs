@@ -1,4 +1,7 @@
 //! The counters of a SQLite connection, which follow a stream from one connection to the next.
+//!
+//! A third-party client may open a new stream for each statement, while its program expects the counters
+//! of the previous one. So for such a client, a counter that no statement of the stream has set is an error.
 
 use std::sync::Arc;
 
@@ -9,7 +12,12 @@ use rusqlite::functions::FunctionFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::lexer::{StatementKind, classify_statement};
+use crate::sandbox::Sandbox;
 use crate::statement::Executor;
+
+/// Counts that stand for a stream's unset one while a write runs. A statement of a trigger can change
+/// as many rows as the first, and then the write runs again with the second.
+const UNSET_COUNTS: [u64; 2] = [251, 257];
 
 /// The results of `last_insert_rowid()`, `changes()` and `total_changes()`; zero on a new stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +27,51 @@ pub struct Counters {
     total_change_count: u64,
     /// Part of the encoding. A server of `0fdca77` runs foreign key actions in DROP TABLE if it is true.
     reserved: bool,
+    /// The encoding of `0fdca77` has no room for this, so it is sent separately.
+    #[serde(skip)]
+    pub set_zeros: SetZeros,
+}
+
+/// The counters that are zero although a statement has set them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetZeros {
+    /// The last inserted row has rowid 0.
+    pub rowid: bool,
+    /// The stream has written, but has changed no row.
+    pub change_counts: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Counter {
+    LastInsertRowid,
+    Changes,
+    TotalChanges,
+}
+
+impl Counter {
+    fn get_function_name(self) -> &'static str {
+        match self {
+            Self::LastInsertRowid => "last_insert_rowid",
+            Self::Changes => "changes",
+            Self::TotalChanges => "total_changes",
+        }
+    }
+
+    fn report_unset(self) -> Error {
+        let (action, advice) = match self {
+            Self::LastInsertRowid => (
+                "inserted a row",
+                "RETURNING or the rowid in the INSERT's result",
+            ),
+            _ => ("written", "the row count in the write's result"),
+        };
+        let message = format!(
+            "{}() has no value, because its stream has not {action}, and the client may use a new stream \
+             for each statement; use {advice}, or one batch or transaction for both statements",
+            self.get_function_name()
+        );
+        Error::new("STREAM_STATE_DISCARDED", message)
+    }
 }
 
 impl Counters {
@@ -27,8 +80,16 @@ impl Counters {
             last_insert_rowid: connection.last_insert_rowid(),
             change_count: connection.changes(),
             total_change_count: connection.total_changes(),
-            reserved: false,
+            ..Self::default()
         }
+    }
+
+    fn has_changed_rows(&self) -> bool {
+        self.change_count != 0 || self.total_change_count != 0
+    }
+
+    fn has_written(&self) -> bool {
+        self.has_changed_rows() || self.set_zeros.change_counts
     }
 }
 
@@ -40,35 +101,83 @@ pub(crate) struct CounterOffsets {
     connection: Counters,
     /// Whether an INSERT, UPDATE or DELETE has finished since then, even with no changed row.
     pub has_row_write: bool,
-    /// Makes `changes()` fail. Triggers set and restore the connection's count, so during a write
-    /// the stream's count cannot be told from theirs unless the two began equal.
-    is_count_ambiguous: bool,
+    /// Whether a statement has inserted rowid 0 into its own table since then.
+    pub has_zero_rowid: bool,
+    /// The connection's counts for which `changes()` fails. Triggers set and restore that count, so
+    /// during a write the stream's count cannot be told from theirs unless the two began equal.
+    refused_count: Option<RefusedCount>,
     /// Whether `changes()` has failed for that reason.
     has_refused_count: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RefusedCount {
+    Any,
+    /// One of [`UNSET_COUNTS`].
+    Unset(u64),
+}
+
 impl CounterOffsets {
-    /// Replaces the SQL functions `changes()` and `total_changes()` of `connection`.
-    pub fn install(connection: &Connection) -> rusqlite::Result<Arc<Mutex<Self>>> {
+    /// Replaces the three SQL functions of `connection`.
+    pub fn install(
+        connection: &Connection,
+        sandbox: &Arc<Mutex<Sandbox>>,
+    ) -> rusqlite::Result<Arc<Mutex<Self>>> {
         let offsets = Arc::new(Mutex::new(Self::default()));
         let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
-        let register_function = |name: &'static str, select_count: fn(Counters) -> u64| {
-            let offsets = offsets.clone();
-            connection.create_scalar_function(name, 0, flags, move |context| {
-                // SAFETY: the borrowed connection is used only during this call, on this thread.
-                let connection = unsafe { context.get_connection() }?;
-                let mut offsets = offsets.lock();
-                if name == "changes" && offsets.is_count_ambiguous {
-                    offsets.has_refused_count = true;
-                    let message = "the connection does not have the stream's change count";
-                    return Err(rusqlite::Error::UserFunctionError(message.into()));
-                }
-                Ok(select_count(offsets.get_counters(&connection)) as i64)
-            })
-        };
-        register_function("changes", |counters| counters.change_count)?;
-        register_function("total_changes", |counters| counters.total_change_count)?;
+        for counter in [
+            Counter::LastInsertRowid,
+            Counter::Changes,
+            Counter::TotalChanges,
+        ] {
+            let (offsets, sandbox) = (offsets.clone(), sandbox.clone());
+            connection.create_scalar_function(
+                counter.get_function_name(),
+                0,
+                flags,
+                move |context| {
+                    // SAFETY: the borrowed connection is used only during this call, on this thread.
+                    let connection = unsafe { context.get_connection() }?;
+                    let mut sandbox = sandbox.lock();
+                    let value = offsets.lock().read_counter(counter, &connection, &sandbox);
+                    value.ok_or_else(|| {
+                        let error = sandbox.denial.insert(counter.report_unset());
+                        rusqlite::Error::UserFunctionError(error.clone().into())
+                    })
+                },
+            )?;
+        }
         Ok(offsets)
+    }
+
+    /// Returns `None` if the running statement must fail.
+    fn read_counter(
+        &mut self,
+        counter: Counter,
+        connection: &Connection,
+        sandbox: &Sandbox,
+    ) -> Option<i64> {
+        let counters = self.get_counters(connection);
+        let (value, is_set) = match (counter, self.refused_count) {
+            (Counter::LastInsertRowid, _) => {
+                let is_zero_set = counters.set_zeros.rowid || !sandbox.rowid_zero_tables.is_empty();
+                (counters.last_insert_rowid, is_zero_set)
+            }
+            (Counter::TotalChanges, _) => {
+                (counters.total_change_count as i64, counters.has_written())
+            }
+            (Counter::Changes, None) => (counters.change_count as i64, counters.has_written()),
+            (Counter::Changes, Some(RefusedCount::Unset(count)))
+                if connection.changes() != count =>
+            {
+                return Some(connection.changes() as i64);
+            }
+            (Counter::Changes, Some(_)) => {
+                self.has_refused_count = true;
+                return None;
+            }
+        };
+        (value != 0 || is_set || !sandbox.requires_set_counters()).then_some(value)
     }
 
     pub fn get_counters(&self, connection: &Connection) -> Counters {
@@ -82,6 +191,12 @@ impl CounterOffsets {
             counters.change_count = self.stream.change_count;
         }
         counters.total_change_count = new_change_count.wrapping_add(self.stream.total_change_count);
+        counters.set_zeros = SetZeros {
+            rowid: counters.last_insert_rowid == 0
+                && (self.has_zero_rowid || self.stream.set_zeros.rowid),
+            change_counts: !counters.has_changed_rows()
+                && (self.has_row_write || self.stream.set_zeros.change_counts),
+        };
         counters
     }
 
@@ -113,7 +228,7 @@ impl Executor {
     }
 
     /// Calls `run`, which runs a statement of `kind`. If that is a write that `changes()` has aborted,
-    /// gives the connection the stream's count and calls `run` again.
+    /// gives the connection the stream's count, or one that stands for an unset count, and calls `run` again.
     pub fn run_with_exact_changes<T>(
         &mut self,
         kind: StatementKind<'_>,
@@ -123,24 +238,39 @@ impl Executor {
             return run(self);
         }
         let counters = self.get_counters();
-        let is_count_ambiguous = counters.change_count != self.connection.changes();
-        let has_pending_deferral = is_count_ambiguous && self.has_pending_deferral()?;
-        self.counter_offsets.lock().is_count_ambiguous = is_count_ambiguous;
+        let (counts, to_refusal): (_, fn(u64) -> _) =
+            match !counters.has_written() && self.sandbox.lock().requires_set_counters() {
+                true => (&UNSET_COUNTS[..], |count| Some(RefusedCount::Unset(count))),
+                false if counters.change_count == self.connection.changes() => return run(self),
+                false => (&[counters.change_count][..], |_| None),
+            };
+        let has_pending_deferral = self.has_pending_deferral()?;
         let (was_autocommit, row_counts) = (self.connection.is_autocommit(), self.row_counts.get());
-        let result = run(self);
-        let has_refused_count = {
-            let mut offsets = self.counter_offsets.lock();
-            offsets.is_count_ambiguous = false;
-            std::mem::take(&mut offsets.has_refused_count)
-        };
-        if !has_refused_count || result.is_ok() || was_autocommit != self.connection.is_autocommit()
-        {
-            return result;
+        let (mut counts, mut refused_count) = (counts.iter(), Some(RefusedCount::Any));
+        loop {
+            self.counter_offsets.lock().refused_count = refused_count;
+            let result = run(self);
+            let has_refused_count = {
+                let mut offsets = self.counter_offsets.lock();
+                offsets.refused_count = None;
+                std::mem::take(&mut offsets.has_refused_count)
+            };
+            if !has_refused_count
+                || result.is_ok()
+                || was_autocommit != self.connection.is_autocommit()
+            {
+                return result;
+            }
+            let Some(&count) = counts.next() else {
+                self.set_counters(counters);
+                return result;
+            };
+            let result = self.set_change_count(count, has_pending_deferral);
+            self.set_counters(counters);
+            self.row_counts.set(row_counts);
+            result?;
+            refused_count = to_refusal(count);
         }
-        let result = self.set_change_count(counters.change_count, has_pending_deferral);
-        self.set_counters(counters);
-        self.row_counts.set(row_counts);
-        result.and_then(|()| run(self))
     }
 
     /// Records that `sql` has started and then failed with `error`. SQLite then sets the count of a row

@@ -41,7 +41,7 @@ pub use client_patterns::{
     DiscardedState, answer_rollback, find_discarded_state, find_lone_auto_vacuum,
     make_transaction_atomic,
 };
-pub use counters::Counters;
+pub use counters::{Counters, SetZeros};
 pub use expected_transaction::{Boundary, ExpectedTransaction};
 pub use failure::{FileFailure, LostResult, OverdueCause};
 pub use intent::{

@@ -5,6 +5,7 @@ use std::ffi::{c_char, c_int, c_void};
 use std::sync::Arc;
 use std::time::Instant;
 
+use pagefill_hrana::Error;
 use pagefill_scratch::FileCallMonitor;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
@@ -12,7 +13,6 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, ffi};
 use serde::{Deserialize, Serialize};
 
-use crate::Limits;
 use crate::allocation_guard::clear_deadline;
 use crate::columns::decode_text;
 use crate::foreign_keys::TableWrites;
@@ -20,6 +20,7 @@ use crate::lexer::is_any_keyword;
 use crate::pacing::Pacer;
 use crate::pragma::{PragmaKind, classify_pragma, reads_allocation};
 use crate::string_functions::register_string_functions;
+use crate::{ClientProfile, Limits};
 
 /// Virtual machine instructions between two checks for a timeout or a stop request.
 const PROGRESS_INTERVAL: i32 = 250;
@@ -56,7 +57,9 @@ pub(crate) struct Sandbox {
     pub file_call_monitor: FileCallMonitor,
     pub pacer: Pacer,
     pub should_stop: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
-    pub denial_reason: Option<String>,
+    pub profile: ClientProfile,
+    /// Why a hook or a function has failed the running statement.
+    pub denial: Option<Error>,
     /// Set by temporary objects and by settings that the session cannot restore.
     pub is_connection_modified: bool,
     /// Whether the stream has ever set `defer_foreign_keys`.
@@ -144,6 +147,11 @@ impl Sandbox {
                     .is_some_and(|should_stop| should_stop()))
     }
 
+    /// Returns whether reading a counter that the stream has not set is an error. Run-ahead has no counters.
+    pub fn requires_set_counters(&self) -> bool {
+        self.profile == ClientProfile::Hrana && self.should_stop.is_none()
+    }
+
     /// `names` are the two that SQLite documents for `action`, and then that of the database.
     fn authorize(&mut self, action: c_int, names: [Option<&str>; 3]) -> c_int {
         (self.table_writes).record_action(action, [names[0], names[1]]);
@@ -215,7 +223,7 @@ impl Sandbox {
     }
 
     fn deny(&mut self, reason: String) -> c_int {
-        self.denial_reason = Some(reason);
+        self.denial = Some(Error::new("SQLITE_AUTH", reason));
         ffi::SQLITE_DENY
     }
 }

@@ -76,6 +76,7 @@ impl Session {
     /// Applies to the following requests. A new session serves [`ClientProfile::Hrana`].
     pub fn set_profile(&mut self, profile: ClientProfile) {
         self.executor.profile = profile;
+        self.executor.sandbox.lock().profile = profile;
     }
 
     /// Executes every request, also after one has failed.

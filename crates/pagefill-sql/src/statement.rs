@@ -93,7 +93,7 @@ impl Executor {
         connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
         let sandbox = Sandbox::install(&mut connection, &limits)?;
         Ok(Self {
-            counter_offsets: CounterOffsets::install(&connection)?,
+            counter_offsets: CounterOffsets::install(&connection, &sandbox)?,
             connection,
             sandbox,
             limits,
@@ -214,6 +214,7 @@ impl Executor {
         let rowid = self.connection.last_insert_rowid();
         let is_target = |table: &String| inserts_into(sql, table);
         let has_rowid = rowid != 0 || self.sandbox.lock().rowid_zero_tables.iter().any(is_target);
+        self.counter_offsets.lock().has_zero_rowid |= has_rowid && rowid == 0;
         Ok(Changes {
             affected_row_count: if kind == StatementKind::RowWrite {
                 self.connection.changes()
@@ -577,7 +578,7 @@ impl Executor {
         let mut sandbox = self.sandbox.lock();
         sandbox.activity = activity;
         sandbox.deadline = Instant::now().checked_add(self.limits.statement_timeout);
-        sandbox.denial_reason = None;
+        sandbox.denial = None;
         sandbox.rowid_zero_tables.clear();
         sandbox.was_in_transaction = !self.connection.is_autocommit();
         (sandbox.has_rolled_back, sandbox.is_committing) = (false, false);
@@ -602,8 +603,8 @@ impl Executor {
 
     /// Adds what the hooks and the VFS know to one of SQLite's generic messages.
     fn add_error_cause(&self, error: Error) -> Error {
-        if let Some(reason) = self.sandbox.lock().denial_reason.take() {
-            return Error::new("SQLITE_AUTH", reason);
+        if let Some(denial) = self.sandbox.lock().denial.take() {
+            return denial;
         }
         let limits = &self.limits;
         let cause = match error.code.as_str() {

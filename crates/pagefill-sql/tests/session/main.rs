@@ -1,5 +1,6 @@
 mod alter_column;
 mod close;
+mod counters;
 mod dialect;
 mod drop_table;
 mod dump;
