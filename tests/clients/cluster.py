@@ -127,9 +127,13 @@ class Cluster:
     def set_store_faults(self, faults: list[dict[str, str]]) -> None:
         send_request("PUT", f"{self.store_url}/_faults", body=faults)
 
-    def destroy_server(self, node_id: str) -> None:
+    def wipe_server(self, node_id: str) -> None:
+        """Kills a server and deletes its disk."""
         self.kill_server(node_id)
         shutil.rmtree(self.directory / node_id)
+
+    def destroy_server(self, node_id: str) -> None:
+        self.wipe_server(node_id)
         del self.addresses[node_id]
 
 

@@ -1,4 +1,4 @@
-"""Drives pagefill with its Django backend. See run_failovers.py for the protocol."""
+"""Drives pagefill with its Django backend. See test_failovers.py for the protocol."""
 
 import os
 import unittest

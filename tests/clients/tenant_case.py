@@ -70,7 +70,7 @@ class TenantTestCase(unittest.TestCase):
     def run_javascript(
         self, arguments: list[str], scheme: str, inject_fault: Callable[[], None] | None = None
     ) -> None:
-        """Runs a program that follows the protocol of run_failovers.py."""
+        """Runs a program that follows the protocol of test_failovers.py."""
         with subprocess.Popen(
             ["node", "--import", "tsx", *arguments],
             cwd=SOURCE_DIRECTORY / "javascript",
@@ -84,5 +84,5 @@ class TenantTestCase(unittest.TestCase):
             if inject_fault:
                 assert client.stdout and client.stdout.readline() == b"failover\n"
                 inject_fault()
-            client.communicate(b"done\n")
-        self.assertEqual(client.returncode, 0)
+            output, _ = client.communicate(b"done\n")
+        self.assertEqual(client.returncode, 0, output.decode())

@@ -16,10 +16,7 @@ const data = new Uint8Array([0, 255]);
 const sql = "INSERT INTO notes (body, data) VALUES (:body, :data)";
 await client.batch([{ sql, args: { body: "héllo", data } }], "write");
 await assert.rejects(
-  client.batch(
-    ["DELETE FROM notes", "INSERT INTO notes (id) VALUES (5), (5)"],
-    "write",
-  ),
+  client.batch(["DELETE FROM notes", "INSERT INTO notes (id) VALUES (5), (5)"], "write"),
   { code: "SQLITE_CONSTRAINT" },
 );
 await assert.rejects(client.batch(["DELETE FROM notes"], "read"), {
@@ -30,10 +27,7 @@ await assert.rejects(reader.execute("DELETE FROM notes"), {
 });
 if (url.startsWith("http")) {
   const misconfigured = createClient({ url: url.slice(0, -1), authToken });
-  await assert.rejects(
-    misconfigured.execute("SELECT 1"),
-    /must end with a slash/,
-  );
+  await assert.rejects(misconfigured.execute("SELECT 1"), /must end with a slash/);
 }
 const interrupted = await client.transaction("read");
 await interrupted.execute("SELECT * FROM notes");
@@ -42,19 +36,14 @@ await interrupted.execute("SELECT * FROM notes");
 const increments: number[] = [];
 let isOwnerAlive = true;
 async function incrementCounter(): Promise<void> {
-  const result = await client.execute(
-    "UPDATE counter SET value = value + 1 RETURNING value",
-  );
+  const result = await client.execute("UPDATE counter SET value = value + 1 RETURNING value");
   increments.push(Number(result.rows[0].value));
 }
 await incrementCounter();
-const writers = Array.from(
-  { length: WRITER_COUNT },
-  async (): Promise<void> => {
-    while (isOwnerAlive) await incrementCounter();
-    await incrementCounter();
-  },
-);
+const writers = Array.from({ length: WRITER_COUNT }, async (): Promise<void> => {
+  while (isOwnerAlive) await incrementCounter();
+  await incrementCounter();
+});
 await incrementCounter();
 await requestFailover();
 isOwnerAlive = false;

@@ -18,14 +18,11 @@ function applySchema(schema: string): string {
     dbCredentials: { url, authToken },
   };
   writeFileSync(`${out}/config.json`, JSON.stringify(config));
-  const commands =
-    process.argv[2] === "push" ? ["push"] : ["generate", "migrate"];
+  const commands = process.argv[2] === "push" ? ["push"] : ["generate", "migrate"];
   const runCommand = (command: string): string =>
-    execFileSync(
-      "node_modules/.bin/drizzle-kit",
-      [command, `--config=${out}/config.json`],
-      { encoding: "utf8" },
-    );
+    execFileSync("node_modules/.bin/drizzle-kit", [command, `--config=${out}/config.json`], {
+      encoding: "utf8",
+    });
   return commands.map(runCommand).join();
 }
 
@@ -41,8 +38,7 @@ await client.executeMultiple(`
   INSERT INTO users DEFAULT VALUES;
   INSERT INTO posts VALUES (2, 3, NULL);
 `);
-const sql =
-  "SELECT users.id, name, title FROM users JOIN posts ON userId = users.id";
+const sql = "SELECT users.id, name, title FROM users JOIN posts ON userId = users.id";
 assert.deepEqual(
   (await client.execute(sql)).rows,
   [

@@ -14,11 +14,7 @@ const database = drizzle({ connection: { url, authToken }, schema });
 const migrationsFolder = mkdtempSync("node_modules/.migrations-");
 process.on("exit", () => rmSync(migrationsFolder, { recursive: true }));
 
-function runDrizzleKit(
-  command: string,
-  schemaPath: string,
-  options: string[],
-): string {
+function runDrizzleKit(command: string, schemaPath: string, options: string[]): string {
   return execFileSync(
     "node_modules/.bin/drizzle-kit",
     [command, "--dialect=turso", `--schema=${schemaPath}`, ...options],
@@ -33,10 +29,7 @@ async function migrateTo(schemaPath: string): Promise<void> {
 
 await migrateTo("schema-1.ts");
 await database.transaction(async (transaction): Promise<void> => {
-  const [user] = await transaction
-    .insert(users)
-    .values({ name: "first" })
-    .returning();
+  const [user] = await transaction.insert(users).values({ name: "first" }).returning();
   await transaction.insert(posts).values({ userId: user.id, title: "kept" });
   const savepoint = transaction.transaction(async (nested): Promise<void> => {
     await nested.delete(posts);
@@ -48,13 +41,11 @@ await database.transaction(async (transaction): Promise<void> => {
 await requestFailover();
 
 await migrateTo("schema-2.ts");
-assert.deepEqual(
-  await database.query.users.findMany({ with: { posts: true } }),
-  [{ id: 1, name: "first", posts: [{ id: 1, userId: 1, title: "kept" }] }],
-);
-await assert.rejects(
-  database.insert(users).values({ name: "" }),
-  (error: Error) => /name_not_empty/.test(String(error.cause)),
+assert.deepEqual(await database.query.users.findMany({ with: { posts: true } }), [
+  { id: 1, name: "first", posts: [{ id: 1, userId: 1, title: "kept" }] },
+]);
+await assert.rejects(database.insert(users).values({ name: "" }), (error: Error) =>
+  /name_not_empty/.test(String(error.cause)),
 );
 const [, remainingPosts] = await database.batch([
   database.delete(users),

@@ -1,4 +1,4 @@
-// The client's side of the protocol in run_failovers.py.
+// The client's side of the protocol in test_failovers.py.
 
 import { once } from "node:events";
 

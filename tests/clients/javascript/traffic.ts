@@ -82,9 +82,7 @@ async function waitForWrites(): Promise<void> {
   while (writeCount < expectedCount) await setTimeout(10);
 }
 
-const workers = Array.from({ length: WORKER_COUNT }, (_, index) =>
-  runWorker(index),
-);
+const workers = Array.from({ length: WORKER_COUNT }, (_, index) => runWorker(index));
 for (let index = 0; index < FAULT_COUNT; index += 1) {
   await waitForWrites();
   await requestFailover();

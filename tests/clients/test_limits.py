@@ -1,9 +1,9 @@
 """Exceeds each stated limit through a server that is not the owner, under a memory cap (Linux)."""
 
 import json
+import os
 import re
 import resource
-import sys
 import time
 import urllib.error
 import urllib.request
@@ -140,10 +140,10 @@ def check_request_limit(gateway: Gateway) -> None:
     assert gateway.query_integer("SELECT count(*) FROM t") == codes["OK"]
 
 
-def main(binary: str) -> None:
+def test_each_limit_is_enforced() -> None:
     max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
-    with start_cluster(binary, SERVE_FLAGS) as cluster:
+    with start_cluster(os.environ["PAGEFILL_BINARY"], SERVE_FLAGS) as cluster:
         for node_id in cluster.addresses:
             process_id = cluster.processes[node_id].pid
             resource.prlimit(process_id, resource.RLIMIT_DATA, (MAX_DATA_BYTES, MAX_DATA_BYTES))
@@ -155,8 +155,3 @@ def main(binary: str) -> None:
         check_stream_limit(gateway)
         peak_mb = get_peak_resident_mb(cluster)
         assert max(peak_mb) < MAX_RESIDENT_MB, f"peak memory is {peak_mb} MiB"
-    print(f"ok: limits, with peak memory of {peak_mb} MiB")
-
-
-if __name__ == "__main__":
-    main(*sys.argv[1:])

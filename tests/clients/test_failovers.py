@@ -10,6 +10,8 @@ import sys
 import threading
 from pathlib import Path
 
+import pytest
+
 from cluster import TENANT, TIMEOUT_SECONDS, Cluster, send_request, start_cluster
 
 SOURCE_DIRECTORY = Path(__file__).parent
@@ -50,20 +52,17 @@ def run_client(cluster: Cluster, scheme: str, durability: str, command: list[str
     assert cluster.get_owner(gateway) != owner, f"server {owner} is still the owner"
 
 
-def main(binary: str) -> None:
-    node = ["node", "--import", "tsx"]
-    django = [sys.executable, str(SOURCE_DIRECTORY / "django_client.py")]
-    for name, scheme, command in [
-        ("@libsql/client", "http", [*node, "client.ts"]),
-        ("@libsql/client", "ws", [*node, "client.ts"]),
-        ("Drizzle", "http", [*node, "drizzle.ts"]),
-        ("pagefill-django", "http", django),
-    ]:
-        for durability in ["bucket", "replicated"]:
-            with start_cluster(binary) as cluster:
-                run_client(cluster, scheme, durability, command)
-            print(f"ok: {name} over {scheme} at {durability}", flush=True)
+@pytest.mark.parametrize("durability", ["bucket", "replicated"])
+@pytest.mark.parametrize(
+    ("program", "scheme"), [("client.ts", "http"), ("client.ts", "ws"), ("drizzle.ts", "http")]
+)
+def test_client_survives_the_loss_of_the_owner(program: str, scheme: str, durability: str) -> None:
+    with start_cluster(os.environ["PAGEFILL_BINARY"]) as cluster:
+        run_client(cluster, scheme, durability, ["node", "--import", "tsx", program])
 
 
-if __name__ == "__main__":
-    main(*sys.argv[1:])
+@pytest.mark.parametrize("durability", ["bucket", "replicated"])
+def test_django_migrates_through_the_loss_of_the_owner(durability: str) -> None:
+    command = [sys.executable, str(SOURCE_DIRECTORY / "django_client.py")]
+    with start_cluster(os.environ["PAGEFILL_BINARY"]) as cluster:
+        run_client(cluster, "http", durability, command)

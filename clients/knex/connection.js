@@ -1,0 +1,180 @@
+// A connection of Knex's pool. @libsql/client opens a stream for each transaction and for each
+// statement outside one, so no failure leaves state that the next statement depends on.
+
+const { createClient } = require("@libsql/client/http");
+const { PagefillError, convertError } = require("./error.js");
+const { fetchPipeline } = require("./fetch.js");
+const { classifyStatement } = require("./statement.js");
+const { convertBinding } = require("./values.js");
+
+/**
+ * @typedef {import("@libsql/client").InValue} InValue
+ * @typedef {import("@libsql/client").ResultSet} ResultSet
+ * @typedef {import("@libsql/client").Transaction} Transaction
+ */
+
+/** Longer than the server's default statement timeout and its wait for the write lock together. */
+const DEFAULT_TIMEOUT_MS = 60_000;
+
+/**
+ * Runs statements in the order of the calls.
+ *
+ * Invariant: a statement of a transaction never runs outside it. Once a request or the COMMIT has
+ * failed, `#transactionError` fails every statement until ROLLBACK. If SQLite ends a transaction
+ * after an error, the server does the same.
+ */
+class Connection {
+  #client;
+  /** @type {Transaction | undefined} */
+  #transaction;
+  /** @type {InstanceType<typeof PagefillError> | undefined} */
+  #transactionError;
+  /** @type {Promise<unknown>} */
+  #lastOperation = Promise.resolve();
+  /**
+   * The last statement that has set each pragma. Every stream begins with these.
+   * @type {Map<string, string>}
+   */
+  #settings = new Map();
+  lastInsertRowid = 0n;
+
+  /** @param {import("./index.js").PagefillConnectionConfig} config */
+  constructor({ url, authToken, timeoutMs = DEFAULT_TIMEOUT_MS }) {
+    if (!/^https?:\/\//.test(url)) {
+      throw new TypeError(`connection.url must be an http:// or https:// URL, not ${url}`);
+    }
+    this.#client = createClient({
+      url: url.replace(/\/*$/, "/"),
+      authToken,
+      intMode: "bigint",
+      fetch: (/** @type {Request} */ request) =>
+        fetchPipeline(request, [...this.#settings.values()], timeoutMs),
+    });
+  }
+
+  /**
+   * @param {string} sql
+   * @param {unknown[]} [bindings]
+   * @returns {Promise<ResultSet | undefined>}
+   */
+  async execute(sql, bindings = []) {
+    const args = bindings.map(convertBinding);
+    return this.#enqueue(() => this.#runStatement(sql, args));
+  }
+
+  /**
+   * Runs a script, as the method of better-sqlite3 does. MikroORM's `loadFile()` calls this.
+   * @param {string} sql
+   * @returns {Promise<void>}
+   */
+  exec(sql) {
+    return this.#enqueue(() => this.#sendRequest((target) => target.executeMultiple(sql), true));
+  }
+
+  /**
+   * Runs a statement, as the method of node-sqlite3 does. `afterCreate` hooks call this.
+   * @param {string} sql
+   * @param {(error: Error | null) => void} callback
+   * @returns {void}
+   */
+  run(sql, callback) {
+    this.execute(sql).then(() => callback(null), callback);
+  }
+
+  /** @returns {Promise<void>} */
+  close() {
+    return this.#enqueue(async () => this.#client.close());
+  }
+
+  /**
+   * @template T
+   * @param {() => Promise<T>} operation
+   * @returns {Promise<T>}
+   */
+  #enqueue(operation) {
+    const result = this.#lastOperation.then(operation);
+    this.#lastOperation = result.catch(() => {});
+    return result;
+  }
+
+  /**
+   * @param {string} sql
+   * @param {InValue[]} args
+   * @returns {Promise<ResultSet | undefined>}
+   */
+  async #runStatement(sql, args) {
+    const statement = classifyStatement(sql);
+    const transaction = this.#transaction;
+    if (statement.type === "begin") {
+      if (transaction) {
+        throw new PagefillError("SQLITE_ERROR", "cannot start a transaction within a transaction");
+      }
+      this.#transaction = await this.#client.transaction(statement.mode);
+    } else if (statement.type === "commit" && transaction) {
+      await this.#sendRequest(() => transaction.commit(), true);
+      this.#transaction = undefined;
+    } else if (statement.type === "rollback" && transaction) {
+      // This closes the stream whatever its result, so the transaction cannot commit.
+      await transaction.rollback().catch(() => {});
+      this.#transaction = this.#transactionError = undefined;
+    } else if (statement.type === "setting") {
+      return this.#changeSetting(statement.name, sql);
+    } else {
+      const mayCommit = !transaction && statement.type === "other";
+      const result = await this.#sendRequest((target) => target.execute({ sql, args }), mayCommit);
+      this.lastInsertRowid = result.lastInsertRowid ?? this.lastInsertRowid;
+      return result;
+    }
+  }
+
+  /**
+   * @param {string} name
+   * @param {string} sql
+   * @returns {Promise<ResultSet>}
+   */
+  async #changeSetting(name, sql) {
+    if (this.#transaction) {
+      const result = await this.#sendRequest((target) => target.execute(sql), false);
+      // Inside a transaction, SQLite ignores this one pragma.
+      if (name !== "foreign_keys") {
+        this.#settings.set(name, sql);
+      }
+      return result;
+    }
+    // Knex does not repeat a `PRAGMA foreign_keys = ON` that fails. They are on by default.
+    if (name === "foreign_keys") {
+      this.#settings.delete(name);
+    }
+    // The server refuses a pragma that ends its stream, but checks one in a batch.
+    const [result] = await this.#sendRequest(() => this.#client.batch([sql, "SELECT 1"]), false);
+    this.#settings.set(name, sql);
+    return result;
+  }
+
+  /**
+   * @template T
+   * @param {(target: Pick<Transaction, "execute" | "executeMultiple">) => Promise<T>} sendRequest
+   * @param {boolean} mayCommit
+   * @returns {Promise<T>}
+   */
+  async #sendRequest(sendRequest, mayCommit) {
+    if (this.#transactionError) {
+      const { code, description } = this.#transactionError;
+      throw new PagefillError(
+        // An error of SQLite belongs to its own statement.
+        code.startsWith("SQLITE_") ? "TRANSACTION_ABORTED" : code,
+        `the transaction has ended with the error "${description}"; roll it back`,
+        this.#transactionError,
+      );
+    }
+    try {
+      return await sendRequest(this.#transaction ?? this.#client);
+    } catch (cause) {
+      const error = convertError(cause, mayCommit);
+      this.#transactionError = this.#transaction?.closed ? error : undefined;
+      throw error;
+    }
+  }
+}
+
+module.exports = { Connection };

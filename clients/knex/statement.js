@@ -1,0 +1,71 @@
+// Recognizes the statements that change the state of a connection.
+
+const COMMENT_OR_QUOTE_PATTERN = /--[^\n]*|\/\*.*?(?:\*\/|$)|'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*]/gs;
+/** Matches the start of every other statement, which is then not split into tokens. */
+const DATA_STATEMENT_PATTERN = /^\s*(select|insert|update|delete|with)\b/i;
+// The patterns below apply to the result of `normalizeSql`.
+const BEGIN_PATTERN =
+  /^begin( deferred| immediate| exclusive| readonly)?(?: transaction(?: \w+)?)?$/;
+const COMMIT_PATTERN = /^(?:commit|end)(?: transaction(?: \w+)?)?$/;
+const ROLLBACK_PATTERN = /^rollback(?: transaction(?: \w+)?)?$/;
+const PRAGMA_PATTERN = /^pragma (?:\w+ \. )?(\w+) [=(]/;
+/** The pragmas that the server applies to one stream, and that outlast a transaction. */
+const SETTING_NAMES = [
+  "analysis_limit",
+  "automatic_index",
+  "case_sensitive_like",
+  "foreign_keys",
+  "ignore_check_constraints",
+  "legacy_alter_table",
+  "query_only",
+  "recursive_triggers",
+  "reverse_unordered_selects",
+  "secure_delete",
+];
+
+/**
+ * @typedef {{ type: "begin", mode: import("@libsql/client").TransactionMode }
+ *   | { type: "setting", name: string }
+ *   | { type: "commit" | "rollback" | "select" | "other" }} Statement
+ */
+
+/**
+ * Returns the tokens of `sql` in lower case, separated by one space. A quoted token becomes a word.
+ * @param {string} sql
+ * @returns {string}
+ */
+function normalizeSql(sql) {
+  const unquoted = sql.replace(COMMENT_OR_QUOTE_PATTERN, (token) =>
+    /^[-/]/.test(token) ? " " : ` ${token.slice(1, -1).replace(/\W/g, "_") || "_"} `,
+  );
+  const tokens = unquoted.toLowerCase().match(/[\w$\P{ASCII}]+|\S/gu) ?? [];
+  const start = tokens.findIndex((token) => token !== ";");
+  return tokens.slice(start, tokens.findLastIndex((token) => token !== ";") + 1).join(" ");
+}
+
+/**
+ * @param {string} sql
+ * @returns {Statement}
+ */
+function classifyStatement(sql) {
+  const tokens = DATA_STATEMENT_PATTERN.exec(sql)?.[1].toLowerCase() ?? normalizeSql(sql);
+  const begin = BEGIN_PATTERN.exec(tokens);
+  if (begin) {
+    const keyword = begin[1]?.trim() ?? "deferred";
+    const mode = keyword === "deferred" ? keyword : keyword === "readonly" ? "read" : "write";
+    return { type: "begin", mode };
+  }
+  const name = PRAGMA_PATTERN.exec(tokens)?.[1] ?? "";
+  if (SETTING_NAMES.includes(name)) {
+    return { type: "setting", name };
+  }
+  if (COMMIT_PATTERN.test(tokens)) {
+    return { type: "commit" };
+  }
+  if (ROLLBACK_PATTERN.test(tokens)) {
+    return { type: "rollback" };
+  }
+  return { type: /^select\b/.test(tokens) ? "select" : "other" };
+}
+
+module.exports = { classifyStatement };
