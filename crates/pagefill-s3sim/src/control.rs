@@ -1,6 +1,9 @@
-//! `/_stats`, `/_faults` and the calls between processes.
+//! `/_stats`, `/_faults`, `/_egress`, `/_trace` and the calls between processes.
+
+use std::time::Duration;
 
 use hyper::{Request, body::Incoming};
+use serde::Deserialize;
 
 use crate::{
     Fault, Stats,
@@ -8,7 +11,20 @@ use crate::{
     s3::read_document,
     service::Service,
     shards::{CALL_PATH, Call, stream_http_body},
+    trace::MAX_TRACE_DURATION,
 };
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EgressSettings {
+    total_mb_per_s: f64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TraceSettings {
+    duration_ms: u64,
+}
 
 pub async fn handle_control_request(
     service: &Service,
@@ -42,6 +58,32 @@ pub async fn handle_control_request(
             broadcast_faults(service, faults).await
         }
         ("DELETE", "/_faults") => broadcast_faults(service, Vec::new()).await,
+        ("PUT", "/_egress") => {
+            let EgressSettings { total_mb_per_s } =
+                serde_json::from_slice(&body).map_err(S3Error::invalid_argument)?;
+            if total_mb_per_s < 0.001 || service.config.total_mb_per_s == 0.0 {
+                return Err(S3Error::invalid_argument(format_args!(
+                    "total_mb_per_s {total_mb_per_s} must be at least 0.001, and needs a store that was started with --total-mb-per-s"
+                )));
+            }
+            service.set_egress(total_mb_per_s);
+            let call = Call::SetEgress(total_mb_per_s);
+            service.api.shards.call_other_shards::<()>(&call).await?;
+            Ok(Reply::from_json(&()))
+        }
+        ("PUT", "/_trace") => {
+            let TraceSettings { duration_ms } =
+                serde_json::from_slice(&body).map_err(S3Error::invalid_argument)?;
+            let duration = Duration::from_millis(duration_ms);
+            if duration > MAX_TRACE_DURATION {
+                return Err(S3Error::invalid_argument(format_args!(
+                    "duration_ms {duration_ms} exceeds {MAX_TRACE_DURATION:?}"
+                )));
+            }
+            let now_us = service.trace.start_recording(duration);
+            Ok(Reply::from_json(&serde_json::json!({"now_us": now_us})))
+        }
+        ("GET", "/_trace") => Ok(Reply::from_json(&service.trace.list_entries())),
         ("POST", CALL_PATH) => {
             execute_call(
                 service,
@@ -53,7 +95,7 @@ pub async fn handle_control_request(
             404,
             "NoSuchEndpoint",
             format_args!(
-                "{method} {path}: the control API has GET /_stats and GET, PUT, DELETE /_faults"
+                "{method} {path}: the control API has GET /_stats; GET, PUT, DELETE /_faults; PUT /_egress; and GET, PUT /_trace"
             ),
         )),
     }
@@ -100,6 +142,10 @@ async fn execute_call(service: &Service, call: Call) -> S3Result<Reply> {
         ),
         Call::Read(path, etag) => service.api.shards.read_content(&path, etag).await?,
         Call::GetStats => Reply::from_json(&service.get_stats()),
+        Call::SetEgress(total_mb_per_s) => {
+            service.set_egress(total_mb_per_s);
+            Reply::from_json(&())
+        }
         Call::SetFaults(faults) => {
             service.faults.set_faults(faults);
             Reply::from_json(&())

@@ -24,9 +24,11 @@ mod shards;
 mod stats;
 mod storage;
 mod throttle;
+mod trace;
 
 pub use config::{Config, LatencyProfile, LatencyRange, StoreArgs};
 pub use faults::{Fault, FaultKind};
 pub use link::LinkStats;
 pub use server::{Handle, run, start};
 pub use stats::{ClientStats, Stats};
+pub use trace::TraceEntry;

@@ -57,12 +57,12 @@ pub struct LinkStats {
 
 /// One direction of a link.
 pub struct Link {
-    mb_per_s: f64,
     created_at: Instant,
     queue: Mutex<Queue>,
 }
 
 struct Queue {
+    mb_per_s: f64,
     empty_at: Instant,
     reserved_time: Duration,
 }
@@ -72,22 +72,17 @@ impl Link {
     pub fn new(mb_per_s: f64) -> Option<Arc<Self>> {
         let created_at = Instant::now();
         let queue = Mutex::new(Queue {
+            mb_per_s,
             empty_at: created_at,
             reserved_time: Duration::ZERO,
         });
-        (mb_per_s > 0.0).then(|| {
-            Arc::new(Self {
-                mb_per_s,
-                created_at,
-                queue,
-            })
-        })
+        (mb_per_s > 0.0).then(|| Arc::new(Self { created_at, queue }))
     }
 
     /// Returns the times at which the first and the last of the bytes leave.
     fn enqueue_bytes(&self, arrival: Instant, byte_count: u64) -> (Instant, Instant) {
-        let transfer_time = compute_transfer_time(byte_count, self.mb_per_s);
         let mut queue = self.queue.lock();
+        let transfer_time = compute_transfer_time(byte_count, queue.mb_per_s);
         let start = queue.empty_at.max(arrival);
         queue.empty_at = start + transfer_time;
         queue.reserved_time += transfer_time;
@@ -116,6 +111,14 @@ impl SharedLinks {
         let shares = shares.iter().map(|share| f64::from(share.get()));
         let unit = mb_per_s / shares.clone().sum::<f64>();
         Self(shares.filter_map(|share| Link::new(share * unit)).collect())
+    }
+
+    /// Divides `mb_per_s` among the existing links in their current proportions. Bytes that are
+    /// already queued keep their departure times.
+    pub fn set_rate(&self, mb_per_s: f64) {
+        let mut queues: Vec<_> = self.0.iter().map(|link| link.queue.lock()).collect();
+        let factor = mb_per_s / queues.iter().map(|queue| queue.mb_per_s).sum::<f64>();
+        queues.iter_mut().for_each(|queue| queue.mb_per_s *= factor);
     }
 
     /// Uses the low bits of the hash, because the high bits select the shard.

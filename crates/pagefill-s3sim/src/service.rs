@@ -33,6 +33,7 @@ use crate::{
     stats::Client,
     storage::Storage,
     throttle::RateLimits,
+    trace::Trace,
 };
 
 /// Carries the client id on a request that another process forwarded.
@@ -46,6 +47,7 @@ pub struct Service {
     pub config: Config,
     pub api: Api,
     pub faults: FaultTable,
+    pub trace: Trace,
     read_limits: RateLimits,
     write_limits: RateLimits,
     download_links: SharedLinks,
@@ -100,6 +102,7 @@ impl Service {
             access_log: (config.access_log.as_deref().map(open_access_log)).transpose()?,
             api: Api::new(Shards::new(&config, storage)?),
             faults: FaultTable::default(),
+            trace: Trace::default(),
             read_limits: RateLimits::new(&config, false),
             write_limits: RateLimits::new(&config, true),
             download_links: SharedLinks::new(link_mb_per_s, &config.link_shares),
@@ -121,6 +124,12 @@ impl Service {
             stats.add_client(client.id.clone(), client.get_stats());
         }
         stats
+    }
+
+    /// Sets this shard's part of `total_mb_per_s`, toward the clients.
+    pub fn set_egress(&self, total_mb_per_s: f64) {
+        let shard_count = self.config.shards.len().max(1);
+        (self.download_links).set_rate(total_mb_per_s / shard_count as f64);
     }
 
     pub fn count_connection(&self) {
@@ -257,6 +266,7 @@ impl Service {
         if let Some(mut file) = self.access_log.as_ref() {
             file.write_all(format!("{method} {}\n", key.escape_debug()).as_bytes())?;
         }
+        let mut trace_guard = self.trace.begin_request(method, key);
         let faults = self.faults.select_faults(&FaultTarget {
             method,
             key,
@@ -384,10 +394,20 @@ impl Service {
             [download_link, client.download_link.clone()],
             first_byte_time,
         );
-        let body = download
-            .send_payload(payload)
-            .await
-            .inspect_ok(move |bytes| client.counters.lock().bytes_sent += bytes.len() as u64);
+        if let Some(guard) = &mut trace_guard {
+            guard.set_length(length);
+        }
+        let body = download.send_payload(payload).await;
+        // An empty body is never polled.
+        if let Some(guard) = &mut trace_guard {
+            guard.count_sent_bytes(0);
+        }
+        let body = body.inspect_ok(move |bytes| {
+            client.counters.lock().bytes_sent += bytes.len() as u64;
+            if let Some(guard) = &mut trace_guard {
+                guard.count_sent_bytes(bytes.len() as u64);
+            }
+        });
         Ok(create_response(status, headers, length, body))
     }
 }

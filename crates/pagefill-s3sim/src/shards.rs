@@ -59,6 +59,7 @@ pub enum Call {
     Read(String, ETag),
     GetStats,
     SetFaults(Vec<Fault>),
+    SetEgress(f64),
 }
 
 pub struct Shards {

@@ -47,23 +47,18 @@ def check_report(report: dict[str, Any], loss_count: int) -> str:
         raise RuntimeError("a loss was not measured; if the setup ended late, raise --setup-seconds")
     if wrong_rows := [name for name, row in summary.items() if row["wrong_count"]]:
         raise BugFound(f"expected no wrong answer; got some in {wrong_rows}")
-    final_rows = ["read-back of written rows", *(name for name in summary if name.endswith("seconds 60 and later"))]
+    final_rows = [name for name in summary if name.startswith("read-back") or name.endswith("seconds 60 and later")]
     if errors := {name: summary[name]["error_count"] for name in final_rows if summary[name]["error_count"]}:
         raise BugFound(f"expected no error from 60 s after the last loss; got {errors}")
     if incomplete_count := counts[f"{last_loss}: lost tenants incomplete at its end"]:
         raise BugFound(f"expected every fill to end within {options.recovery_seconds} s; {incomplete_count} did not")
 
-    def format_errors(is_hottest: bool) -> str:
-        rows = [
-            row for name, row in summary.items() if name.startswith("traffic") and ("hottest" in name) == is_hottest
-        ]
-        return f"{sum(row['error_count'] for row in rows)} of {sum(row['count'] for row in rows)}"
-
+    rows = [row for name, row in summary.items() if name.startswith("traffic, ")]
     fill_seconds = report["values"][f"{last_loss}: seconds to hydration"]
-    false_failover_count = sum(count for name, count in counts.items() if name.endswith("false failovers"))
+    false_failover_count = counts["false failovers"]
     return (
         f"{len(fill_seconds)} fills ended within {max(fill_seconds):.0f} s; {false_failover_count} false failovers; "
-        f"failed requests: {format_errors(True)} of the hottest tenant, {format_errors(False)} of the others; "
+        f"failed requests: {sum(row['error_count'] for row in rows)} of {sum(row['count'] for row in rows)}; "
         f"{counts['throttled store requests']} throttled store requests"
     )
 
@@ -75,11 +70,11 @@ def lose_racks(cluster: Cluster, is_control: bool) -> str:
         Path(BINARY).with_name("pagefill-bench"), "campaign", "--pagefill", BINARY, "--key-file", key_file,
         "--store-hosts", ",".join(STORE_HOSTS), "--server-hosts", ",".join(SERVER_HOSTS),
         "--client-hosts", CLIENT_HOST, "--servers-per-host", options.servers_per_rack, "--racks", RACK_COUNT,
-        "--tenants", options.tenants, "--templates", "20MB", "--aging-writes", 100, "--hot-keys", 1,
-        "--rate-scale", 0.3, "--miss-rate", 20, "--total-mb-per-s", 500, "--serve-arg=--worker-threads=2",
+        "--tenants", options.tenants, "--applications", "tracker:20MB,chat:20MB", "--aging-writes", 100,
+        "--history", 10, "--rate", options.tenants, "--total-mb-per-s", 500, "--serve-arg=--worker-threads=2",
         f"--store-arg=--bucket-reads-per-s={options.bucket_reads_per_s}", "--read-back-duration", "30s",
         "--start-at", int(time.time()) + 2, "--losses", format_losses(faults),
-        "--setup-concurrency", 24, "--template-directory", cluster.directory / "templates",
+        "--template-directory", cluster.directory / "templates",
     ]  # fmt: skip
     processes = {}
     for host in [*STORE_HOSTS, *SERVER_HOSTS, CLIENT_HOST]:

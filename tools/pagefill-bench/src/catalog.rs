@@ -1,22 +1,27 @@
 //! Templates that have been imported and aged in a store, and tenants cloned from them.
 
+use std::collections::{HashMap, HashSet};
 use std::f64::consts::TAU;
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use pagefill_testkit::{HranaClient, Server, StoreLocation};
+use pagefill_testkit::{HranaClient, Server, Statement, StoreLocation, wait_until};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bucket::{Bucket, format_tenant_prefix};
-use crate::dataset::{Template, TemplateSpec};
+use crate::dataset::Template;
 use crate::operations::run_with_limit;
 use crate::tenant::Tenant;
 
 const DESCRIPTION_BUCKET: &str = "template-descriptions";
-const MEDIAN_TENANT_BYTES: u64 = 1_000_000_000;
+pub const MEDIAN_TENANT_BYTES: u64 = 1_000_000_000;
 /// The standard deviation of the natural logarithm of tenant sizes.
 const TENANT_SIZE_SIGMA: f64 = 1.2;
 /// A compaction follows each of these shares of the aging writes, which leaves change files of
@@ -24,6 +29,7 @@ const TENANT_SIZE_SIGMA: f64 = 1.2;
 const COMPACTION_POINTS: [f64; 4] = [0.6, 0.85, 0.95, 1.0];
 /// The number of last aging writes that each get a log record and are not compacted on request.
 const TAIL_WRITE_COUNT: usize = 12;
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(3600);
 const AGING_CONCURRENCY: usize = 32;
 /// Copies in flight, over all templates.
 const COPY_CONCURRENCY: usize = 768;
@@ -41,12 +47,57 @@ pub struct CatalogOptions {
     /// Single-row transactions applied through a server after a template's import
     #[arg(long, global = true, default_value_t = 3000)]
     pub aging_writes: u64,
-    /// Import and age the templates again, as needed after a change of the stored format
+    /// Use stored templates even if another build imported them
     #[arg(long, global = true)]
-    pub reimport: bool,
+    pub keep_templates: bool,
     /// Create tenants with `pagefill fork` instead of copying objects
     #[arg(long, global = true)]
     pub fork: bool,
+}
+
+/// The specification of a database that can be generated. It displays as the template's name.
+pub trait TemplateSource: Copy + Display + Send + 'static {
+    /// The description of the generated database.
+    type Template: Serialize + DeserializeOwned + Send + 'static;
+
+    fn generate_template(self, path: &Path) -> Result<Self::Template>;
+
+    /// Records about `write_count` updates of distinct rows in `template`, and returns the
+    /// transaction of each.
+    fn plan_aging(template: &mut Self::Template, write_count: u64) -> Vec<Vec<Statement>>;
+
+    fn get_database_path(&self, directory: &Path) -> PathBuf {
+        directory.join(format!("{self}.db"))
+    }
+
+    /// Returns the template cached in `directory`, generating it first if it is absent.
+    fn load_or_generate(self, directory: &Path) -> Result<Self::Template> {
+        let database_path = self.get_database_path(directory);
+        let description_path = database_path.with_extension("json");
+        std::fs::create_dir_all(directory)?;
+        let lock = std::fs::File::create(database_path.with_extension("lock"))?;
+        lock.lock()?;
+        if description_path.exists() && database_path.exists() {
+            return Ok(serde_json::from_slice(&std::fs::read(description_path)?)?);
+        }
+        let start = Instant::now();
+        let template = self
+            .generate_template(&database_path)
+            .with_context(|| format!("cannot generate {}", database_path.display()))?;
+        std::fs::write(description_path, serde_json::to_vec_pretty(&template)?)?;
+        let size = ByteSize(database_path.metadata()?.len()).display().si();
+        tracing::info!("generated {self}: {size} in {:.0?}", start.elapsed());
+        Ok(template)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+struct StoredTemplate<T> {
+    /// Identifies the binary that imported it, which determines its format and hints.
+    #[serde(default)]
+    binary_hash: u64,
+    #[serde(flatten)]
+    template: T,
 }
 
 /// The buckets of one store: the templates, their descriptions, and the tenants under test.
@@ -71,50 +122,82 @@ impl Catalog {
         Bucket::new(&self.location.endpoint, &format_template_bucket(name))
     }
 
-    /// Returns the template of `spec` if it has been prepared.
-    pub async fn find_template(&self, spec: TemplateSpec) -> Result<Option<Template>> {
-        let description = self.descriptions.get_text(&format!("{spec}.json")).await?;
-        Ok(description
-            .as_deref()
-            .map(serde_json::from_str)
-            .transpose()?)
+    fn hash_binary(&self) -> Result<u64> {
+        Ok(xxh3_64(&std::fs::read(&self.location.binary)?))
     }
 
-    /// Generates, imports and ages those of `specs` that the store does not hold yet.
-    pub async fn prepare_templates(
+    async fn load_template<S: TemplateSource>(
         &self,
-        specs: &[TemplateSpec],
+        spec: S,
+        binary_hash: u64,
+    ) -> Result<Option<S::Template>> {
+        let Some(text) = self.descriptions.get_text(&format!("{spec}.json")).await? else {
+            return Ok(None);
+        };
+        let stored: StoredTemplate<S::Template> = serde_json::from_str(&text)?;
+        Ok(
+            (stored.binary_hash == binary_hash || self.options.keep_templates)
+                .then_some(stored.template),
+        )
+    }
+
+    /// Waits until some process has prepared each of `specs`.
+    pub async fn wait_for_templates<S: TemplateSource>(
+        &self,
+        specs: &[S],
+    ) -> Result<Vec<S::Template>> {
+        let binary_hash = self.hash_binary()?;
+        try_join_all(specs.iter().map(async |&spec| {
+            let description = format!("template {spec} is prepared");
+            wait_until(&description, PREPARATION_TIMEOUT, || {
+                self.load_template(spec, binary_hash)
+            })
+            .await
+        }))
+        .await
+    }
+
+    /// Generates, imports and ages those of `specs` that the store does not hold yet, all at once.
+    pub async fn prepare_templates<S: TemplateSource>(
+        &self,
+        specs: &[S],
         serve_arguments: &[String],
         work_directory: &Path,
-    ) -> Result<Vec<Template>> {
-        let mut templates = Vec::new();
-        for spec in specs {
+    ) -> Result<Vec<S::Template>> {
+        let names: HashSet<_> = specs.iter().map(S::to_string).collect();
+        ensure!(
+            names.len() == specs.len(),
+            "a template of {names:?} is listed twice"
+        );
+        let binary_hash = self.hash_binary()?;
+        try_join_all(specs.iter().map(async |&spec| {
+            if let Some(template) = self.load_template(spec, binary_hash).await? {
+                return Ok(template);
+            }
             let key = format!("{spec}.json");
-            let prepared = self.find_template(*spec).await?;
-            templates.push(match prepared.filter(|_| !self.options.reimport) {
-                Some(template) => template,
-                None => {
-                    self.descriptions.delete_prefix(&key).await?;
-                    let template = self.import_template(*spec, serve_arguments, work_directory);
-                    let template = template
-                        .await
-                        .with_context(|| format!("cannot prepare {spec}"))?;
-                    self.descriptions
-                        .put_text(&key, serde_json::to_string(&template)?)
-                        .await?;
-                    template
-                }
-            });
-        }
-        Ok(templates)
+            self.descriptions.delete_prefix(&key).await?;
+            let template = self.import_template(spec, serve_arguments, work_directory);
+            let template = template
+                .await
+                .with_context(|| format!("cannot prepare {spec}"))?;
+            let stored = StoredTemplate {
+                binary_hash,
+                template,
+            };
+            self.descriptions
+                .put_text(&key, serde_json::to_string(&stored)?)
+                .await?;
+            Ok(stored.template)
+        }))
+        .await
     }
 
-    async fn import_template(
+    async fn import_template<S: TemplateSource>(
         &self,
-        spec: TemplateSpec,
+        spec: S,
         serve_arguments: &[String],
         work_directory: &Path,
-    ) -> Result<Template> {
+    ) -> Result<S::Template> {
         let directory = self.options.template_directory.clone();
         let path = spec.get_database_path(&directory);
         let generation = tokio::task::spawn_blocking(move || spec.load_or_generate(&directory));
@@ -132,11 +215,11 @@ impl Catalog {
         if self.options.aging_writes == 0 {
             return Ok(template);
         }
-        template.dataset.aged_order_count = self.options.aging_writes;
+        let transactions = S::plan_aging(&mut template, self.options.aging_writes);
         let mut server = Server::new(&location, work_directory, &format!("aging-{name}"), "aging");
         server.arguments = serve_arguments.to_vec();
         server.start().await?;
-        let result = age_backup(&server, &name, &template).await;
+        let result = age_backup(&server, &name, transactions).await;
         server.wipe().await?;
         result?;
         tracing::info!("prepared {name} in {:.1?}", start.elapsed());
@@ -154,20 +237,19 @@ impl Catalog {
         Ok(objects.iter().map(|object| object.size).sum())
     }
 
-    /// Creates each tenant from its template.
-    pub async fn create_tenants(&self, tenants: &[Arc<Tenant>]) -> Result<()> {
-        let get_source = |tenant: &Tenant| tenant.template.spec.to_string();
-        let mut sources: Vec<_> = tenants.iter().map(|tenant| get_source(tenant)).collect();
-        sources.sort();
-        sources.dedup();
+    /// Creates tenants, each given as its name and its template's.
+    pub async fn create_tenants(
+        &self,
+        tenants: impl Iterator<Item = (&str, String)>,
+    ) -> Result<()> {
+        let mut sources = HashMap::<_, Vec<_>>::new();
+        for (name, source) in tenants {
+            sources.entry(source).or_default().push(name);
+        }
         let concurrency = COPY_CONCURRENCY.div_ceil(sources.len().max(1));
-        try_join_all(sources.iter().map(async |source| {
-            let clones = tenants
-                .iter()
-                .filter(|tenant| get_source(tenant) == *source);
-            let names: Vec<_> = clones.map(|tenant| tenant.name.as_str()).collect();
+        try_join_all(sources.iter().map(async |(source, names)| {
             if !self.options.fork {
-                return self.copy_template(source, &names, concurrency).await;
+                return self.copy_template(source, names, concurrency).await;
             }
             self.copy_template(source, &[source], concurrency).await?;
             for name in names {
@@ -202,34 +284,34 @@ fn format_template_bucket(name: &str) -> String {
     format!("template-{name}")
 }
 
-/// Applies the template's aging writes, and stops `server` so that the tenant has no owner.
-async fn age_backup(server: &Server, tenant: &str, template: &Template) -> Result<()> {
-    let dataset = &template.dataset;
+/// Applies `transactions`, and stops `server` so that the tenant has no owner.
+async fn age_backup(
+    server: &Server,
+    tenant: &str,
+    mut transactions: Vec<Vec<Statement>>,
+) -> Result<()> {
     let client = HranaClient::new(&server.url(), Duration::from_secs(60));
     let admin = server.admin();
     client
         .execute(tenant, "SELECT count(*) FROM sqlite_schema")
         .await?;
     admin.run_action(tenant, "fill/pause").await?;
-    let update = async |&ordinal: &u64| {
-        let statement = dataset.build_update(ordinal, dataset.get_initial_version(ordinal));
-        let row_count = client.execute(tenant, statement).await?.affected_row_count;
+    let update = async |statements: &Vec<Statement>| {
+        let results = client.execute_transaction(tenant, statements).await?;
+        let row_count = results[0].affected_row_count;
         ensure!(
             row_count == 1,
-            "update of order {ordinal} affected {row_count} rows"
+            "{:?} affected {row_count} rows",
+            statements[0].sql
         );
         Ok(())
     };
-    let mut ordinals: Vec<_> = dataset
-        .list_live_ordinals()
-        .filter(|&o| dataset.is_aged(o))
-        .collect();
-    fastrand::Rng::with_seed(dataset.seed).shuffle(&mut ordinals);
-    let tail = ordinals.split_off(ordinals.len().saturating_sub(TAIL_WRITE_COUNT));
+    fastrand::Rng::with_seed(0).shuffle(&mut transactions);
+    let tail = transactions.split_off(transactions.len().saturating_sub(TAIL_WRITE_COUNT));
     let mut start = 0;
     for share in COMPACTION_POINTS {
-        let end = (ordinals.len() as f64 * share) as usize;
-        let updates = stream::iter(&ordinals[start..end]).map(Ok);
+        let end = (transactions.len() as f64 * share) as usize;
+        let updates = stream::iter(&transactions[start..end]).map(Ok);
         updates
             .try_for_each_concurrent(AGING_CONCURRENCY, &update)
             .await?;
@@ -237,8 +319,8 @@ async fn age_backup(server: &Server, tenant: &str, template: &Template) -> Resul
         start = end;
     }
     admin.run_action(tenant, "gc").await?;
-    for ordinal in &tail {
-        update(ordinal).await?;
+    for statements in &tail {
+        update(statements).await?;
     }
     let status = server.terminate().await?;
     ensure!(
@@ -253,31 +335,37 @@ async fn age_backup(server: &Server, tenant: &str, template: &Template) -> Resul
 /// The hottest tenant has the smallest template and the second one the largest, so that every
 /// fleet includes both.
 pub fn describe_tenant(rank: usize, templates: &[Template]) -> Tenant {
-    describe_tenant_with_median(rank, templates, MEDIAN_TENANT_BYTES)
+    let mut random = fastrand::Rng::with_seed(rank as u64);
+    let size = match rank {
+        0 => 1.0,
+        1 => u64::MAX as f64,
+        _ => draw_tenant_size(MEDIAN_TENANT_BYTES, &mut random),
+    };
+    let template = select_nearest(
+        templates,
+        size,
+        |template| template.spec.size_bytes,
+        &mut random,
+    );
+    Tenant::new(format!("tenant-{rank}"), rank, template)
 }
 
-/// Like [`describe_tenant`], for a size distribution whose median is `median_bytes`.
-pub fn describe_tenant_with_median(
-    rank: usize,
-    templates: &[Template],
-    median_bytes: u64,
-) -> Tenant {
-    let mut random = fastrand::Rng::with_seed(rank as u64);
+/// Draws a size in bytes from the log-normal distribution.
+pub fn draw_tenant_size(median_bytes: u64, random: &mut fastrand::Rng) -> f64 {
     let normal = (-2.0 * (1.0 - random.f64()).ln()).sqrt() * (TAU * random.f64()).cos();
-    let log_size = match rank {
-        0 => 0.0,
-        1 => (u64::MAX as f64).ln(),
-        _ => (median_bytes as f64).ln() + TENANT_SIZE_SIGMA * normal,
-    };
+    median_bytes as f64 * (TENANT_SIZE_SIGMA * normal).exp()
+}
+
+/// Returns a random one of the `templates` whose size has the ratio to `size` that is nearest to 1.
+pub fn select_nearest<T: Copy>(
+    templates: &[T],
+    size: f64,
+    get_size: impl Fn(&T) -> u64,
+    random: &mut fastrand::Rng,
+) -> T {
     let mut candidates = templates.to_vec();
     random.shuffle(&mut candidates);
-    let get_distance = |template: &&Template| {
-        (((template.spec.size_bytes as f64).ln() - log_size).abs() * 1e6) as u64
-    };
-    let template = candidates.iter().min_by_key(get_distance);
-    Tenant::new(
-        format!("tenant-{rank}"),
-        rank,
-        *template.expect("a template is given"),
-    )
+    let get_distance = |template: &T| ((get_size(template) as f64 / size).ln().abs() * 1e6) as u64;
+    let template = candidates.into_iter().min_by_key(get_distance);
+    template.expect("a template is given")
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use pagefill_testkit::{Cluster, Server, Store};
 
-use crate::catalog::{Catalog, CatalogOptions, describe_tenant};
+use crate::catalog::{Catalog, CatalogOptions, TemplateSource, describe_tenant};
 use crate::dataset::{Template, TemplateSpec};
 use crate::operations::{Durability, Servers};
 use crate::report::StoreUsage;
@@ -50,13 +50,13 @@ pub struct Options {
     /// Templates as [SCHEMA:]SIZE, such as 30GB,fts5:500MB [default: depends on the scenario]
     #[arg(long, global = true, value_delimiter = ',')]
     pub templates: Vec<TemplateSpec>,
-    /// The durability level of every tenant
-    #[arg(long, global = true, default_value = "bucket")]
-    pub durability: Durability,
+    /// The durability level of every tenant [default: bucket; in a rack loss, each for half of them]
+    #[arg(long, global = true)]
+    pub durability: Option<Durability>,
     /// Each server's link to the store [default: 125; 1250 for `scan`]
     #[arg(long, global = true)]
     pub client_mb_per_s: Option<u64>,
-    /// The store's egress, shared by all servers [default: 500, or one link if that is faster]
+    /// The store's egress, shared by all servers [default: 500, or one link if that is faster; in a rack loss, 0.7 for each lost tenant]
     #[arg(long, global = true)]
     pub total_mb_per_s: Option<u64>,
     /// The store's objects, which later runs reuse [default: `store` in the work directory]
@@ -73,9 +73,9 @@ pub struct Options {
     /// Abort when the work directory's file system has less free space than this
     #[arg(long, global = true, default_value = "5GB")]
     pub min_free_space: ByteSize,
-    /// A request that takes longer counts as an error
-    #[arg(long, global = true, default_value = "30s", value_parser = humantime::parse_duration)]
-    pub request_timeout: Duration,
+    /// A request that takes longer counts as an error [default: 30s; 5s in a rack loss]
+    #[arg(long, global = true, value_parser = humantime::parse_duration)]
+    pub request_timeout: Option<Duration>,
     /// Also write the summary and every sample to this file
     #[arg(long, global = true, value_name = "PATH")]
     pub json: Option<PathBuf>,
@@ -146,18 +146,23 @@ fn lock_directory(directory: &Path) -> Result<File> {
     Ok(lock)
 }
 
-pub struct Environment {
+pub struct Environment<T = Template> {
     pub options: Options,
     pub store: Store,
     pub catalog: Catalog,
-    pub templates: Vec<Template>,
-    run_directory: PathBuf,
+    pub templates: Vec<T>,
+    pub run_directory: PathBuf,
     _locks: [File; 2],
 }
 
-impl Environment {
-    /// Prepares the templates, then starts the store with the limits of the measurement.
-    pub async fn start(options: &Options, default_templates: &[&str]) -> Result<Self> {
+impl<T> Environment<T> {
+    /// Prepares `specs` with a server that has `aging_arguments`, then starts the store with the
+    /// limits of the measurement.
+    pub async fn start_with_specs(
+        options: &Options,
+        specs: &[impl TemplateSource<Template = T>],
+        aging_arguments: &[String],
+    ) -> Result<Self> {
         let work_directory = &options.work_directory;
         let store_directory = options
             .store_directory
@@ -183,8 +188,7 @@ impl Environment {
         let store = start_store(&arguments).await?;
         let catalog = Catalog::new(&store.location, &options.catalog);
         catalog.tenants.delete_prefix("").await?;
-        let specs = options.get_template_specs(default_templates)?;
-        let templates = catalog.prepare_templates(&specs, &options.serve_arguments, &run_directory);
+        let templates = catalog.prepare_templates(specs, aging_arguments, &run_directory);
         let templates = templates.await?;
         drop(store);
 
@@ -208,6 +212,14 @@ impl Environment {
             _locks: locks,
         })
     }
+}
+
+impl Environment {
+    /// Starts with the templates of `--templates`, or else `default_templates`.
+    pub async fn start(options: &Options, default_templates: &[&str]) -> Result<Self> {
+        let specs = options.get_template_specs(default_templates)?;
+        Self::start_with_specs(options, &specs, &options.serve_arguments).await
+    }
 
     /// Empties the bucket and creates `tenant_count` tenants from `templates`, with no server.
     pub async fn create_deployment(
@@ -220,7 +232,10 @@ impl Environment {
         let tenants: Vec<_> = ranks
             .map(|rank| Arc::new(describe_tenant(rank, templates)))
             .collect();
-        self.catalog.create_tenants(&tenants).await?;
+        let sources = tenants
+            .iter()
+            .map(|tenant| (tenant.name.as_str(), tenant.template.spec.to_string()));
+        self.catalog.create_tenants(sources).await?;
         let arguments = &self.options.serve_arguments;
         Ok(Deployment {
             cluster: Cluster::new(&self.store.location, &self.run_directory, arguments),

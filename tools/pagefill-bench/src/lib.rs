@@ -1,13 +1,16 @@
 //! Benchmarks that drive a pagefill binary through its command line and HTTP interfaces.
 //!
-//! No product code is linked, so one build of this crate can time any commit.
+//! No server code is linked, so one build of this crate can time any commit.
 
+pub mod application;
 pub mod bucket;
 pub mod campaign;
 pub mod catalog;
+pub mod cores;
 pub mod dataset;
 pub mod environment;
 pub mod operations;
+pub mod rack_loss;
 pub mod report;
 pub mod scan;
 pub mod scenario;

@@ -5,17 +5,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Parser, Subcommand};
-use pagefill_bench::campaign;
+use pagefill_bench::catalog::TemplateSource;
 use pagefill_bench::environment::{Environment, Options};
 use pagefill_bench::report::Report;
 use pagefill_bench::scenario::{
-    bill, cold_open, commit, failover, fill, footprint, miss_under_fill, overload, scan,
+    bill, cold_open, commit, fill, footprint, miss_under_fill, overload, scan,
 };
+use pagefill_bench::{campaign, rack_loss};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-/// Times a pagefill binary from outside and checks every answer. With no command, runs `failover`.
+/// Times a pagefill binary from outside and checks every answer. With no command, runs `rack-loss`.
 #[derive(Parser)]
 struct Cli {
     #[command(subcommand)]
@@ -27,13 +28,13 @@ struct Cli {
 #[derive(Parser)]
 struct DefaultCommand {
     #[command(flatten)]
-    arguments: failover::Arguments,
+    arguments: rack_loss::Arguments,
 }
 
 #[derive(Subcommand)]
 enum Command {
-    /// Loses a server or a rack under load and times each tenant's first answer
-    Failover(failover::Arguments),
+    /// The main benchmark: loses racks of busy servers, and times each lost tenant's next request
+    RackLoss(Box<rack_loss::Arguments>),
     /// Times the first read of tenants that exist only in the bucket
     ColdOpen(cold_open::Arguments),
     /// Times range queries over missing pages
@@ -52,7 +53,7 @@ enum Command {
     Memory(footprint::MemoryArguments),
     /// Measures the CPU and store requests of idle servers, and the effect of a stall
     Idle(footprint::IdleArguments),
-    /// Loses racks of a cluster on several hosts; start it on each of them with the same arguments
+    /// Runs `rack-loss` on several hosts; start it on each of them with the same arguments
     Campaign(Box<campaign::Arguments>),
     /// Generates the SQLite files of --templates
     Generate,
@@ -72,7 +73,7 @@ async fn run_command(
 ) -> Result<Report> {
     let mut report = Report::default();
     match command {
-        Command::Failover(arguments) => return failover::run(options, &arguments).await,
+        Command::RackLoss(arguments) => return rack_loss::run(options, &arguments).await,
         Command::ColdOpen(arguments) => return cold_open::run(options, &arguments).await,
         Command::Scan(arguments) => return scan::run(options, &arguments).await,
         Command::MissUnderFill(arguments) => {
@@ -138,8 +139,8 @@ async fn run_guarded(
 
 fn main() -> Result<()> {
     let Cli { command, options } = Cli::parse();
-    let command =
-        command.unwrap_or_else(|| Command::Failover(DefaultCommand::parse_from([""]).arguments));
+    let command = command
+        .unwrap_or_else(|| Command::RackLoss(DefaultCommand::parse_from([""]).arguments.into()));
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::try_from_env("PAGEFILL_BENCH_LOG").unwrap_or_else(|_| "info".into()),

@@ -1,10 +1,10 @@
 //! Untimed steps that scenarios apply to many tenants.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_testkit::{
     AdminClient, HranaClient, TenantStatus, build_authorized_client, build_http_client, wait_until,
@@ -12,15 +12,17 @@ use pagefill_testkit::{
 use tokio::time::{Instant, sleep};
 
 use crate::environment::Options;
+use crate::report::format_value;
 use crate::tenant::{RequestKind, Tenant};
 use crate::tokens::Tokens;
-use crate::traffic::{Outcome, PlannedRequest, Sample};
+use crate::traffic::{PlannedRequest, Sample};
 
 const STORE_CONCURRENCY: usize = 1024;
 /// Requests in flight for each server.
 const SERVER_CONCURRENCY: usize = 32;
 /// From this many servers on, statuses come from one listing and not from a request for each tenant.
 const MIN_LISTING_SERVER_COUNT: usize = 50;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
 const FILL_TIMEOUT: Duration = Duration::from_secs(3600);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -61,7 +63,9 @@ async fn retry_step<T, F: Future<Output = Result<T>>>(mut step: impl FnMut() -> 
     step().await
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Deserialize, serde::Serialize,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum Durability {
     Bucket,
@@ -81,8 +85,6 @@ pub struct Servers {
     /// Clients for timed requests.
     pub clients: Arc<[HranaClient]>,
     setup_clients: Vec<(HranaClient, AdminClient)>,
-    admin_http: reqwest::Client,
-    urls: Vec<String>,
     max_concurrency: usize,
     durability: Durability,
 }
@@ -94,7 +96,7 @@ impl Servers {
         tokens: &Tokens,
     ) -> Result<Self> {
         let (http, setup_http) = (
-            build_http_client(options.request_timeout),
+            build_http_client(options.request_timeout.unwrap_or(REQUEST_TIMEOUT)),
             build_http_client(SETUP_TIMEOUT),
         );
         let admin_http = build_authorized_client(SETUP_TIMEOUT, tokens.admin.as_deref())?;
@@ -115,21 +117,17 @@ impl Servers {
         Ok(Self {
             clients: clients.into(),
             setup_clients,
-            admin_http,
-            urls,
             max_concurrency: STORE_CONCURRENCY,
-            durability: options.durability,
+            durability: options.durability.unwrap_or(Durability::Bucket),
         })
     }
 
     /// Returns the servers whose index satisfies `predicate`, with the same connection pools.
     pub fn filter_by_index(&self, predicate: impl Fn(usize) -> bool) -> Self {
-        let indexes = || (0..self.urls.len()).filter(|&index| predicate(index));
+        let indexes = || (0..self.clients.len()).filter(|&index| predicate(index));
         Self {
             clients: indexes().map(|i| self.clients[i].clone()).collect(),
             setup_clients: indexes().map(|i| self.setup_clients[i].clone()).collect(),
-            admin_http: self.admin_http.clone(),
-            urls: indexes().map(|i| self.urls[i].clone()).collect(),
             ..*self
         }
     }
@@ -160,37 +158,32 @@ impl Servers {
         run_with_limit(limit, items, |item| retry_step(move || operation(item))).await
     }
 
-    async fn set_durability(&self, tenant: &str) -> Result<()> {
-        let server_url = &self.urls[fastrand::usize(..self.urls.len())];
-        let request = self
-            .admin_http
-            .patch(format!("{server_url}/admin/v1/tenants/{tenant}"));
-        let body = serde_json::json!({"durability": self.durability});
-        let response = request.json(&body).send().await?;
-        let status = response.status();
-        let text = response.text().await?;
-        ensure!(
-            status.is_success(),
-            "PATCH of {tenant} with {body} returned {status}: {text}"
-        );
+    /// Opens a tenant with a schema read, pauses its fill if `pause_fill` is set, and sets its level.
+    pub async fn open_tenant(
+        &self,
+        name: &str,
+        pause_fill: bool,
+        durability: Durability,
+    ) -> Result<()> {
+        let (client, admin) = self.select_setup_clients();
+        let result = client
+            .execute(name, "SELECT count(*) FROM sqlite_schema")
+            .await;
+        result.with_context(|| format!("cannot open {name}"))?;
+        if pause_fill {
+            admin.run_action(name, "fill/pause").await?;
+        }
+        if durability != Durability::Bucket {
+            admin
+                .set_durability(name, &format_value(&durability))
+                .await?;
+        }
         Ok(())
     }
 
-    /// Opens each tenant with a schema read, sets its durability level, and pauses its fill if `pause_fill` is set.
     pub async fn open_tenants(&self, tenants: &[Arc<Tenant>], pause_fill: bool) -> Result<()> {
-        let opens = self.run_for_each(tenants, async |tenant| {
-            let (client, admin) = self.select_setup_clients();
-            let result = client
-                .execute(&tenant.name, "SELECT count(*) FROM sqlite_schema")
-                .await;
-            result.with_context(|| format!("cannot open {}", tenant.name))?;
-            if pause_fill {
-                admin.run_action(&tenant.name, "fill/pause").await?;
-            }
-            if self.durability != Durability::Bucket {
-                self.set_durability(&tenant.name).await?;
-            }
-            Ok(())
+        let opens = self.run_for_each(tenants, |tenant| {
+            self.open_tenant(&tenant.name, pause_fill, self.durability)
         });
         opens.await.map(drop)
     }
@@ -255,36 +248,6 @@ impl Servers {
         }
         tracing::warn!("standbys were not ready after {timeout:?}");
         Ok(())
-    }
-
-    /// Sends each of `requests` once, untimed. Fails unless every answer is correct.
-    pub async fn send_untimed(&self, requests: &[PlannedRequest]) -> Result<()> {
-        let outcomes = self.run_for_each(requests, async |request| {
-            match request.send(&self.clients).await.outcome {
-                Outcome::Error(message) => bail!(message),
-                outcome => Ok(outcome),
-            }
-        });
-        let mut outcomes = outcomes.await?.into_iter();
-        match outcomes.find(|outcome| *outcome != Outcome::Correct) {
-            Some(outcome) => bail!("{outcome:?}"),
-            None => Ok(()),
-        }
-    }
-
-    /// Reads each distinct key of `requests` once.
-    pub async fn preload_keys(
-        &self,
-        requests: impl Iterator<Item = &PlannedRequest>,
-    ) -> Result<()> {
-        let mut keys = HashSet::new();
-        let distinct = requests
-            .filter(|request| keys.insert((request.tenant.rank, request.ordinal, request.kind)));
-        let mut reads: Vec<_> = distinct.cloned().collect();
-        for read in reads.iter_mut().filter(|read| read.kind.is_write()) {
-            read.kind = RequestKind::IndexedRead;
-        }
-        self.send_untimed(&reads).await
     }
 
     /// Reads back every row that was written, so that a lost write shows as a wrong answer.

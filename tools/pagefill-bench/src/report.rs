@@ -1,14 +1,21 @@
 //! Results: pooled samples and counters, printed as a table and saved as JSON.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 use pagefill_testkit::StoreStats;
 use serde::{Deserialize, Serialize};
 
+use crate::rack_loss::{FirstAnswer, format_first_answers, summarize_first_answers};
 use crate::traffic::{Outcome, Sample};
 
-const MAX_PRINTED_FAILURE_COUNT: usize = 10;
+const MAX_PRINTED_FAILURE_COUNT: usize = 6;
+
+/// Returns the spelling of `value` on the command line.
+pub fn format_value(value: &impl clap::ValueEnum) -> String {
+    let value = value.to_possible_value().expect("no variant is skipped");
+    value.get_name().to_owned()
+}
 
 /// Latency percentiles. A failed request counts as infinitely slow, which JSON shows as null.
 #[derive(Debug, Serialize)]
@@ -46,7 +53,7 @@ impl Summary {
 }
 
 /// Returns nearest-rank quantiles, or NaN if `values` is empty.
-fn compute_quantiles<const N: usize>(values: &[f64], quantiles: [f64; N]) -> [f64; N] {
+pub fn compute_quantiles<const N: usize>(values: &[f64], quantiles: [f64; N]) -> [f64; N] {
     let mut sorted = values.to_vec();
     sorted.sort_by(f64::total_cmp);
     quantiles.map(|quantile| {
@@ -87,6 +94,8 @@ pub struct Report {
     pub counts: BTreeMap<String, u64>,
     /// Numerators and denominators, which may come from different hosts and are summed separately.
     pub ratios: BTreeMap<String, (f64, f64)>,
+    #[serde(default)]
+    pub first_answers: Vec<FirstAnswer>,
 }
 
 impl Report {
@@ -123,6 +132,7 @@ impl Report {
 
     pub fn merge(&mut self, other: Self) {
         self.commands.extend(other.commands);
+        self.first_answers.extend(other.first_answers);
         for (name, samples) in other.samples {
             self.add_samples(&name, samples);
         }
@@ -145,15 +155,20 @@ impl Report {
     }
 
     pub fn has_wrong_answers(&self) -> bool {
-        self.summarize()
-            .values()
-            .any(|summary| summary.wrong_count > 0)
+        (self.list_samples()).any(|sample| matches!(sample.outcome, Outcome::Wrong(_)))
+    }
+
+    fn list_samples(&self) -> impl Iterator<Item = &Sample> {
+        let first_samples = self.first_answers.iter().map(|answer| &answer.sample);
+        self.samples.values().flatten().chain(first_samples)
     }
 
     /// Returns the raw measurements together with a `summary` of each set of samples.
     pub fn to_json(&self) -> serde_json::Value {
         let mut json = serde_json::json!(self);
         json["summary"] = serde_json::json!(self.summarize());
+        json["first_answer_summary"] =
+            serde_json::json!(summarize_first_answers(&self.first_answers));
         json
     }
 }
@@ -198,8 +213,8 @@ impl fmt::Display for Report {
         for (name, (numerator, denominator)) in &self.ratios {
             write_row(name, &[format!("{:.2}", numerator / denominator)])?;
         }
-        let samples = self.samples.values().flatten();
-        let mut failures: Vec<_> = samples
+        let mut failures: Vec<_> = self
+            .list_samples()
             .filter_map(|sample| match &sample.outcome {
                 Outcome::Correct => None,
                 Outcome::Error(message) => Some(("error", message)),
@@ -207,10 +222,14 @@ impl fmt::Display for Report {
             })
             .collect();
         failures.sort();
-        failures.dedup();
+        // Errors that differ only in a tenant's number, a port or a time are shown once.
+        let mut patterns = HashSet::new();
+        failures.retain(|(_, message)| {
+            patterns.insert(message.replace(|c: char| c.is_ascii_digit(), ""))
+        });
         for (label, message) in failures.into_iter().take(MAX_PRINTED_FAILURE_COUNT) {
             writeln!(formatter, "{label}: {message}")?;
         }
-        Ok(())
+        format_first_answers(&self.first_answers, formatter)
     }
 }

@@ -1,9 +1,8 @@
-//! Which requests tenants send: their ordinary traffic, and their first request after a fault.
+//! The background traffic of the `overload` scenario.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use clap::ValueEnum;
 use pagefill_testkit::TenantStatus;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -13,79 +12,13 @@ use crate::traffic::{PlannedRequest, generate_arrivals};
 
 /// The rate, per second, below which no active tenant's reads or writes fall.
 const MIN_TENANT_RATE: f64 = 0.1;
-/// The equally likely kinds of ordinary traffic.
-const ORDINARY_KINDS: [RequestKind; 5] = [
-    RequestKind::IndexedRead,
-    RequestKind::IndexedRead,
-    RequestKind::List,
-    RequestKind::Join,
-    RequestKind::Write,
-];
-/// The share of ordinary requests whose key is drawn uniformly.
-const COLD_KEY_SHARE: f64 = 0.1;
-
-/// A cold key is drawn uniformly. A hot request has a popular key, and is also sent before the fault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum FirstRequest {
-    /// 40% point reads, 20% lists, 20% joins and 20% writes; a tenth of the keys are cold.
-    Ordinary,
-    ColdRead,
-    HotRead,
-    ColdList,
-    ColdJoin,
-    HotJoin,
-    ColdWrite,
-    HotWrite,
-    MultiStatement,
-    ReadBatch,
-    ReadThenWrite,
-    MultiWrite,
-    InteractiveWrite,
-}
-
-impl FirstRequest {
-    /// Returns the request, and whether it is hot.
-    pub fn plan_request(
-        self,
-        send_time: Instant,
-        tenant: &Arc<Tenant>,
-        traffic: &TrafficOptions,
-    ) -> (PlannedRequest, bool) {
-        let kind = match self {
-            Self::Ordinary => ORDINARY_KINDS[fastrand::usize(..ORDINARY_KINDS.len())],
-            Self::ColdRead | Self::HotRead => RequestKind::IndexedRead,
-            Self::ColdList => RequestKind::List,
-            Self::ColdJoin | Self::HotJoin => RequestKind::Join,
-            Self::ColdWrite | Self::HotWrite => RequestKind::Write,
-            Self::MultiStatement => RequestKind::MultiStatement,
-            Self::ReadBatch => RequestKind::ReadBatch,
-            Self::ReadThenWrite => RequestKind::ReadThenWrite,
-            Self::MultiWrite => RequestKind::MultiWrite,
-            Self::InteractiveWrite => RequestKind::InteractiveWrite,
-        };
-        let is_hot = match self {
-            Self::Ordinary => fastrand::f64() >= COLD_KEY_SHARE,
-            _ => matches!(self, Self::HotRead | Self::HotJoin | Self::HotWrite),
-        };
-        let request = match is_hot {
-            true => traffic.plan_popular_request(send_time, tenant, kind),
-            false => PlannedRequest::with_cold_key(send_time, tenant, kind),
-        };
-        (request, is_hot)
-    }
-
-    pub fn format_label(self) -> String {
-        let value = self.to_possible_value().expect("no variant is skipped");
-        format!("first {}", value.get_name())
-    }
-}
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct TrafficOptions {
     /// Writes per second of the hottest tenant; the others write 0.1 to 1 times a second
     #[arg(long, default_value_t = 100.0)]
     pub hottest_write_rate: f64,
-    /// In `failover`, reads per second of the hottest tenant; the others follow Zipf's law
+    /// Reads per second of the hottest tenant; the others follow Zipf's law
     #[arg(long, default_value_t = 100.0)]
     pub hottest_read_rate: f64,
     /// Multiplies every background rate; 0 turns background traffic off
@@ -94,9 +27,6 @@ pub struct TrafficOptions {
     /// Zipf exponent of the popularity of keys within a tenant
     #[arg(long, default_value_t = 1.2)]
     pub key_exponent: f64,
-    /// Popular keys of each tenant [default: every key in `failover`, 4 in `campaign`]
-    #[arg(long)]
-    pub hot_keys: Option<u64>,
 }
 
 impl TrafficOptions {
@@ -130,42 +60,6 @@ impl TrafficOptions {
         schedule
     }
 
-    /// Plans the [`FirstRequest::Ordinary`] mix during `interval`. Keys are cold only at the times
-    /// for which `allows_cold_key` is true.
-    pub fn plan_ordinary_traffic(
-        &self,
-        tenant: &Arc<Tenant>,
-        interval: Range<Instant>,
-        allows_cold_key: impl Fn(Instant) -> bool,
-    ) -> impl Iterator<Item = PlannedRequest> {
-        let rate = self.get_write_rate(tenant) * ORDINARY_KINDS.len() as f64;
-        let times = generate_arrivals(interval.start, rate);
-        times
-            .take_while(move |&time| time < interval.end)
-            .map(
-                move |time| match FirstRequest::Ordinary.plan_request(time, tenant, self) {
-                    (request, is_hot) if is_hot || allows_cold_key(time) => request,
-                    (request, _) => self.plan_popular_request(time, tenant, request.kind),
-                },
-            )
-    }
-
-    /// Plans requests that touch every page of the tenant's ordinary requests with popular keys.
-    pub fn plan_hot_key_requests(
-        &self,
-        tenant: &Arc<Tenant>,
-    ) -> impl Iterator<Item = PlannedRequest> {
-        // A join reads the pages of the list too.
-        let kinds = [
-            RequestKind::IndexedRead,
-            RequestKind::Join,
-            RequestKind::Write,
-        ];
-        (1..=self.hot_keys.unwrap_or(0)).flat_map(move |key_rank| {
-            kinds.map(|kind| plan_ranked_request(Instant::now(), tenant, kind, key_rank))
-        })
-    }
-
     /// Draws the key's rank from the bounded power law, by inversion.
     fn plan_popular_request(
         &self,
@@ -173,7 +67,7 @@ impl TrafficOptions {
         tenant: &Arc<Tenant>,
         kind: RequestKind,
     ) -> PlannedRequest {
-        let key_count = (self.hot_keys).unwrap_or(tenant.template.dataset.ordinal_count());
+        let key_count = tenant.template.dataset.ordinal_count();
         let (limit, uniform) = ((key_count + 1) as f64, fastrand::f64());
         let power = 1.0 - self.key_exponent;
         let key_rank = match power.abs() < 1e-6 {

@@ -1,7 +1,7 @@
 //! Stock SQLite must pass the answer checks on every schema, and wrong answers must fail them.
 
 use clap::ValueEnum;
-use pagefill_bench::catalog::describe_tenant;
+use pagefill_bench::catalog::{TemplateSource, describe_tenant};
 use pagefill_bench::dataset::{Schema, TemplateSpec, bind_arguments};
 use pagefill_bench::report::Summary;
 use pagefill_bench::scan::{ScanKind, build_scan};

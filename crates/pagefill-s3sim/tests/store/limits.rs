@@ -73,3 +73,47 @@ async fn access_is_denied_only_to_the_selected_client() {
     let result = get_bytes(&connect_client(&store, "expired"), "key").await;
     assert_contains(result.unwrap_err(), "403 Forbidden");
 }
+
+#[tokio::test]
+async fn trace_records_the_times_and_length_of_each_request() {
+    let (store, client) = start_store(Config::zero_latency().with_first_byte_ms(50, 50)).await;
+    put_bytes(&client, "untraced", "x").await;
+    let start_trace = async |body| send_request(&store, "PUT /_trace", "", body).await;
+    assert_contains(start_trace(r#"{"duration_ms": 60001}"#).await, "exceeds");
+    assert_contains(start_trace(r#"{"duration_ms": 60000}"#).await, "now_us");
+    put_bytes(&client, "key", generate_bytes(1000)).await;
+    get_bytes(&client, "key").await.unwrap();
+    let entries = loop {
+        let response = send_request(&store, "GET /_trace", "", "").await;
+        let body = response.split_once("\r\n\r\n").unwrap().1;
+        let entries: Vec<pagefill_s3sim::TraceEntry> = serde_json::from_str(body).unwrap();
+        if entries.len() >= 2 {
+            break entries;
+        }
+    };
+    let actual: Vec<_> = (entries.iter())
+        .map(|entry| (entry.method.as_str(), entry.key.as_str(), entry.length))
+        .collect();
+    assert_eq!(actual, [("PUT", "key", 0), ("GET", "key", 1000)]);
+    for entry in entries {
+        assert!(entry.end_us >= Some(entry.start_us + 50_000), "{entry:?}");
+    }
+}
+
+#[tokio::test]
+async fn lowered_egress_applies_to_later_responses() {
+    let set_egress =
+        async |store| send_request(store, "PUT /_egress", "", r#"{"total_mb_per_s": 1}"#).await;
+    let (uncapped_store, _) = start_store(Config::zero_latency()).await;
+    assert_contains(set_egress(&uncapped_store).await, "--total-mb-per-s");
+    let (store, client) = start_store(Config {
+        total_mb_per_s: 10_000.0,
+        ..Config::zero_latency()
+    })
+    .await;
+    put_bytes(&client, "key", generate_bytes(200_000)).await;
+    assert_contains(set_egress(&store).await, "200 OK");
+    get_bytes(&client, "key").await.unwrap();
+    let link = &store.get_stats().total_links[0];
+    assert!(link.busy_seconds + link.queue_seconds > 0.19, "{link:?}");
+}

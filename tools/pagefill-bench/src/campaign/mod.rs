@@ -1,4 +1,4 @@
-//! A series of rack losses on several hosts, as one unattended command.
+//! The [main benchmark](crate::rack_loss) on several hosts, as one unattended command.
 //!
 //! Every host runs the same command line and follows the same timetable. Each starts, kills and
 //! freezes only its own processes. Hosts exchange no commands, only readings of one clock.
@@ -6,28 +6,25 @@
 mod client;
 mod clock;
 mod hosts;
-mod loss;
 mod standbys;
 mod timetable;
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use bytesize::ByteSize;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, try_join_all};
 
 use self::clock::Clock;
-use self::timetable::Loss;
+use self::timetable::ScheduledLoss;
 use crate::environment::Options;
+use crate::rack_loss::{LoadOptions, ServerPlan, configure_options};
 use crate::report::Report;
-use crate::scenario::commit::PhaseOptions;
-use crate::workload::TrafficOptions;
 
 const BUCKET: &str = "pagefill";
-const DEFAULT_HOT_KEY_COUNT: u64 = 4;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Arguments {
@@ -60,48 +57,25 @@ pub struct Arguments {
     /// Second 0 of the timetable; a loss is measured only if the setup ends 12 s before it
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: u64,
-    /// Losses as FAULT:START-END[:KIND+KIND...], in seconds, such as crash:60-80,silent:110-130
+    /// Losses as FAULT:START-END, in seconds, such as crash:60-80,silent:110-130
     ///
-    /// The racks fail in turn, and each returns with empty disks at END. Losses may overlap. The
-    /// kinds are those of `failover --kinds`, and default to `ordinary`.
-    #[arg(long, value_delimiter = ',', required_unless_present = "steady_state")]
-    losses: Vec<Loss>,
-    /// Instead of losses, the first client runs the phases of `commit`, which must fit this duration
-    #[arg(long, conflicts_with = "losses", value_parser = humantime::parse_duration)]
-    steady_state: Option<Duration>,
-    /// Time after the last loss for reading every written row back
-    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    /// The racks fail in turn, and each returns with empty disks at END. Losses may overlap.
+    #[arg(long, value_delimiter = ',', required = true)]
+    losses: Vec<ScheduledLoss>,
+    /// Requests per second of all tenants; `rack-loss` finds the rate for a share of the CPU
+    #[arg(long)]
+    rate: f64,
+    /// Time after the last loss for reading every write back
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     read_back_duration: Duration,
-    #[arg(long, default_value_t = 1680)]
-    tenants: usize,
-    /// Median of the log-normal tenant sizes, before they are rounded to the templates
-    #[arg(long, default_value = "1GB")]
-    median_size: ByteSize,
-    /// Cold reads per second on surviving, mostly missing tenants, which measure miss latency
-    #[arg(long, default_value_t = 100.0)]
-    miss_rate: f64,
     /// Holds the first requests back to allow for clock error; they are still timed from the fault
     #[arg(long, default_value = "3ms", value_parser = humantime::parse_duration)]
     first_request_delay: Duration,
-    /// Untimed requests in flight over all clients, or one for each server if that is more
-    #[arg(long, default_value_t = 512)]
-    setup_concurrency: usize,
     /// Times the new standbys after each loss by listing all tenants this often, which loads a large fleet
     #[arg(long, value_parser = humantime::parse_duration)]
     standby_poll_interval: Option<Duration>,
     #[command(flatten)]
-    traffic: TrafficOptions,
-    #[command(flatten, next_help_heading = "Phases of --steady-state")]
-    phases: PhaseOptions,
-}
-
-/// One `pagefill serve` process of the cluster.
-struct ServerPlan {
-    node_id: String,
-    host: String,
-    rack: usize,
-    port: u16,
-    peer_port: u16,
+    load: LoadOptions,
 }
 
 impl Arguments {
@@ -141,10 +115,19 @@ impl Arguments {
         hosts.flat_map(plan_servers).collect()
     }
 
+    /// Lists the racks that are down, or still starting, at any time of `interval`.
+    fn list_down_racks(&self, interval: Range<Duration>) -> Vec<usize> {
+        let losses = self
+            .losses
+            .iter()
+            .filter(|loss| loss.is_rack_down(&interval));
+        losses.map(|loss| loss.rack).collect()
+    }
+
     /// Returns the offset at which the traffic ends.
     fn get_traffic_end(&self) -> Duration {
         let last_end = self.losses.iter().map(|loss| loss.end).max();
-        last_end.or(self.steady_state).unwrap_or_default()
+        last_end.unwrap_or_default()
     }
 
     /// Returns the offset at which the store and the servers stop.
@@ -166,8 +149,8 @@ pub async fn run(
     );
     let mut arguments = arguments.clone();
     timetable::assign_racks(&mut arguments.losses, arguments.racks)?;
-    (arguments.traffic.hot_keys).get_or_insert(DEFAULT_HOT_KEY_COUNT);
-    let mut options = options.clone();
+    let total_mb_per_s = options.total_mb_per_s;
+    let mut options = configure_options(options, &arguments.load);
     let log_directory = (arguments.log_directory.clone()).unwrap_or(options.work_directory);
     std::fs::create_dir_all(&log_directory)?;
     options.work_directory = data_directory.to_owned();
@@ -198,7 +181,7 @@ pub async fn run(
         roles.push(host.run_servers().boxed_local());
     }
     if let Some(index) = find_index(&arguments.client_hosts) {
-        roles.push(client::run(options, arguments, &clock, index).boxed_local());
+        roles.push(client::run(options, arguments, &clock, index, total_mb_per_s).boxed_local());
     }
     ensure!(
         !roles.is_empty(),

@@ -1,14 +1,14 @@
 //! How long after each loss the tenants lack a standby.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::Result;
 use pagefill_testkit::TenantStatus;
 use tokio::time::{Instant, sleep_until};
 
-use super::client::Client;
-use super::timetable::Loss;
+use super::Arguments;
+use super::timetable::ScheduledLoss;
+use crate::rack_loss::LoadClient;
 use crate::report::Report;
 
 /// What a standby holds, in the order of `list_reached_stages`.
@@ -26,18 +26,14 @@ fn list_reached_stages(status: &TenantStatus) -> [bool; 2] {
 
 /// Lists the tenants every `interval` from the fault of `loss` until the next fault.
 pub async fn measure_standby_reload(
-    client: &Client<'_>,
-    loss: &Loss,
+    client: &LoadClient,
+    arguments: &Arguments,
+    loss: &ScheduledLoss,
+    fault_time: Instant,
     interval: Duration,
 ) -> Result<Report> {
-    let arguments = client.arguments;
     let next_start = arguments.losses.get(loss.number).map(|next| next.start);
     let end = next_start.unwrap_or(arguments.get_traffic_end());
-    let fault_time = client.clock.locate_offset(loss.start).await?;
-    let lost_nodes: HashSet<_> = (client.plans.iter())
-        .filter(|plan| plan.rack == loss.rack)
-        .map(|plan| &plan.node_id)
-        .collect();
     // For each tenant and stage, the time since the fault of the last listing that lacked it.
     let mut last_absences = vec![[None; STAGE_NAMES.len()]; client.tenants.len()];
     let mut absence_counts = [0; STAGE_NAMES.len()];
@@ -45,12 +41,15 @@ pub async fn measure_standby_reload(
     while poll_time + interval < fault_time + (end - loss.start) {
         sleep_until(poll_time).await;
         let offset = loss.start + fault_time.elapsed();
-        let statuses = client.select_live_servers(offset).list_statuses().await?;
+        let statuses = client
+            .exclude_racks(&arguments.list_down_racks(offset..offset + interval))
+            .list_statuses()
+            .await?;
         let elapsed = fault_time.elapsed();
-        let is_lost = |id: &String| loss.is_in_progress(offset) && lost_nodes.contains(id);
+        let is_lost = |id| offset < loss.end && client.is_in_racks(Some(id), &[loss.rack]);
         absence_counts.fill(0);
-        for (tenant, absences) in client.tenants.iter().zip(&mut last_absences) {
-            let reached_stages = (statuses.get(&tenant.name))
+        for (active, absences) in client.tenants.iter().zip(&mut last_absences) {
+            let reached_stages = (statuses.get(&active.tenant.name))
                 .filter(|status| !status.standby.as_ref().is_some_and(is_lost))
                 .map_or_else(Default::default, list_reached_stages);
             for stage in (0..STAGE_NAMES.len()).filter(|stage| !reached_stages[*stage]) {

@@ -1,19 +1,20 @@
-//! Generates template databases with stock SQLite and caches them on disk.
+//! Generates template databases with stock SQLite.
 
 use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::str::FromStr;
-use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use pagefill_testkit::Value;
+use pagefill_testkit::{Statement, Value};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, Params, params_from_iter};
 use serde::{Deserialize, Serialize};
 
 use super::{Dataset, ITEMS_PER_ORDER, Schema};
+use crate::catalog::TemplateSource;
+use crate::report::format_value;
 
 /// Updates and deletes are scheduled into this many periods of the insertion sequence.
 const PERIOD_COUNT: u64 = 4096;
@@ -31,21 +32,28 @@ impl FromStr for TemplateSpec {
 
     fn from_str(text: &str) -> Result<Self> {
         let (schema, size) = text.split_once(':').unwrap_or(("orders", text));
-        let schema = Schema::from_str(schema, true).map_err(|_| {
-            let names: Vec<_> = Schema::value_variants().iter().map(|s| s.name()).collect();
-            anyhow!("unknown schema {schema:?}; expected one of {names:?}")
-        })?;
-        let size: ByteSize = size.parse().map_err(anyhow::Error::msg)?;
-        let size_bytes = size.as_u64();
+        let (schema, size_bytes) = parse_schema_and_size(schema, size)?;
         Ok(Self { schema, size_bytes })
     }
 }
 
+pub fn parse_schema_and_size<S: ValueEnum>(schema: &str, size: &str) -> Result<(S, u64)> {
+    let parsed_schema = S::from_str(schema, true).map_err(|_| {
+        let names: Vec<_> = S::value_variants().iter().map(format_value).collect();
+        anyhow!("unknown schema {schema:?}; expected one of {names:?}")
+    })?;
+    let size: ByteSize = size.parse().map_err(anyhow::Error::msg)?;
+    Ok((parsed_schema, size.as_u64()))
+}
+
 /// Formats a name that is valid for a file and for a tenant.
+pub fn format_template_name(schema: &impl ValueEnum, size_bytes: u64) -> String {
+    format!("{}-{}mb", format_value(schema), size_bytes / 1_000_000)
+}
+
 impl fmt::Display for TemplateSpec {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let megabytes = self.size_bytes / 1_000_000;
-        write!(formatter, "{}-{megabytes}mb", self.schema.name())
+        formatter.write_str(&format_template_name(&self.schema, self.size_bytes))
     }
 }
 
@@ -60,30 +68,18 @@ pub struct Template {
     pub amount_index_page_count: u64,
 }
 
-impl TemplateSpec {
-    pub fn get_database_path(&self, directory: &Path) -> PathBuf {
-        directory.join(format!("{self}.db"))
-    }
+impl TemplateSource for TemplateSpec {
+    type Template = Template;
 
-    /// Returns the template cached in `directory`, generating it first if it is absent.
-    pub fn load_or_generate(self, directory: &Path) -> Result<Template> {
-        let database_path = self.get_database_path(directory);
-        let description_path = database_path.with_extension("json");
-        std::fs::create_dir_all(directory)?;
-        let lock = std::fs::File::create(database_path.with_extension("lock"))?;
-        lock.lock()?;
-        if description_path.exists() && database_path.exists() {
-            return Ok(serde_json::from_slice(&std::fs::read(description_path)?)?);
-        }
-        tracing::info!("generating {}", database_path.display());
-        let start = Instant::now();
-        let template = self
-            .generate_template(&database_path)
-            .with_context(|| format!("cannot generate {}", database_path.display()))?;
-        std::fs::write(description_path, serde_json::to_vec_pretty(&template)?)?;
-        let size = ByteSize(template.file_bytes).display().si();
-        tracing::info!("generated {self}: {size} in {:.0?}", start.elapsed());
-        Ok(template)
+    fn plan_aging(template: &mut Template, write_count: u64) -> Vec<Vec<Statement>> {
+        template.dataset.aged_order_count = write_count;
+        let dataset = &template.dataset;
+        (dataset.list_live_ordinals())
+            .filter(|&ordinal| dataset.is_aged(ordinal))
+            .map(|ordinal| {
+                vec![dataset.build_update(ordinal, dataset.get_initial_version(ordinal))]
+            })
+            .collect()
     }
 
     fn generate_template(self, path: &Path) -> Result<Template> {
@@ -122,16 +118,23 @@ pub fn bind_arguments(arguments: &[Value]) -> impl Params {
     }))
 }
 
+/// Replaces the file at `path` with an empty database, and begins a transaction without a journal.
+pub fn create_database(path: &Path, creation_sql: &str) -> Result<Connection> {
+    std::fs::File::create(path)?;
+    let connection = Connection::open(path)?;
+    connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF")?;
+    connection.execute_batch(creation_sql)?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = OFF; PRAGMA locking_mode = EXCLUSIVE; PRAGMA cache_size = -1000000; BEGIN",
+    )?;
+    connection.set_prepared_statement_cache_capacity(64);
+    Ok(connection)
+}
+
 /// Inserts orders in sequence. Each one's updates and deletion happen at random later times, so
 /// the pages of all trees interleave, split, and are reused through the freelist.
 fn generate_database(dataset: &Dataset, path: &Path) -> Result<Connection> {
-    std::fs::File::create(path)?;
-    let connection = Connection::open(path)?;
-    connection.execute_batch(&dataset.schema.format_creation_sql())?;
-    connection.execute_batch(
-        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE;
-         PRAGMA cache_size = -3000000; BEGIN",
-    )?;
+    let connection = create_database(path, &dataset.schema.format_creation_sql())?;
     let execute = |sql: &str, arguments: &[Value]| {
         let mut statement = connection.prepare_cached(sql)?;
         statement.execute(bind_arguments(arguments)).map(drop)

@@ -187,7 +187,7 @@ fn to_integer(value: u64) -> Value {
 }
 
 /// Expands `seed` with SplitMix64, which no dependency upgrade can change under cached files.
-fn build_text(seed: u64, length: u64) -> String {
+pub fn build_text(seed: u64, length: u64) -> String {
     let mut text = vec![0; length.next_multiple_of(16) as usize];
     let mut state = seed;
     for chunk in text.chunks_exact_mut(16) {

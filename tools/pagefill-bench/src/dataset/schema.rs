@@ -63,11 +63,6 @@ const FULL_TEXT_SQL: &str = "
     END;";
 
 impl Schema {
-    pub fn name(self) -> String {
-        let value = self.to_possible_value().expect("no variant is skipped");
-        value.get_name().to_owned()
-    }
-
     pub fn page_size(self) -> u64 {
         match self {
             Self::SmallPages => 1024,

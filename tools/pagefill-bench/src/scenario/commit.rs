@@ -36,7 +36,7 @@ enum Phase {
 }
 
 #[derive(Clone, Debug, clap::Args)]
-pub struct PhaseOptions {
+struct PhaseOptions {
     /// Phases to leave out
     #[arg(long, value_delimiter = ',')]
     skip_phases: Vec<Phase>,
@@ -120,7 +120,7 @@ async fn measure_commits(
 }
 
 /// Opens and fills `tenants`, runs all phases but the last on the first one, and the last on all.
-pub async fn run_phases(
+async fn run_phases(
     options: &PhaseOptions,
     servers: &Servers,
     tenants: &[Arc<Tenant>],

@@ -3,8 +3,6 @@
 pub mod bill;
 pub mod cold_open;
 pub mod commit;
-pub mod failover;
-pub mod fault_load;
 pub mod fill;
 pub mod footprint;
 pub mod miss_under_fill;

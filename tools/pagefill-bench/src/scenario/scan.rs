@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use rusqlite::{Connection, OpenFlags};
 use tokio::time::{Instant, sleep};
 
+use crate::catalog::TemplateSource;
 use crate::environment::{Environment, Options};
 use crate::report::Report;
 use crate::scan::{ScanKind, build_scan};

@@ -1,0 +1,331 @@
+//! The clients of a share of the tenants: their setup, traffic and final check.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, stream};
+use pagefill_testkit::{StoreClient, TenantStatus, wait_until};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::connection::ConnectionPool;
+use super::options::UNLIMITED_MB_PER_S;
+use super::store_trace::StoreControl;
+use super::traffic::{ActiveTenant, Traffic, compute_traffic_shares};
+use super::{LoadOptions, START_TIMEOUT, ServerPlan, Tenant};
+use crate::application::Template;
+use crate::catalog::{Catalog, draw_tenant_size, select_nearest};
+use crate::environment::Options;
+use crate::operations::{Durability, Servers};
+use crate::report::Report;
+use crate::tokens::Tokens;
+use crate::traffic::{Outcome, Sample};
+
+/// A tenant that will not be lost needs only enough history to keep its server busy.
+const SHORT_HISTORY_DIVISOR: u64 = 10;
+/// A tenant with more than this multiple of the mean traffic has a longer history, in proportion.
+const BUSY_TENANT_FACTOR: f64 = 4.0;
+const UNTIMED_REQUESTS_PER_SERVER: usize = 24;
+const UNTIMED_ATTEMPT_COUNT: usize = 5;
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(60);
+const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// This client's part in a cluster.
+pub struct ClientRole {
+    pub index: usize,
+    pub client_count: usize,
+    pub plans: Vec<ServerPlan>,
+    pub shard_urls: Vec<String>,
+    /// Replaces the egress that follows from the number of lost tenants.
+    pub total_mb_per_s: Option<u64>,
+    /// Determines the tenants' templates and histories.
+    pub seed: u64,
+}
+
+pub struct LoadClient {
+    pub role: ClientRole,
+    pub tenants: Vec<Arc<ActiveTenant>>,
+    pub(super) options: LoadOptions,
+    pub(super) store: StoreClient,
+    pub(super) store_control: StoreControl,
+    /// The latest listing of all tenants.
+    pub(super) statuses: Mutex<HashMap<String, TenantStatus>>,
+    /// For untimed requests, in the order of the role's plans.
+    servers: Servers,
+}
+
+fn format_tenant_name(rank: usize) -> String {
+    format!("tenant-{rank}")
+}
+
+/// Creates the tokens of the tenants with `ranks`, and the administrator's.
+pub async fn create_tokens(
+    options: &Options,
+    key_path: &Path,
+    ranks: impl Iterator<Item = usize>,
+) -> Result<Tokens> {
+    Tokens::create(options, key_path, ranks.map(format_tenant_name)).await
+}
+
+/// Repeats an untimed request that failed with an error, and returns its last outcome.
+async fn retry_request<F: Future<Output = Outcome>>(send: impl Fn() -> F) -> Sample {
+    let start = Instant::now();
+    for _ in 1..UNTIMED_ATTEMPT_COUNT {
+        match send().await {
+            Outcome::Error(message) => tracing::debug!("repeating after {message}"),
+            outcome => return Sample::finish(start, outcome),
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+    Sample::finish(start, send().await)
+}
+
+impl LoadClient {
+    /// Waits for the servers, creates this client's tenants, and opens them with their fill paused.
+    pub async fn start_client(
+        options: &Options,
+        load: &LoadOptions,
+        role: ClientRole,
+        catalog: &Catalog,
+        templates: &[Template],
+        tokens: &Tokens,
+    ) -> Result<Self> {
+        let urls: Vec<_> = role.plans.iter().map(ServerPlan::format_url).collect();
+        let timeout = options
+            .request_timeout
+            .context("--request-timeout has no default")?;
+        let shares = compute_traffic_shares(load.tenants, urls.len());
+        let describe_tenant = |rank: usize| {
+            let mut random = fastrand::Rng::with_seed(role.seed << 32 | rank as u64);
+            let size = draw_tenant_size(load.median_size.as_u64(), &mut random);
+            let template = select_nearest(
+                templates,
+                size,
+                |template| template.spec.size_bytes,
+                &mut random,
+            );
+            let level = [Durability::Bucket, Durability::Replicated][rank % 2];
+            let name = format_tenant_name(rank);
+            Ok(Arc::new(ActiveTenant {
+                connections: ConnectionPool::new(&urls, &name, &tokens.tenants[&name], timeout)?,
+                tenant: Tenant::new(name, template, options.durability.unwrap_or(level)),
+                timeout,
+                traffic_share: shares[rank],
+                is_traced: rank >= load.tenants / 4,
+                first_request_gate: Arc::default(),
+                history_seed: random.u64(..),
+                state: Mutex::default(),
+            }))
+        };
+        let ranks = (role.index..load.tenants).step_by(role.client_count);
+        let client = Self {
+            tenants: ranks.map(describe_tenant).collect::<Result<_>>()?,
+            options: load.clone(),
+            store: StoreClient::new(&role.shard_urls[role.index % role.shard_urls.len()]),
+            store_control: StoreControl::new(role.shard_urls.clone()),
+            statuses: Mutex::default(),
+            servers: Servers::new(urls, options, tokens)?
+                .with_max_concurrency(role.get_concurrency()),
+            role,
+        };
+        client.open_tenants(catalog).await?;
+        Ok(client)
+    }
+
+    async fn open_tenants(&self, catalog: &Catalog) -> Result<()> {
+        let tenants = || self.tenants.iter().map(|active| &active.tenant);
+        let sources =
+            tenants().map(|tenant| (tenant.name.as_str(), tenant.template.spec.to_string()));
+        catalog.create_tenants(sources).await?;
+        tracing::info!("created {} tenants", self.tenants.len());
+        self.wait_for_members().await?;
+        let open = |tenant| {
+            let tenant: &Tenant = tenant;
+            self.servers
+                .open_tenant(&tenant.name, true, tenant.durability)
+        };
+        self.servers.run_for_each(tenants(), open).await?;
+        tracing::info!("opened the tenants");
+        Ok(())
+    }
+
+    /// Waits until each of a sample of the servers lists every server as up.
+    pub async fn wait_for_members(&self) -> Result<()> {
+        let server_count = self.role.plans.len();
+        let indexes = (0..server_count).step_by(server_count.div_ceil(16));
+        let waits = self.servers.run_for_each(indexes, async |index| {
+            let server = self.servers.filter_by_index(|other| other == index);
+            wait_until("every server has joined", START_TIMEOUT, || async {
+                let nodes = server.select_admin().list_nodes().await?;
+                let up_count = nodes
+                    .as_array()
+                    .into_iter()
+                    .flatten()
+                    .filter(|node| node["state"] == "up")
+                    .count();
+                sleep(Duration::from_millis(200)).await;
+                Ok((up_count == server_count).then_some(()))
+            })
+            .await
+        });
+        waits.await.map(drop)
+    }
+
+    /// Returns the servers outside `racks`, for requests that observe or prepare the cluster.
+    pub fn exclude_racks(&self, racks: &[usize]) -> Servers {
+        (self.servers).filter_by_index(|index| !racks.contains(&self.role.plans[index].rack))
+    }
+
+    pub fn is_in_racks(&self, node_id: Option<&String>, racks: &[usize]) -> bool {
+        let mut plans = self.role.plans.iter();
+        plans.any(|plan| racks.contains(&plan.rack) && Some(&plan.node_id) == node_id)
+    }
+
+    pub(super) async fn refresh_statuses(&self, down_racks: &[usize]) -> Result<()> {
+        let statuses = self.exclude_racks(down_racks).list_statuses().await?;
+        *self.statuses.lock() = statuses;
+        Ok(())
+    }
+
+    pub async fn lift_egress_limit(&self) -> Result<()> {
+        self.store_control
+            .set_egress(UNLIMITED_MB_PER_S as f64)
+            .await
+    }
+
+    /// Has each tenant's owner load its history, which is the full one if the owner is in one of
+    /// `failing_racks`. The owner passes the pages that it finds hot to the standby.
+    pub async fn load_histories(&self, failing_racks: &[usize]) -> Result<Report> {
+        self.refresh_statuses(&[]).await?;
+        let mut requests = Vec::new();
+        for active in &self.tenants {
+            let owner = self
+                .statuses
+                .lock()
+                .get(&active.tenant.name)
+                .and_then(|status| status.owner.clone());
+            let scale = active.traffic_share * self.options.tenants as f64 / BUSY_TENANT_FACTOR;
+            let mut length = (self.options.history as f64 * scale.max(1.0)) as u64;
+            if !self.is_in_racks(owner.as_ref(), failing_racks) {
+                length = length.div_ceil(SHORT_HISTORY_DIVISOR);
+            }
+            let mut state = active.state.lock();
+            let loaded_length = if state.history_owner == owner {
+                state.history_length
+            } else {
+                0
+            };
+            requests.extend((loaded_length..length).map(|index| (active.clone(), index)));
+            (state.history_length, state.history_owner) = (length.max(loaded_length), owner);
+        }
+        fastrand::shuffle(&mut requests);
+        let request_count = requests.len();
+        let requests = requests.into_iter().map(|(active, index)| async move {
+            retry_request(|| active.send_request(active.get_history_entry(index))).await
+        });
+        let mut samples = self.send_untimed(requests).await;
+        samples.retain(|sample| sample.outcome != Outcome::Correct);
+        let mut report = Report::default();
+        if !samples.is_empty() {
+            report.add_samples("history requests that failed", samples);
+        }
+        tracing::info!("sent {request_count} requests of the histories");
+        Ok(report)
+    }
+
+    async fn send_untimed(
+        &self,
+        requests: impl Iterator<Item: Future<Output = Sample> + Send + 'static>,
+    ) -> Vec<Sample> {
+        let samples = stream::iter(requests)
+            .map(tokio::spawn)
+            .buffer_unordered(self.role.get_concurrency());
+        samples
+            .map(|sample| sample.expect("the task does not panic"))
+            .collect()
+            .await
+    }
+
+    /// Waits until each tenant in `failing_racks` has a loaded standby. A tenant that has none
+    /// after the timeout is measured all the same.
+    pub async fn wait_for_standbys(&self, failing_racks: &[usize]) -> Result<()> {
+        let deadline = Instant::now() + STANDBY_TIMEOUT;
+        loop {
+            self.refresh_statuses(&[]).await?;
+            let is_waiting = |status: &&TenantStatus| {
+                status.standby.is_none() && self.is_in_racks(status.owner.as_ref(), failing_racks)
+            };
+            let count = self.statuses.lock().values().filter(is_waiting).count();
+            if count == 0 || Instant::now() >= deadline {
+                tracing::info!("{count} tenants of racks {failing_racks:?} lack a standby");
+                return Ok(());
+            }
+            sleep(STANDBY_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Sends this client's part of `total_rate` requests per second. A rack is down during each of `losses`.
+    pub async fn send_traffic(
+        &self,
+        interval: Range<Instant>,
+        total_rate: f64,
+        losses: Vec<Range<Instant>>,
+    ) -> Report {
+        let traffic = Traffic {
+            tenants: self.tenants.clone(),
+            interval,
+            total_rate,
+            miss_rate: self.options.miss_rate / self.role.client_count as f64,
+            losses,
+        };
+        // A separate task, so that collecting its samples cannot delay a measurement.
+        tokio::spawn(traffic.send_traffic())
+            .await
+            .expect("the task does not panic")
+    }
+
+    /// Reads every written row and every audit log, so that a lost or repeated write is a wrong answer.
+    pub async fn verify_writes(&self) -> Report {
+        let mut report = Report::default();
+        let rows = self.tenants.iter().flat_map(|active| {
+            let ordinals = active.tenant.list_written_ordinals().into_iter();
+            ordinals.map(|ordinal| (active.clone(), ordinal))
+        });
+        let mut rows: Vec<_> = rows.collect();
+        fastrand::shuffle(&mut rows);
+        let reads = rows.into_iter().map(|(active, ordinal)| async move {
+            retry_request(|| active.read_row(ordinal)).await
+        });
+        report.add_samples("read-back of written rows", self.send_untimed(reads).await);
+        let checks = self.tenants.iter().cloned().map(|active| async move {
+            let (tenant, connections) = (&active.tenant, &active.connections);
+            retry_request(|| async {
+                tenant
+                    .check_audit_log(&mut connections.take_connection())
+                    .await
+            })
+            .await
+        });
+        report.add_samples("read-back of audit logs", self.send_untimed(checks).await);
+        let write_counts = self
+            .tenants
+            .iter()
+            .map(|active| active.tenant.count_acknowledged_writes());
+        report.add_count("acknowledged writes", write_counts.sum());
+        report
+    }
+}
+
+impl ClientRole {
+    /// Returns the limit on this client's untimed requests in flight. In a closed loop, the store
+    /// requests of a large fleet would otherwise collect at the slowest shard.
+    fn get_concurrency(&self) -> usize {
+        let total = (UNTIMED_REQUESTS_PER_SERVER * self.plans.len())
+            .min(32 * self.shard_urls.len().max(12));
+        total.div_ceil(self.client_count)
+    }
+}

@@ -1,0 +1,329 @@
+//! A client's measurement of one loss: the first answers, their cost, and the recovery.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::traffic::ActiveTenant;
+use super::{Class, FirstAnswer, LoadClient, StoreCost};
+use crate::report::{Report, StoreUsage};
+use crate::tenant::get_unix_microseconds;
+use crate::traffic::{Outcome, sleep_until_precisely};
+
+const SECOND: Duration = Duration::from_secs(1);
+const EGRESS_MB_PER_S_PER_LOST_TENANT: f64 = 0.7;
+/// The share of searches, read transactions and ORM pages among the first requests.
+const OTHER_CLASS_SHARE: f64 = 0.18;
+/// The measurement is set up by this long before the fault.
+const PREPARATION_LEAD: Duration = Duration::from_millis(1200);
+const TRACE_DURATION: Duration = Duration::from_secs(10);
+const FILL_POLL_INTERVAL: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    /// SIGKILL
+    Crash,
+    /// SIGSTOP; connections stay open
+    Silent,
+}
+
+pub struct Loss {
+    pub fault: Fault,
+    /// Position in the series, from 1.
+    pub number: usize,
+    pub rack: usize,
+    /// From the fault until the rack returns.
+    pub interval: Range<Instant>,
+    /// The racks that are down at any time of this measurement, `rack` among them.
+    pub down_racks: Vec<usize>,
+}
+
+#[derive(Deserialize)]
+struct NodeStatus {
+    recent_failovers: Vec<Failover>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Failover {
+    previous_owner: String,
+    unix_ms: u64,
+}
+
+struct LostTenant {
+    active: Arc<ActiveTenant>,
+    class: Class,
+    lacks_standby: bool,
+}
+
+impl LoadClient {
+    /// Measures `loss`. Call it some seconds before the fault, while traffic runs. `inject_fault`
+    /// is awaited at the time of the fault, and the first requests follow it.
+    pub async fn measure_loss(
+        &self,
+        loss: &Loss,
+        inject_fault: impl Future<Output = Result<()>>,
+    ) -> Result<Report> {
+        let (mut report, start_unix_ms) = (Report::default(), get_unix_microseconds() / 1000);
+        let preparation_time = loss.interval.start - PREPARATION_LEAD;
+        if !matches!(
+            timeout_at(preparation_time, self.refresh_statuses(&loss.down_racks)).await,
+            Ok(Ok(()))
+        ) {
+            report.add_count(
+                "losses for which an earlier listing of the owners was used",
+                1,
+            );
+        }
+        let lost_tenants = self.find_lost_tenants(loss, &mut report);
+        if self.role.index == 0 {
+            report.add_value("store egress limit, MB/s", self.limit_egress(loss).await?);
+        }
+        sleep_until(preparation_time).await;
+        let trace = self.store_control.start_trace(TRACE_DURATION).await?;
+        anyhow::ensure!(
+            Instant::now() < loss.interval.start,
+            "the preparation of loss {} ended after its fault",
+            loss.number
+        );
+        let (answers, store_report, fill_report) = tokio::join!(
+            self.send_first_requests(loss, &lost_tenants, inject_fault),
+            self.sample_store(loss),
+            self.observe_fills(loss, &lost_tenants),
+        );
+        let traced_requests = self.store_control.fetch_trace(trace).await?;
+        for (lost, mut answer) in lost_tenants.iter().zip(answers?) {
+            let start = loss.interval.start;
+            let interval = start..start + Duration::from_secs_f64(answer.sample.latency_ms / 1e3);
+            if lost.active.is_traced
+                && answer.sample.outcome == Outcome::Correct
+                && interval.end < preparation_time + TRACE_DURATION
+            {
+                let requests = traced_requests
+                    .get(&answer.tenant)
+                    .map_or(&[][..], Vec::as_slice);
+                answer.cost = Some(StoreCost::compute_cost(requests, interval));
+            }
+            report.first_answers.push(answer);
+        }
+        let failover_report = self.count_false_failovers(loss, start_unix_ms).await;
+        for result in [store_report, fill_report, failover_report] {
+            match result {
+                Ok(part) => report.merge(part),
+                Err(error) => {
+                    tracing::warn!("loss {}: {error:#}", loss.number);
+                    report.add_count("failed readings of statistics or statuses", 1);
+                }
+            }
+        }
+        Ok(report)
+    }
+
+    fn find_lost_tenants(&self, loss: &Loss, report: &mut Report) -> Vec<LostTenant> {
+        let statuses = self.statuses.lock();
+        let mut random = fastrand::Rng::new();
+        let mut classes = self.options.first_requests.iter().copied().cycle();
+        let mut lost_tenants = Vec::new();
+        for active in &self.tenants {
+            let Some(status) = statuses.get(&active.tenant.name) else {
+                report.add_count("tenants without an owner before a fault", 1);
+                continue;
+            };
+            if !self.is_in_racks(status.owner.as_ref(), &[loss.rack]) {
+                continue;
+            }
+            active.state.lock().loss_interval = Some(loss.interval.clone());
+            let class = classes
+                .next()
+                .unwrap_or_else(|| Class::draw_class(&mut random, OTHER_CLASS_SHARE));
+            lost_tenants.push(LostTenant {
+                active: active.clone(),
+                class: active.tenant.resolve_class(class),
+                lacks_standby: status.standby.is_none()
+                    || self.is_in_racks(status.standby.as_ref(), &loss.down_racks),
+            });
+            if let Some(bytes) = status.standby_bytes {
+                let percentage = 100.0 * bytes as f64 / active.tenant.template.file_bytes as f64;
+                report.add_value("standby size, % of a lost tenant", percentage);
+            }
+        }
+        report.add_count(
+            &format!("loss {:02}: lost tenants", loss.number),
+            lost_tenants.len(),
+        );
+        lost_tenants
+    }
+
+    /// Sets and returns the store's egress in MB/s.
+    async fn limit_egress(&self, loss: &Loss) -> Result<f64> {
+        let lost_count = (self.statuses.lock().values())
+            .filter(|status| self.is_in_racks(status.owner.as_ref(), &[loss.rack]))
+            .count();
+        let rate = match self.role.total_mb_per_s {
+            Some(rate) => rate as f64,
+            None => EGRESS_MB_PER_S_PER_LOST_TENANT * lost_count.max(1) as f64,
+        };
+        self.store_control.set_egress(rate).await?;
+        Ok(rate)
+    }
+
+    async fn send_first_requests(
+        &self,
+        loss: &Loss,
+        lost_tenants: &[LostTenant],
+        inject_fault: impl Future<Output = Result<()>>,
+    ) -> Result<Vec<FirstAnswer>> {
+        let lost_plans = self.role.plans.iter().filter(|plan| plan.rack == loss.rack);
+        let lost_urls: Vec<_> = lost_plans
+            .map(|plan| format!("{}/", plan.format_url()))
+            .collect();
+        let fault_time = loss.interval.start;
+        sleep_until_precisely(fault_time).await;
+        inject_fault.await?;
+        let send_request = |lost: &LostTenant| {
+            let (active, class) = (lost.active.clone(), lost.class);
+            let gate = active
+                .is_traced
+                .then(|| active.first_request_gate.clone().try_write_owned());
+            let mut connection = active.connections.take_connection();
+            let entry_url = connection.get_entry_url();
+            let task = tokio::spawn(async move {
+                let request = active
+                    .tenant
+                    .send_request(&mut connection, class, fastrand::u64(..));
+                let sample = active.time_request(fault_time, request).await;
+                drop(gate);
+                sample
+            });
+            (lost_urls.iter().any(|url| entry_url.starts_with(url)), task)
+        };
+        let tasks: Vec<_> = lost_tenants.iter().map(send_request).collect();
+        let mut answers = Vec::new();
+        for (lost, (is_entry_lost, task)) in lost_tenants.iter().zip(tasks) {
+            let tenant = &lost.active.tenant;
+            answers.push(FirstAnswer {
+                tenant: tenant.name.clone(),
+                template: tenant.template.spec,
+                durability: tenant.durability,
+                class: lost.class,
+                fault: loss.fault,
+                loss_number: loss.number,
+                is_entry_lost,
+                lacks_standby: lost.lacks_standby,
+                sample: task.await?,
+                cost: None,
+            });
+        }
+        Ok(answers)
+    }
+
+    /// On the first client, records the store's load in the second before the fault and each one after.
+    async fn sample_store(&self, loss: &Loss) -> Result<Report> {
+        let mut report = Report::default();
+        if self.role.index != 0 {
+            return Ok(report);
+        }
+        let mut time = loss.interval.start - SECOND;
+        sleep_until(time).await;
+        let mut previous = self.store.get_stats().await?;
+        while time + SECOND <= loss.interval.end {
+            let period = match time.checked_duration_since(loss.interval.start) {
+                None => "before a fault",
+                Some(Duration::ZERO) => "in second 0",
+                Some(_) => "in later seconds",
+            };
+            time += SECOND;
+            sleep_until(time).await;
+            let current = self.store.get_stats().await?;
+            let usage = StoreUsage::between(&previous, &current);
+            let queues = current
+                .total_links
+                .iter()
+                .map(|link| link.queue_seconds * 1e3);
+            report.add_value(&format!("store MB/s {period}"), usage.megabytes);
+            report.add_value(&format!("store requests/s {period}"), usage.request_count);
+            report.add_value(
+                &format!("store queue, ms, {period}"),
+                queues.fold(0.0, f64::max),
+            );
+            report.add_count("throttled store requests", usage.throttled_count as usize);
+            previous = current;
+        }
+        Ok(report)
+    }
+
+    /// Times the lost tenants' fills until the rack returns. It then pauses the unfinished ones,
+    /// which the disks cannot hold.
+    async fn observe_fills(&self, loss: &Loss, lost_tenants: &[LostTenant]) -> Result<Report> {
+        let (mut report, survivors) = (Report::default(), self.exclude_racks(&loss.down_racks));
+        let mut incomplete: Vec<_> = lost_tenants
+            .iter()
+            .map(|lost| lost.active.tenant.name.as_str())
+            .collect();
+        let mut poll_time = loss.interval.start;
+        while poll_time < loss.interval.end {
+            poll_time = (poll_time + FILL_POLL_INTERVAL).min(loss.interval.end);
+            sleep_until(poll_time).await;
+            // One overloaded tenant must not postpone the pause of the others' fills.
+            let is_complete = async |name: &&str| {
+                let status = timeout_at(
+                    poll_time + SECOND,
+                    survivors.select_admin().get_tenant(name),
+                )
+                .await;
+                Ok(matches!(status, Ok(Ok(status)) if status.state == "complete"))
+            };
+            let mut completions = survivors
+                .run_for_each(&incomplete, is_complete)
+                .await?
+                .into_iter();
+            let previous_count = incomplete.len();
+            incomplete.retain(|_| completions.next() == Some(false));
+            for _ in incomplete.len()..previous_count {
+                let name = format!("loss {:02}: seconds to hydration", loss.number);
+                report.add_value(&name, loss.interval.start.elapsed().as_secs_f64());
+            }
+        }
+        report.add_count(
+            &format!(
+                "loss {:02}: lost tenants incomplete at its end",
+                loss.number
+            ),
+            incomplete.len(),
+        );
+        let pauses = survivors.run_for_each(&incomplete, |name| {
+            survivors.select_admin().run_action(name, "fill/pause")
+        });
+        pauses.await.context("cannot pause the fills")?;
+        Ok(report)
+    }
+
+    /// On the first client, counts the takeovers since `start_unix_ms` from servers that did not fail.
+    async fn count_false_failovers(&self, loss: &Loss, start_unix_ms: u64) -> Result<Report> {
+        let mut report = Report::default();
+        if self.role.index == 0 {
+            let nodes = self
+                .exclude_racks(&loss.down_racks)
+                .select_admin()
+                .list_nodes()
+                .await?;
+            let nodes: Vec<NodeStatus> = serde_json::from_value(nodes)?;
+            let end_unix_ms =
+                get_unix_microseconds() / 1000 - loss.interval.end.elapsed().as_millis() as u64;
+            let failovers =
+                nodes
+                    .iter()
+                    .flat_map(|node| &node.recent_failovers)
+                    .filter(|failover| {
+                        (start_unix_ms..end_unix_ms).contains(&failover.unix_ms)
+                            && !self.is_in_racks(Some(&failover.previous_owner), &loss.down_racks)
+                    });
+            report.add_count("false failovers", failovers.count());
+        }
+        Ok(report)
+    }
+}
