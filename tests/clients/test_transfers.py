@@ -35,6 +35,7 @@ NODE = ["node", "--import", "tsx", "transfers.ts"]
 COMMANDS = {
     "Knex": NODE,
     "MikroORM": [*NODE, "mikro-orm"],
+    "Rust": [os.environ["RUST_TRANSFERS_BINARY"]],
 }
 # Each account fills several pages, which a new owner must fetch.
 SCHEMA = f"""
