@@ -1,14 +1,10 @@
 //! The HTTP front end of a pagefill server.
 
 mod admin;
-mod admin_settings;
-mod admin_undo;
-mod admin_usage;
 mod auth;
 mod backend;
 mod buffer_budget;
 mod client_socket;
-mod credentials;
 mod error;
 mod http_drain;
 mod key;

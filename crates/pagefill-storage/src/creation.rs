@@ -7,8 +7,8 @@ use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration
 
 use futures::TryStreamExt;
 use pagefill_format::{
-    Epoch, FormatError, LayerId, LayerKind, LogState, Manifest, Position, Slot, TenantLifecycle,
-    TenantName, Txid,
+    Durability, Epoch, FormatError, LayerId, LayerKind, LogState, Manifest, Position, Slot,
+    TenantLifecycle, TenantName, Txid,
     btree::{DATABASE_HEADER_BYTES, DatabaseHeader, create_empty_database},
 };
 use pagefill_scratch::VerifiedFile;
@@ -31,6 +31,22 @@ const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(5);
 const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Every server but those of release 0.1.0 writes it before it serves.
 const CLUSTER_VERSION_KEY: &str = "cluster/version";
+
+/// The settings that a tenant has from its activation on.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct InitialSettings {
+    /// By default `bucket`, or for a fork the level of its source.
+    pub durability: Option<Durability>,
+    pub size_quota_bytes: Option<u64>,
+}
+
+impl InitialSettings {
+    pub(crate) fn apply_to_manifest(self, manifest: &mut Manifest) -> Result<(), StorageError> {
+        manifest.state.durability = self.durability.unwrap_or(manifest.state.durability);
+        manifest.size_quota_bytes = self.size_quota_bytes;
+        Ok(())
+    }
+}
 
 /// Fails if the bucket's servers are of release 0.1.0, which cannot read the manifests that a creation writes.
 async fn check_server_release(store: &Store) -> Result<(), StorageError> {
@@ -220,6 +236,7 @@ async fn import_file(
     file: Arc<impl FileExt + Send + Sync + 'static>,
     file_length: u64,
     path: &Path,
+    settings: InitialSettings,
     progress: Progress<'_>,
 ) -> Result<BackupReport, StorageError> {
     let reject = |cause: FormatError| StorageError::File {
@@ -262,7 +279,10 @@ async fn import_file(
             layers: vec![Layer::new(bucket, page_size, snapshot)?],
         })
     };
-    create_tenant(bucket, upload_snapshot, |_| Ok(())).await
+    create_tenant(bucket, upload_snapshot, |manifest| {
+        settings.apply_to_manifest(manifest)
+    })
+    .await
 }
 
 /// Creates a tenant from the SQLite file at `path`, which nothing may change meanwhile.
@@ -279,7 +299,15 @@ pub async fn import_database(
         return create_empty_tenant(store, tenant).await;
     }
     let bucket = TenantBucket::new(store, tenant);
-    import_file(&bucket, file.into(), metadata.len(), path, progress).await
+    import_file(
+        &bucket,
+        file.into(),
+        metadata.len(),
+        path,
+        InitialSettings::default(),
+        progress,
+    )
+    .await
 }
 
 /// Like `import_database`, for a database in `TMPDIR`.
@@ -289,18 +317,36 @@ pub async fn import_temporary_database(
     file: Arc<VerifiedFile>,
     progress: Progress<'_>,
 ) -> Result<BackupReport, StorageError> {
+    import_temporary_file(store, tenant, file, InitialSettings::default(), progress).await
+}
+
+async fn import_temporary_file(
+    store: &Store,
+    tenant: &TenantName,
+    file: Arc<VerifiedFile>,
+    settings: InitialSettings,
+    progress: Progress<'_>,
+) -> Result<BackupReport, StorageError> {
     let directory = std::env::temp_dir();
     if file.get_length() == 0 {
         (file.append(&create_empty_database())).map_err(StorageError::for_path(&directory))?;
     }
     let (bucket, length) = (TenantBucket::new(store, tenant), file.get_length());
-    import_file(&bucket, file, length, &directory, progress).await
+    import_file(&bucket, file, length, &directory, settings, progress).await
 }
 
 pub async fn create_empty_tenant(
     store: &Store,
     tenant: &TenantName,
 ) -> Result<BackupReport, StorageError> {
+    create_empty_tenant_with_settings(store, tenant, InitialSettings::default()).await
+}
+
+pub async fn create_empty_tenant_with_settings(
+    store: &Store,
+    tenant: &TenantName,
+    settings: InitialSettings,
+) -> Result<BackupReport, StorageError> {
     let file = VerifiedFile::new(create_unlinked_file(&std::env::temp_dir()).await?);
-    import_temporary_database(store, tenant, file.into(), &|_, _| {}).await
+    import_temporary_file(store, tenant, file.into(), settings, &|_, _| {}).await
 }

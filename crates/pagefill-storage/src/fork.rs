@@ -7,7 +7,7 @@ use pagefill_store::{Priority, Store};
 use parking_lot::Mutex;
 
 use crate::{
-    BackupReport, Layer, LayerStack, RestoreTarget, StorageError, TenantBucket,
+    BackupReport, InitialSettings, Layer, LayerStack, RestoreTarget, StorageError, TenantBucket,
     creation::create_tenant, history::History, reachability::Reachability,
     restore::retry_collected, restore_plan::RestorePlan,
 };
@@ -54,6 +54,16 @@ pub async fn fork_tenant(
     source: &TenantName,
     tenant: &TenantName,
     target: RestoreTarget,
+) -> Result<BackupReport, StorageError> {
+    fork_tenant_with_settings(store, source, tenant, target, InitialSettings::default()).await
+}
+
+pub async fn fork_tenant_with_settings(
+    store: &Store,
+    source: &TenantName,
+    tenant: &TenantName,
+    target: RestoreTarget,
+    settings: InitialSettings,
 ) -> Result<BackupReport, StorageError> {
     let (source, bucket) = (
         &TenantBucket::new(store, source),
@@ -112,9 +122,9 @@ pub async fn fork_tenant(
         }
     };
     let build_layers = |fork_epoch| retry_collected(move || run_attempt(fork_epoch));
-    let inherit_durability = |manifest: &mut Manifest| {
+    let apply_settings = |manifest: &mut Manifest| {
         manifest.state.durability = *durability.lock();
-        Ok(())
+        settings.apply_to_manifest(manifest)
     };
-    create_tenant(bucket, build_layers, inherit_durability).await
+    create_tenant(bucket, build_layers, apply_settings).await
 }

@@ -45,12 +45,13 @@ pub use collection::{Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use copy::{BucketCopy, CopyError, CopyReport, check_not_copy, end_copy};
 pub use creation::{
-    create_empty_tenant, import_database, import_temporary_database, is_store_in_use,
+    InitialSettings, create_empty_tenant, create_empty_tenant_with_settings, import_database,
+    import_temporary_database, is_store_in_use,
 };
 pub use cutover_record::{undo_activation, undo_cutover};
 pub use deletion::{Purge, finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;
-pub use fork::fork_tenant;
+pub use fork::{fork_tenant, fork_tenant_with_settings};
 pub use frame_run::FrameRun;
 pub use image::{plan_reads, upload_layer, write_pages};
 pub use incremental_import::{ChangedFile, IMPORT_RESERVATION_TIMEOUT, IncrementalImport};

@@ -4,7 +4,10 @@ use std::{iter::zip, time::Duration};
 
 use futures::future::join_all;
 use pagefill_format::{NodeIdentity, Ownership, TenantName};
-use pagefill_storage::{COLLECTION_GRACE, Log, StorageError, TenantBucket};
+use pagefill_storage::{
+    COLLECTION_GRACE, InitialSettings, Log, RestoreTarget, StorageError, TenantBucket,
+    create_empty_tenant_with_settings, fork_tenant_with_settings,
+};
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -15,7 +18,33 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
+fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
+    if size_quota_bytes == Some(0) {
+        return Err(ErrorKind::InvalidRequest.with_message(
+                "a size quota of 0 is ambiguous: use 1 to stop all growth, or `none` (null in JSON) to remove the quota",
+            ));
+    }
+    Ok(())
+}
+
 impl Node {
+    /// Creates `tenant`, empty or as a fork of `seed`. No request finds it without `settings`.
+    pub async fn create_configured_tenant(
+        &self,
+        tenant: &TenantName,
+        seed: Option<&(TenantName, RestoreTarget)>,
+        settings: InitialSettings,
+    ) -> Result<(), RequestError> {
+        check_size_quota(settings.size_quota_bytes)?;
+        match seed {
+            Some((source, target)) => {
+                fork_tenant_with_settings(&self.store, source, tenant, *target, settings).await?
+            }
+            None => create_empty_tenant_with_settings(&self.store, tenant, settings).await?,
+        };
+        Ok(())
+    }
+
     pub(crate) async fn refresh_manifest(&self, tenant: &TenantName) -> Result<(), RequestError> {
         // An open that is in progress may have read the previous manifest.
         drop(self.lock_directory(tenant).await);
@@ -111,11 +140,7 @@ impl Node {
         tenant: &TenantName,
         size_quota_bytes: Option<u64>,
     ) -> Result<(), RequestError> {
-        if size_quota_bytes == Some(0) {
-            return Err(ErrorKind::InvalidRequest.with_message(
-                "a size quota of 0 is ambiguous: use 1 to stop all growth, or `none` (null in JSON) to remove the quota",
-            ));
-        }
+        check_size_quota(size_quota_bytes)?;
         (TenantBucket::new(&self.store, tenant).set_size_quota(size_quota_bytes)).await?;
         self.announce_manifest(tenant, "the size quota", false)
             .await

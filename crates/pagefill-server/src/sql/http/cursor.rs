@@ -3,7 +3,7 @@
 use std::io;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use pagefill_hrana::{Batch, StreamRequest};
@@ -57,8 +57,14 @@ pub(super) async fn serve_dump(
     State(state): State<AppState>,
     Tenant(tenant): Tenant,
     headers: HeaderMap,
+    RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
     let grant = (state.authenticator).authorize_tenant(get_bearer_token(&headers), &tenant)?;
+    if let Some(query) = query.filter(|query| !query.is_empty()) {
+        return Err(ApiError::invalid_request(format!(
+            "a dump takes no parameters, got {query:?}"
+        )));
+    }
     let mut stream = BackendStream {
         backend: state.backend,
         tenant,

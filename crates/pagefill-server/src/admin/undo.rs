@@ -2,25 +2,22 @@
 
 use std::sync::Arc;
 
-use axum::body::Bytes;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use pagefill_cluster::{Node, Restoration};
 use pagefill_format::{DeletedTenant, Epoch, Txid};
 use pagefill_storage::{RestorableState, RestoreTarget};
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::admin::{JsonResult, NodeState, TenantPath};
+use super::request::{AdminRequest, JsonResult, NoFields, TenantPath};
 use crate::{ApiError, TimeArgument};
 
 const DEFAULT_LIMIT: usize = 20;
 const MAX_LIMIT: usize = 10_000;
 
-pub(crate) fn build_router() -> Router<Arc<Node>> {
+pub(super) fn build_router() -> Router<Arc<Node>> {
     let route = |name| format!("/admin/v1/tenants/{{tenant}}/{name}");
     Router::new()
         .route(&route("restore-points"), get(list_restore_points))
@@ -29,19 +26,16 @@ pub(crate) fn build_router() -> Router<Arc<Node>> {
         .route(&route("purge"), post(purge_tenant))
 }
 
-/// An empty body stands for `{}`. The content type is not checked.
-fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
-    let body = if body.is_empty() { b"{}" } else { body };
-    serde_json::from_slice(body).map_err(ApiError::invalid_request)
-}
-
-fn resolve_target(
+/// `timestamp` is a string, or a number for a Unix time.
+pub(super) fn resolve_target(
     node: &Node,
     txid: Option<Txid>,
-    timestamp: Option<&str>,
+    timestamp: Option<Value>,
 ) -> Result<Option<RestoreTarget>, ApiError> {
-    let Some(text) = timestamp else {
-        return Ok(txid.map(RestoreTarget::Txid));
+    let text = match timestamp {
+        None => return Ok(txid.map(RestoreTarget::Txid)),
+        Some(Value::String(text)) => text,
+        Some(other) => other.to_string(),
     };
     if txid.is_some() {
         return Err(ApiError::invalid_request(
@@ -86,17 +80,15 @@ struct ListingParameters {
 }
 
 async fn list_restore_points(
-    State(node): NodeState,
     TenantPath(tenant): TenantPath,
-    parameters: Result<Query<ListingParameters>, QueryRejection>,
+    AdminRequest { node, query, .. }: AdminRequest<NoFields, ListingParameters>,
 ) -> JsonResult<Value> {
-    let Query(parameters) = parameters.map_err(ApiError::invalid_request)?;
-    let limit = parameters.limit.unwrap_or(DEFAULT_LIMIT);
+    let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
     if limit > MAX_LIMIT {
         let message = format!("limit {limit} exceeds the maximum of {MAX_LIMIT}");
         return Err(ApiError::invalid_request(message));
     }
-    let target = resolve_target(&node, parameters.txid, parameters.timestamp.as_deref())?;
+    let target = resolve_target(&node, query.txid, query.timestamp.map(Value::String))?;
     let target = target.unwrap_or(RestoreTarget::Latest);
     let listing = node.list_restore_points(&tenant, target, limit).await?;
     Ok(Json(json!({
@@ -111,21 +103,14 @@ async fn list_restore_points(
 #[serde(deny_unknown_fields)]
 struct RestoreRequest {
     txid: Option<Txid>,
-    /// A string, or a number for a Unix time.
     timestamp: Option<Value>,
 }
 
 async fn restore_tenant(
-    State(node): NodeState,
     TenantPath(tenant): TenantPath,
-    body: Bytes,
+    AdminRequest { node, body, .. }: AdminRequest<RestoreRequest>,
 ) -> JsonResult<Restoration> {
-    let RestoreRequest { txid, timestamp } = parse_body(&body)?;
-    let timestamp = timestamp.map(|value| match value {
-        Value::String(text) => text,
-        other => other.to_string(),
-    });
-    let target = resolve_target(&node, txid, timestamp.as_deref())?
+    let target = resolve_target(&node, body.txid, body.timestamp)?
         .ok_or_else(|| ApiError::invalid_request("the body needs a txid or a timestamp"))?;
     Ok(Json(node.restore_tenant(&tenant, target).await?))
 }
@@ -137,21 +122,19 @@ struct UndeleteRequest {
 }
 
 async fn undelete_tenant(
-    State(node): NodeState,
     TenantPath(tenant): TenantPath,
-    body: Bytes,
+    AdminRequest { node, body, .. }: AdminRequest<UndeleteRequest>,
 ) -> JsonResult<Value> {
-    let UndeleteRequest { epoch } = parse_body(&body)?;
-    let txid = node.undelete_tenant(&tenant, epoch).await?;
+    let txid = node.undelete_tenant(&tenant, body.epoch).await?;
     tracing::info!(%tenant, %txid, "undeleted tenant");
     Ok(Json(json!({"txid": txid})))
 }
 
 async fn purge_tenant(
-    State(node): NodeState,
     TenantPath(tenant): TenantPath,
+    request: AdminRequest,
 ) -> Result<StatusCode, ApiError> {
-    node.purge_tenant(&tenant).await?;
+    request.node.purge_tenant(&tenant).await?;
     tracing::info!(%tenant, "purged tenant");
     Ok(StatusCode::NO_CONTENT)
 }

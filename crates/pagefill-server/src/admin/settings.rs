@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::extract::State;
-use axum::routing::{MethodRouter, get};
-use axum::{Json, body::Bytes};
+use axum::routing::get;
+use axum::{Json, Router};
 use pagefill_cluster::Node;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::request::{AdminRequest, JsonResult};
 use crate::ApiError;
 
 #[derive(Deserialize)]
@@ -17,11 +17,15 @@ struct SettingsChange {
     retention: String,
 }
 
-pub(crate) fn build_settings_route() -> MethodRouter<Arc<Node>> {
-    get(get_settings).patch(change_settings)
+pub(super) fn build_router() -> Router<Arc<Node>> {
+    let get_settings = async |request: AdminRequest| read_settings(&request.node).await;
+    Router::new().route(
+        "/admin/v1/settings",
+        get(get_settings).patch(change_settings),
+    )
 }
 
-async fn get_settings(State(node): State<Arc<Node>>) -> Result<Json<Value>, ApiError> {
+async fn read_settings(node: &Node) -> JsonResult<Value> {
     let settings = node.read_settings().await?;
     let format_duration = |ms| humantime::format_duration(Duration::from_millis(ms)).to_string();
     Ok(Json(json!({
@@ -30,13 +34,12 @@ async fn get_settings(State(node): State<Arc<Node>>) -> Result<Json<Value>, ApiE
     })))
 }
 
-async fn change_settings(node: State<Arc<Node>>, body: Bytes) -> Result<Json<Value>, ApiError> {
-    let SettingsChange { retention } =
-        serde_json::from_slice(&body).map_err(ApiError::invalid_request)?;
+async fn change_settings(request: AdminRequest<SettingsChange>) -> JsonResult<Value> {
+    let (node, retention) = (request.node, request.body.retention);
     let duration = humantime::parse_duration(&retention).map_err(|error| {
         ApiError::invalid_request(format!("invalid retention {retention:?}: {error}"))
     })?;
     node.set_retention(duration).await?;
     tracing::info!(retention, "changed the retention");
-    get_settings(node).await
+    read_settings(&node).await
 }

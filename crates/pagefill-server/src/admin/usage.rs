@@ -1,44 +1,23 @@
-//! The admin API's usage report, and the spellings of a size quota.
+//! The admin API's usage report.
 
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use axum::Router;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
 use axum::response::Response;
 use axum::routing::get;
-use bytesize::ByteSize;
 use pagefill_cluster::{Node, UsageOrder, UsageQuery};
 use pagefill_format::TenantName;
-use serde::{Deserialize, Deserializer, de::Error};
-use serde_json::Value;
+use serde::Deserialize;
 
-use crate::admin::{NodeState, encode_large_json};
+use super::encode_large_json;
+use super::request::{AdminRequest, NoFields};
 use crate::{ApiError, TimeArgument};
 
 const DEFAULT_SINCE: &str = "1h ago";
 
-pub(crate) fn build_router() -> Router<Arc<Node>> {
+pub(super) fn build_router() -> Router<Arc<Node>> {
     Router::new().route("/admin/v1/usage", get(get_usage))
-}
-
-/// Accepts a number of bytes, a size such as `"1.5 GiB"`, or `null` or `"none"` for no quota.
-pub(crate) fn deserialize_size_quota<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<Option<u64>>, D::Error> {
-    let value = Value::deserialize(deserializer)?;
-    let size_quota_bytes = match &value {
-        Value::Null => return Ok(Some(None)),
-        Value::String(text) if text.trim().eq_ignore_ascii_case("none") => return Ok(Some(None)),
-        Value::String(text) => text.trim().parse().ok().map(|size: ByteSize| size.as_u64()),
-        value => value.as_u64(),
-    };
-    size_quota_bytes.map(|bytes| Some(Some(bytes))).ok_or_else(|| {
-        D::Error::custom(format!(
-            "invalid size quota {value}: expected a number of bytes, a size such as 500MB or 1.5GiB, or none"
-        ))
-    })
 }
 
 #[derive(Deserialize)]
@@ -52,11 +31,8 @@ struct UsageParameters {
     limit: Option<usize>,
 }
 
-async fn get_usage(
-    State(node): NodeState,
-    parameters: Result<Query<UsageParameters>, QueryRejection>,
-) -> Result<Response, ApiError> {
-    let Query(parameters) = parameters.map_err(ApiError::invalid_request)?;
+async fn get_usage(request: AdminRequest<NoFields, UsageParameters>) -> Result<Response, ApiError> {
+    let (node, parameters) = (request.node, request.query);
     let now_ms = node.get_unix_time_ms();
     let parse_time = |name: &str, text: &str| {
         let time: TimeArgument = text.parse().map_err(|error| {

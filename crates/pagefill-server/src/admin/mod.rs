@@ -1,0 +1,113 @@
+//! The admin API, the health check and metrics.
+
+mod credentials;
+mod nodes;
+mod request;
+mod settings;
+mod tenants;
+mod undo;
+mod usage;
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use metrics_exporter_prometheus::PrometheusHandle;
+use pagefill_cluster::Node;
+use serde::Serialize;
+
+use crate::request_body::read_body;
+use crate::{ApiError, Authenticator, Permission, get_bearer_token};
+
+const MAX_BODY_BYTES: usize = 2 << 20;
+
+/// Returns the endpoints for operators. All except `/health` require an admin token.
+pub fn build_admin_router(
+    node: Arc<Node>,
+    authenticator: Authenticator,
+    metrics: PrometheusHandle,
+) -> Router {
+    Router::new()
+        .merge(credentials::build_router())
+        .merge(nodes::build_router())
+        .merge(settings::build_router())
+        .merge(tenants::build_router())
+        .merge(undo::build_router())
+        .merge(usage::build_router())
+        .route("/metrics", get(async move || metrics.render()))
+        .route_layer(from_fn_with_state(authenticator, require_admin_token))
+        .route("/health", get(check_health))
+        .with_state(node)
+}
+
+async fn require_admin_token(
+    State(authenticator): State<Authenticator>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let required = if request.method().is_safe() {
+        Permission::ReadOnly
+    } else {
+        Permission::ReadWrite
+    };
+    let (parts, body) = request.into_parts();
+    let authorize = || authenticator.authorize_admin(get_bearer_token(&parts.headers), required);
+    authorize()?;
+    let body = read_body(body, MAX_BODY_BYTES, |_| Ok(())).await?;
+    authorize()?;
+    Ok(next.run(Request::from_parts(parts, body.into())).await)
+}
+
+/// A fleet's list is tens of megabytes of JSON, too much to encode on an async worker thread.
+async fn encode_large_json(value: impl Serialize + Send + 'static) -> Response {
+    let encoding = tokio::task::spawn_blocking(|| Json(value).into_response());
+    encoding.await.expect("encoding JSON does not panic")
+}
+
+async fn check_health(State(node): State<Arc<Node>>) -> Result<&'static str, StatusCode> {
+    node.is_ready()
+        .then_some("ok\n")
+        .ok_or(StatusCode::SERVICE_UNAVAILABLE)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use axum::body::{Body, Bytes};
+    use axum::routing::post;
+    use tower::ServiceExt;
+
+    use super::*;
+    use crate::{Claims, RootKey};
+
+    #[tokio::test]
+    async fn admin_token_is_checked_again_after_the_body() {
+        let key = RootKey::from_secret(b"test secret");
+        let authenticator = Authenticator::new(&key);
+        let router = Router::new()
+            .route("/", post(async |body: Bytes| body))
+            .route_layer(from_fn_with_state(
+                authenticator.clone(),
+                require_admin_token,
+            ));
+        let claims = Claims {
+            admin_permission: Some(Permission::ReadWrite),
+            ..Claims::default()
+        };
+        let authorization = format!("Bearer {}", key.sign_token(&claims).unwrap());
+        let late_body = Body::from_stream(futures::stream::once(async move {
+            authenticator.replace_keys(&[]);
+            Ok::<_, Infallible>("{}")
+        }));
+        for (body, expected_status) in [("{}".into(), 200), (late_body, 401)] {
+            let request = Request::post("/").header("authorization", &authorization);
+            let response = router.clone().oneshot(request.body(body).unwrap()).await;
+            assert_eq!(response.unwrap().status(), expected_status);
+        }
+    }
+}
