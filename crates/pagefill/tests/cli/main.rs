@@ -1,6 +1,5 @@
 //! Runs the `pagefill` binary as a user does.
 
-mod abandoned_transactions;
 mod admin_input;
 mod backup;
 mod credentials;
