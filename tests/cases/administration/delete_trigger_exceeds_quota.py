@@ -12,7 +12,8 @@ from harness import BugFound, Case, Cluster, RequestError, run_case
 from support.cluster import SMALL_SERVER_FLAGS
 from support.sql import try_sql
 
-CASES = [Case(excluded="shows a documented limit")]
+# A limit that docs/operations.md states.
+CASES = [Case(expected_failure=r"\(1\.50 times the quota\)$")]
 
 
 def check_quota(cluster: Cluster, is_control: bool) -> str:

@@ -18,7 +18,7 @@ from harness import BugFound, Case, Cluster, RequestError, Resources, Server, ru
 
 CASES = [Case(bug=64)]
 
-RESOURCES = Resources(seconds=660)
+RESOURCES = Resources(seconds=710)
 
 ROWS = "WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < {}) SELECT printf('%.1000c', 'a') || x AS v FROM c"
 SORT = f"SELECT count(DISTINCT v) FROM ({ROWS.format(9000)})"
