@@ -87,8 +87,6 @@ impl Serialize for Value {
 enum Kind {
     Null,
     Integer,
-    /// `django-libsql-backend` uses the alias.
-    #[serde(alias = "real")]
     Float,
     Text,
     Blob,

@@ -1,56 +1,55 @@
-//! Writes a database as SQL text that the `sqlite3` shell can load.
+//! Writes a database as SQL text that a tenant and the `sqlite3` shell can load.
+
+mod declaration;
+mod index_only;
+mod literal;
+mod load;
+mod postings;
+mod virtual_table;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use pagefill_hrana::Error;
 use rusqlite::Connection;
-use rusqlite::types::ValueRef;
 
+use self::literal::append_literal;
+pub(crate) use self::load::DumpStatement;
+use self::load::{CREATE_STAT4_SQL, LOCK_SQL, UNLOCK_SQL};
+use self::virtual_table::VirtualTable;
 use crate::cursor::SpoolWriter;
 use crate::lexer::{is_any_keyword, split_tokens};
 use crate::statement::{Executor, RowCounts, catch_allocation_failure};
 use crate::table::{TableColumns, is_autoincrement, quote_name};
 
-/// Tables come first, and SQLite's own after those that create them.
-const SCHEMA_SQL: &str = "SELECT name, sql, type = 'table', rootpage = 0 FROM main.sqlite_schema
-    WHERE sql NOT NULL ORDER BY type != 'table', name LIKE 'sqlite\\_%' ESCAPE '\\', rowid";
+/// Each object, with the stage in which it is created. An FTS4 table can take its columns from a table or a view.
+const SCHEMA_SQL: &str = "SELECT name, sql, CASE
+        WHEN type = 'view' THEN 1 WHEN type != 'table' THEN 4 WHEN rootpage = 0 THEN 2
+        WHEN name LIKE 'sqlite\\_%' ESCAPE '\\' THEN 3 ELSE 0 END AS stage
+    FROM main.sqlite_schema WHERE sql NOT NULL ORDER BY stage, rowid";
+/// Ends each statement that a tenant does not give to SQLite. See [`DumpStatement`].
+const SHELL_COMMENT: &str = " /* dump */";
+/// The text around an object's definition and its name. A trigger can have the name of a table.
+const SCHEMA_UPDATE_PARTS: [&str; 3] = [
+    "UPDATE sqlite_schema SET sql=",
+    " WHERE rowid=(SELECT max(rowid) FROM sqlite_schema WHERE name=",
+    ")",
+];
 
-fn append_blob(text: &mut String, bytes: &[u8]) {
-    let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
-    text.push_str("X'");
-    text.extend(digits.map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])));
-    text.push('\'');
-}
+/// The values of `stage` in [`SCHEMA_SQL`] for the kinds of table.
+const TABLE_STAGE: u8 = 0;
+const VIRTUAL_TABLE_STAGE: u8 = 2;
+const INTERNAL_TABLE_STAGE: u8 = 3;
 
-/// Older versions of SQLite round some of the shortest forms to a neighbor, so a fraction gets 18 digits.
-fn append_float(text: &mut String, value: f64) {
-    match value.fract() == 0.0 && value.abs() < 1e15 {
-        true => _ = write!(text, "{value:?}"),
-        false => _ = write!(text, "{value:.17e}"),
-    }
-}
-
-/// Appends a literal that SQLite reads back as exactly `value`.
-fn append_literal(text: &mut String, value: ValueRef<'_>) {
-    match value {
-        ValueRef::Null => text.push_str("NULL"),
-        ValueRef::Integer(value) => _ = write!(text, "{value}"),
-        ValueRef::Real(value) if value.is_finite() => append_float(text, value),
-        ValueRef::Real(value) => text.push_str(if value > 0.0 { "9e999" } else { "-9e999" }),
-        ValueRef::Blob(bytes) => append_blob(text, bytes),
-        ValueRef::Text(bytes) => match str::from_utf8(bytes) {
-            // The shell drops a carriage return at the end of a line.
-            Ok(value) if !value.contains(['\0', '\r']) => {
-                _ = write!(text, "'{}'", value.replace('\'', "''"))
-            }
-            _ => {
-                text.push_str("CAST(");
-                append_blob(text, bytes);
-                text.push_str(" AS TEXT)");
-            }
-        },
-    }
+/// Returns the statements that replace the definition of the object `name`, which was just created, by `sql`.
+fn format_schema_update(name: &str, sql: &str) -> String {
+    let [prefix, infix, suffix] = SCHEMA_UPDATE_PARTS;
+    let mut text = format!("{UNLOCK_SQL}{SHELL_COMMENT};\n{prefix}");
+    append_literal(&mut text, sql.into());
+    text += infix;
+    append_literal(&mut text, name.into());
+    format!("{text}{suffix}{SHELL_COMMENT};\n{LOCK_SQL}{SHELL_COMMENT};")
 }
 
 /// The shell reads CRLF as LF, and a name has no escape sequences.
@@ -85,12 +84,7 @@ fn format_definition(name: &str, sql: &str) -> String {
         .find(is_terminated)
         .unwrap_or("*/;");
     if split_tokens(sql).any(|token| token.contains("\r\n")) {
-        text += "\nPRAGMA writable_schema=ON;\nUPDATE sqlite_schema SET sql=";
-        append_literal(&mut text, sql.into());
-        // A trigger can have the name of a table, so the name does not identify the new row.
-        text += " WHERE rowid=(SELECT max(rowid) FROM sqlite_schema WHERE name=";
-        append_literal(&mut text, name.into());
-        text += ");\nPRAGMA writable_schema=RESET;";
+        _ = write!(text, "\n{}", format_schema_update(name, sql));
         if split_tokens(sql)
             .take(3)
             .any(|token| is_any_keyword(token, &["INDEX"]))
@@ -104,10 +98,10 @@ fn format_definition(name: &str, sql: &str) -> String {
 fn write_rows(
     connection: &Connection,
     table: &str,
+    columns: &[String],
     writer: &mut SpoolWriter,
     row_counts: &Cell<RowCounts>,
 ) -> Result<(), Error> {
-    let columns = TableColumns::read(connection, table)?.into_copied_names();
     let (name, list) = (quote_name(table), columns.join(","));
     check_name(&list)?;
     let mut statement = connection.prepare(&format!("SELECT {list} FROM main.{name}"))?;
@@ -135,14 +129,29 @@ fn write_rows(
 impl Executor {
     pub fn write_dump(&mut self, writer: &mut SpoolWriter) -> Result<(), Error> {
         self.run_internal_sql("BEGIN")?;
+        let flags = {
+            let sandbox = self.sandbox.lock();
+            (
+                sandbox.is_connection_modified,
+                sandbox.has_temporary_objects,
+            )
+        };
+        let counters = self.get_counters();
         let result = self.write_objects(writer);
+        // This also removes the temporary tables.
         self.roll_back_connection()?;
+        self.set_counters(counters);
+        let mut sandbox = self.sandbox.lock();
+        (
+            sandbox.is_connection_modified,
+            sandbox.has_temporary_objects,
+        ) = flags;
         result
     }
 
-    fn write_objects(&self, writer: &mut SpoolWriter) -> Result<(), Error> {
+    fn write_objects(&mut self, writer: &mut SpoolWriter) -> Result<(), Error> {
         writer.write_line("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;");
-        let objects: Vec<(String, String, bool, bool)> = self.run_queries(|connection| {
+        let objects: Vec<(String, String, u8)> = self.run_queries(|connection| {
             for pragma in ["application_id", "user_version"] {
                 let value: i64 = connection.pragma_query_value(None, pragma, |row| row.get(0))?;
                 if value != 0 {
@@ -153,35 +162,118 @@ impl Executor {
             let objects = statement.query_map([], |row| row.try_into())?;
             Ok(objects.collect::<Result<_, _>>()?)
         })?;
-        let mut has_sequence_table = false;
-        for (name, sql, is_table, is_virtual) in &objects {
-            check_name(name)?;
-            match name.as_str() {
-                "sqlite_sequence" if has_sequence_table => {
-                    writer.write_line("DELETE FROM sqlite_sequence;")
-                }
-                "sqlite_stat1" => writer.write_line("ANALYZE sqlite_schema;"),
-                _ if name.starts_with("sqlite_") => continue,
-                // CREATE VIRTUAL TABLE would create and fill the shadow tables, which follow.
-                _ if *is_table && *is_virtual => {
-                    let mut line = "PRAGMA writable_schema=ON;\nINSERT INTO sqlite_schema(rootpage,type,name,tbl_name,sql) VALUES(0".to_owned();
-                    for text in ["table", name, name, sql] {
-                        line.push(',');
-                        append_literal(&mut line, text.into());
-                    }
-                    writer.write_line(&(line + ");\nPRAGMA writable_schema=RESET;"));
+        objects.iter().try_for_each(|(name, ..)| check_name(name))?;
+        let mut shadow_tables = BTreeSet::new();
+        let mut virtual_tables = Vec::new();
+        for (name, sql, _) in objects
+            .iter()
+            .filter(|(.., stage)| *stage == VIRTUAL_TABLE_STAGE)
+        {
+            let table = ignore_unreadable(
+                self.run_queries(|connection| VirtualTable::open(connection, name, sql)),
+            )?
+            .flatten();
+            shadow_tables.extend(table.iter().flat_map(|table| table.shadow_tables.clone()));
+            virtual_tables.push(table);
+        }
+        let (mut virtual_tables, mut has_sequence_table) = (virtual_tables.into_iter(), false);
+        for (name, sql, stage) in &objects {
+            match (*stage, name.as_str()) {
+                (TABLE_STAGE, _) if shadow_tables.contains(&name.to_ascii_lowercase()) => continue,
+                (VIRTUAL_TABLE_STAGE, _) => {
+                    self.write_virtual_table(
+                        name,
+                        sql,
+                        virtual_tables.next().flatten(),
+                        &objects,
+                        writer,
+                    )?;
                     continue;
                 }
+                (INTERNAL_TABLE_STAGE, "sqlite_sequence") if has_sequence_table => {
+                    writer.write_line("DELETE FROM sqlite_sequence;")
+                }
+                (INTERNAL_TABLE_STAGE, "sqlite_stat1") => {
+                    writer.write_line("ANALYZE sqlite_schema;")
+                }
+                (INTERNAL_TABLE_STAGE, "sqlite_stat4") => writer.write_line(&format!(
+                    "ANALYZE sqlite_schema;\n{}",
+                    [UNLOCK_SQL, CREATE_STAT4_SQL, LOCK_SQL]
+                        .map(|sql| format!("{sql}{SHELL_COMMENT};"))
+                        .join("\n")
+                )),
+                (INTERNAL_TABLE_STAGE, _) => continue,
                 _ => writer.write_line(&format_definition(name, sql)),
             }
-            has_sequence_table |= is_autoincrement(sql);
-            if *is_table {
-                self.run_queries(|connection| {
-                    write_rows(connection, name, writer, &self.row_counts)
-                })?;
+            has_sequence_table |= *stage == TABLE_STAGE && is_autoincrement(sql);
+            if matches!(*stage, TABLE_STAGE | INTERNAL_TABLE_STAGE) {
+                self.write_table_rows(name, writer)?;
             }
+        }
+        if objects.iter().any(|(name, ..)| name == "sqlite_stat1") {
+            // The connection that loads the dump would not read the statistics otherwise.
+            writer.write_line("ANALYZE sqlite_schema;");
         }
         writer.write_line("COMMIT;");
         Ok(())
+    }
+
+    fn write_table_rows(&self, name: &str, writer: &mut SpoolWriter) -> Result<(), Error> {
+        self.run_queries(|connection| {
+            let columns = TableColumns::read(connection, name)?.into_copied_names();
+            write_rows(connection, name, &columns, writer, &self.row_counts)
+        })
+    }
+
+    /// Without a `table` that can be read, copies its row of the schema table and its shadow tables among
+    /// `objects`. Only the shell can load those.
+    fn write_virtual_table(
+        &mut self,
+        name: &str,
+        sql: &str,
+        table: Option<VirtualTable<'_>>,
+        objects: &[(String, String, u8)],
+        writer: &mut SpoolWriter,
+    ) -> Result<(), Error> {
+        if let Some(table) = &table {
+            // Reading an index is slower than reading a table of its size, and the dump has its own limit.
+            let (offset, statement_timeout) = (writer.get_length(), self.limits.statement_timeout);
+            self.limits.statement_timeout = statement_timeout.max(self.limits.transaction_timeout);
+            let result =
+                self.run_queries(|connection| table.write(connection, writer, &self.row_counts));
+            self.limits.statement_timeout = statement_timeout;
+            // Without the transaction, the rest of the dump would be of another state.
+            if self.connection.is_autocommit() {
+                return result;
+            }
+            if ignore_unreadable(result)?.is_some() {
+                return Ok(());
+            }
+            writer.discard_from(offset);
+        }
+        let mut line = format!(
+            "{UNLOCK_SQL};\nINSERT INTO sqlite_schema(rootpage,type,name,tbl_name,sql) VALUES(0"
+        );
+        for text in ["table", name, name, sql] {
+            line.push(',');
+            append_literal(&mut line, text.into());
+        }
+        writer.write_line(&format!("{line});\n{LOCK_SQL};"));
+        let shadow_tables = table.map(|table| table.shadow_tables).unwrap_or_default();
+        for (name, sql, stage) in objects {
+            if *stage == TABLE_STAGE && shadow_tables.contains(&name.to_ascii_lowercase()) {
+                writer.write_line(&format_definition(name, sql));
+                self.write_table_rows(name, writer)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns `None` if a virtual table lacks a tokenizer, a function or its content, or its index is inconsistent.
+fn ignore_unreadable<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(error) if matches!(error.code.as_str(), "SQLITE_ERROR" | "SQLITE_CORRUPT") => Ok(None),
+        result => result.map(Some),
     }
 }

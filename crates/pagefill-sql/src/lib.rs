@@ -16,7 +16,6 @@ mod failure;
 mod foreign_keys;
 mod intent;
 mod limits;
-mod math;
 mod pacing;
 mod profile;
 mod quoted_names;
@@ -48,7 +47,6 @@ pub use intent::{
     Intent, classify_requests, has_write_statement, may_commit, may_read_after_commit,
 };
 pub use limits::Limits;
-pub use math::register_math_functions;
 pub use pagefill_scratch::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
 pub use profile::ClientProfile;
 pub use sandbox::Access;

@@ -17,6 +17,7 @@ use crate::alter_column::{AlterColumn, list_tokens, unquote_name};
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
+use crate::dump::DumpStatement;
 use crate::foreign_keys::UncountedKeys;
 use crate::lexer::{
     StatementKind, classify_statement, is_delete, is_full_rollback, may_free_memory,
@@ -145,10 +146,15 @@ impl Executor {
         } else if self.connection.is_autocommit() {
             self.has_only_deletes.store(true, Relaxed);
         }
-        if kind == StatementKind::SchemaWrite
-            && let Some(alteration) = AlterColumn::parse(sql)
-        {
-            self.alter_column(&alteration)?;
+        let own_result = match DumpStatement::parse(sql) {
+            Some(statement) => Some(self.run_dump_statement(&statement)),
+            None => (kind == StatementKind::SchemaWrite)
+                .then(|| AlterColumn::parse(sql))
+                .flatten()
+                .map(|alteration| self.alter_column(&alteration)),
+        };
+        if let Some(result) = own_result {
+            result?;
             sink.into_iter()
                 .for_each(|sink| sink.set_columns(Vec::new()));
             return Ok(Changes::default());

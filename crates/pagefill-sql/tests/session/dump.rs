@@ -22,7 +22,7 @@ const SCHEMA: &str = r#"
     ;
     ANALYZE;"#;
 
-fn read_dump(session: &mut Session) -> Result<String, Error> {
+pub fn read_dump(session: &mut Session) -> Result<String, Error> {
     let (mut text, mut request) = (String::new(), StreamRequest::SpoolDump);
     loop {
         let StreamResponse::CursorChunk(chunk) = send_request(session, request, Access::ReadOnly)?
@@ -37,6 +37,17 @@ fn read_dump(session: &mut Session) -> Result<String, Error> {
     }
 }
 
+/// Returns the databases that SQLite and a session make from `dump`.
+pub fn load_dump(dump: &str) -> [Database; 2] {
+    let copies = [(); 2].map(|()| Database {
+        directory: TempDir::new().unwrap(),
+    });
+    copies[0].connect().execute_batch(dump).unwrap();
+    let request = StreamRequest::Sequence(dump.into());
+    send_request(&mut copies[1].open_session(), request, Access::ReadWrite).unwrap();
+    copies
+}
+
 #[test]
 fn dump_recreates_the_database_exactly() {
     let database = Database::new();
@@ -44,13 +55,13 @@ fn dump_recreates_the_database_exactly() {
     run_script(&mut session, SCHEMA);
     let dump = read_dump(&mut session).unwrap();
     assert!(!session.has_stream_state());
-    let copy = Connection::open_in_memory().unwrap();
-    copy.execute_batch(&dump).unwrap();
+    let copies = load_dump(&dump);
     for sql in [
         r#"SELECT concat_ws(' ', _rowid_, kind, hex(value), quote(value)) FROM "any ""value""#,
         "SELECT concat(type, name, trim(sql, char(10, 32))) FROM sqlite_schema ORDER BY 1",
         "SELECT concat(id, parent, name, seq) FROM child, sqlite_sequence",
         "SELECT concat(tbl, idx, stat) FROM sqlite_stat1 ORDER BY 1",
+        "SELECT concat(tbl, idx, neq, nlt, ndlt, hex(sample)) FROM sqlite_stat4 ORDER BY 1",
         "SELECT concat(documents.rowid, id) FROM documents('page'), boxes WHERE low < 2",
         "SELECT concat(user_version, integrity_check) FROM pragma_user_version, pragma_integrity_check",
     ] {
@@ -60,10 +71,12 @@ fn dump_recreates_the_database_exactly() {
             rows.unwrap().map(Result::unwrap).collect::<Vec<_>>()
         };
         let expected = query_rows(&database.connect());
-        assert!(
-            !expected.is_empty() && query_rows(&copy) == expected,
-            "{sql}"
-        );
+        for copy in &copies {
+            assert!(
+                !expected.is_empty() && query_rows(&copy.connect()) == expected,
+                "{sql}"
+            );
+        }
     }
 
     let mut session = database.open_limited_session(Limits {
@@ -99,17 +112,19 @@ fn dump_keeps_schema_text_that_the_shell_would_change() {
     copy.execute_batch(&lines.collect::<Vec<_>>().join("\n"))
         .unwrap();
     assert!(copy.is_autocommit());
-    let [expected, actual] = [database.connect(), copy].map(|connection| {
-        connection
-            .execute_batch("INSERT INTO t VALUES (3, 'c')")
-            .unwrap();
-        let sql = "SELECT concat((SELECT group_concat(id || body) FROM lines),
+    let [_, tenant] = load_dump(&dump);
+    let [expected, actual, actual_in_tenant] =
+        [database.connect(), copy, tenant.connect()].map(|connection| {
+            connection
+                .execute_batch("INSERT INTO t VALUES (3, 'c')")
+                .unwrap();
+            let sql = "SELECT concat((SELECT group_concat(id || body) FROM lines),
             (SELECT group_concat(go) FROM halves), (SELECT * FROM pragma_integrity_check))";
-        connection
-            .query_one(sql, [], |row| row.get::<_, String>(0))
-            .unwrap()
-    });
-    assert_eq!(actual, expected);
+            connection
+                .query_one(sql, [], |row| row.get::<_, String>(0))
+                .unwrap()
+        });
+    assert_eq!([&actual, &actual_in_tenant], [&expected; 2]);
 
     run_sql(&mut session, "CREATE TABLE \"a\r\nb\" (id)").unwrap();
     assert!(

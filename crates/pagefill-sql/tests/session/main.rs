@@ -4,6 +4,7 @@ mod counters;
 mod dialect;
 mod drop_table;
 mod dump;
+mod dump_virtual_tables;
 mod failures;
 mod foreign_keys;
 mod intent;
