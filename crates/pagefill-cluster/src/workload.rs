@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use pagefill_hrana::{PipelineRequest, Stmt, StreamRequest};
-use pagefill_sql::{ClientProfile, StoredSql};
+use pagefill_sql::{ClientProfile, SetZeros, StoredSql};
 use pagefill_sqlite::Workload;
 use pagefill_storage::run_blocking;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -43,24 +43,39 @@ fn check_sql_size(
     }
 }
 
-/// Begins the encoded requests of a native client. Peer protocol version 3 has no field for the profile,
-/// so it is a member of the first request's object, which a server that predates it ignores.
-const NATIVE_PREFIX: &[u8] = br#"[{"profile":"native","#;
+/// What peer protocol version 3 has no field for. Unless it is the default, it is the first member of the
+/// first request's JSON object, where a server that predates it ignores it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PipelineExtension {
+    pub profile: ClientProfile,
+    pub set_zeros: SetZeros,
+}
 
-fn encode_json(requests: &[StreamRequest], profile: ClientProfile) -> Vec<u8> {
+const EXTENSION_PREFIX: &[u8] = br#"[{"extension":"#;
+
+fn encode_json(requests: &[StreamRequest], extension: PipelineExtension) -> Vec<u8> {
     let json = serde_json::to_vec(requests).expect("a request is valid JSON");
-    match (profile, json.strip_prefix(b"[{")) {
-        (ClientProfile::Native, Some(members)) => [NATIVE_PREFIX, members].concat(),
+    match json.strip_prefix(b"[{") {
+        Some(members) if extension != PipelineExtension::default() => {
+            let extension = serde_json::to_vec(&extension).expect("it is valid JSON");
+            [EXTENSION_PREFIX, &extension, b",", members].concat()
+        }
         _ => json,
     }
 }
 
+/// Reads only the start of `json`.
+fn decode_extension(json: &[u8]) -> PipelineExtension {
+    let decode =
+        |json| PipelineExtension::deserialize(&mut serde_json::Deserializer::from_slice(json)).ok();
+    (json.strip_prefix(EXTENSION_PREFIX).and_then(decode)).unwrap_or_default()
+}
+
 fn decode_json(json: &[u8]) -> serde_json::Result<(Vec<StreamRequest>, ClientProfile)> {
-    let profile = match json.starts_with(NATIVE_PREFIX) {
-        true => ClientProfile::Native,
-        false => ClientProfile::Hrana,
-    };
-    Ok((serde_json::from_slice(json)?, profile))
+    Ok((
+        serde_json::from_slice(json)?,
+        decode_extension(json).profile,
+    ))
 }
 
 /// Approximates the size of the JSON encoding of `request`.
@@ -148,6 +163,16 @@ impl PipelineRequests {
         }
     }
 
+    pub fn get_extension(&self) -> PipelineExtension {
+        match self {
+            Self::Parsed(pipeline, _) => PipelineExtension {
+                profile: pipeline.workload.profile,
+                set_zeros: pipeline.baton.unwrap_or_default().counters.set_zeros,
+            },
+            Self::Encoded(json) => decode_extension(json),
+        }
+    }
+
     /// Returns whether the only request is `request`, which has no fields.
     pub fn is_only(&self, request: StreamRequest) -> bool {
         match self {
@@ -184,7 +209,7 @@ impl Serialize for PipelineRequests {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let json = match self {
             Self::Parsed(ParsedPipeline { workload, .. }, json) => {
-                json.get_or_init(|| encode_json(&workload.requests, workload.profile).into())
+                json.get_or_init(|| encode_json(&workload.requests, self.get_extension()).into())
             }
             Self::Encoded(json) => json,
         };
@@ -277,7 +302,13 @@ mod tests {
     fn profile_is_encoded_so_that_an_older_server_ignores_it() {
         for requests in [vec![StreamRequest::Close], create_references(3)] {
             for profile in [ClientProfile::Hrana, ClientProfile::Native] {
-                let json = encode_json(&requests, profile);
+                let set_zeros = SetZeros {
+                    rowid: false,
+                    change_counts: requests.len() > 1,
+                };
+                let extension = PipelineExtension { profile, set_zeros };
+                let json = encode_json(&requests, extension);
+                assert_eq!(decode_extension(&json), extension);
                 assert_eq!(decode_json(&json).unwrap(), (requests.clone(), profile));
                 let older_requests: Vec<StreamRequest> = serde_json::from_slice(&json).unwrap();
                 assert_eq!(older_requests, requests);

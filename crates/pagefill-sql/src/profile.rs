@@ -1,8 +1,9 @@
 //! How a session serves each kind of client.
 
 use pagefill_hrana::{Error, Value};
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientProfile {
     /// A third-party client, which may open a new stream for any statement, and which gets an error
     /// wherever that or its own defects would change a result.

@@ -2,7 +2,7 @@
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use pagefill_format::{Epoch, RequestId};
-use pagefill_sql::{Counters, Session};
+use pagefill_sql::{Counters, Session, SetZeros};
 use serde::{Deserialize, Serialize};
 
 use crate::{ErrorKind, RequestError, message::wire::encode_message};
@@ -63,11 +63,12 @@ impl Baton {
     pub fn decode(text: &str) -> Result<Self, RequestError> {
         let decode_fields = || {
             let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-            let (mut baton, remainder) = postcard::take_from_bytes::<Self>(&bytes).ok()?;
+            let (mut baton, mut remainder) = postcard::take_from_bytes::<Self>(&bytes).ok()?;
             if baton.stream.is_some() {
-                baton.transaction = (postcard::from_bytes(remainder))
-                    .unwrap_or(TransactionState::OpenWithConnectionState);
+                (baton.transaction, remainder) = (postcard::take_from_bytes(remainder))
+                    .unwrap_or((TransactionState::OpenWithConnectionState, &[]));
             }
+            baton.counters.set_zeros = postcard::from_bytes(remainder).unwrap_or_default();
             Some(baton)
         };
         decode_fields().ok_or_else(|| {
@@ -76,16 +77,40 @@ impl Baton {
     }
 
     pub fn encode(&self) -> String {
-        BASE64_URL_SAFE_NO_PAD.encode(match self.stream {
-            Some(_) => encode_message(&(self, self.transaction)),
-            None => encode_message(self),
-        })
+        let mut bytes = encode_message(self).to_vec();
+        if self.stream.is_some() {
+            bytes.extend(encode_message(&self.transaction));
+        }
+        if self.counters.set_zeros != SetZeros::default() {
+            bytes.extend(encode_message(&self.counters.set_zeros));
+        }
+        BASE64_URL_SAFE_NO_PAD.encode(bytes)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn counters_that_are_set_to_zero_follow_the_other_fields() {
+        for stream in [None, Some((Epoch::new(3), RequestId::generate()))] {
+            let mut baton = Baton {
+                stream,
+                ..Baton::default()
+            };
+            let older_bytes = BASE64_URL_SAFE_NO_PAD.decode(baton.encode()).unwrap();
+            baton.counters.set_zeros.change_counts = true;
+            assert!(
+                (BASE64_URL_SAFE_NO_PAD.decode(baton.encode()).unwrap()).starts_with(&older_bytes)
+            );
+            let decoded = Baton::decode(&baton.encode()).unwrap();
+            assert_eq!(
+                (decoded.counters, decoded.transaction),
+                (baton.counters, baton.transaction)
+            );
+        }
+    }
 
     #[test]
     fn transaction_state_extends_the_autocommit_flag_of_0fdca77() {

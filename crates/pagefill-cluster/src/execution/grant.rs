@@ -25,7 +25,7 @@ pub struct Grant {
     /// The key that signed the token. Protocol version 2 lacks it, so it is sent after the message.
     #[serde(skip)]
     pub key_id: Option<KeyId>,
-    /// Set by the endpoint. It reaches other servers inside the encoded requests, as `Workload::profile`.
+    /// Set by the endpoint. It reaches other servers inside the encoded requests.
     #[serde(skip)]
     pub profile: ClientProfile,
 }

@@ -77,10 +77,24 @@ pub enum Operation {
 
 /// A client's pipeline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "(PipelineRequests, Baton, Grant)")]
 pub(crate) struct Pipeline {
     pub requests: PipelineRequests,
     pub baton: Baton,
     pub grant: Grant,
+}
+
+impl From<(PipelineRequests, Baton, Grant)> for Pipeline {
+    /// Restores the fields that are encoded inside `requests`.
+    fn from((requests, mut baton, mut grant): (PipelineRequests, Baton, Grant)) -> Self {
+        let extension = requests.get_extension();
+        (grant.profile, baton.counters.set_zeros) = (extension.profile, extension.set_zeros);
+        Self {
+            requests,
+            baton,
+            grant,
+        }
+    }
 }
 
 /// One delivery of a request that only the owner of `epoch` may execute.
