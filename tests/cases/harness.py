@@ -1,6 +1,6 @@
 """Runs unchanged `pagefill` programs as separate processes, for the scripts in this directory.
 
-`PAGEFILL_BINARY` names the binary; the default is `target/release/pagefill`. `run_case` moves the script
+`PAGEFILL_BINARY` names the binary; the default is `target/debug/pagefill`. `run_case` moves the script
 into a network namespace of its own, so every address is private loopback and scripts can run side by side.
 That needs root and iproute2, and `Cluster.cut_link` also needs nftables.
 """
@@ -23,7 +23,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-BINARY = os.path.abspath(os.environ.get("PAGEFILL_BINARY", "target/release/pagefill"))
+BINARY = os.path.abspath(os.environ.get("PAGEFILL_BINARY", "target/debug/pagefill"))
 CLONE_NEWNET = 0x40000000
 STORE_URL = "http://127.0.0.1:9000"
 FIRST_GROUP_ID = 61000

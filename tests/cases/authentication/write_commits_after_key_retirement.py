@@ -17,7 +17,7 @@ CASES = [Case(bug=145)]
 RESOURCES = Resources(cores=1)
 
 SLOW_READ = "WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s WHERE x < 5000000) SELECT count(*) FROM s"
-SLOW_READ_COUNT = 10
+SLOW_READ_COUNT = 30
 
 
 def check_retirement(cluster: Cluster, is_control: bool) -> str:

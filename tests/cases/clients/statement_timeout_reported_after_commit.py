@@ -21,9 +21,13 @@ await client.execute(`CREATE TABLE reports (${columns})`);
 // The search takes quadratic time within one instruction of SQLite's virtual machine.
 const search = "? LIKE ?";
 const args = ["a".repeat(1_000_000), `%${"a".repeat(1900)}b`];
-let startTime = Date.now();
-await client.execute({ sql: `SELECT ${search}`, args });
-const searchCount = Math.ceil(Number(process.env.DURATION_MS) / (Date.now() - startTime));
+let [startTime, searchMs] = [0, Infinity];
+for (let sample = 0; sample < 3; sample++) {
+  startTime = Date.now();
+  await client.execute({ sql: `SELECT ${search}`, args });
+  searchMs = Math.min(searchMs, Date.now() - startTime);
+}
+const searchCount = Math.ceil(Number(process.env.DURATION_MS) / searchMs);
 const slowValue = Array(searchCount).fill("(?1 LIKE ?2)").map((call, index) => call.replace("?2", `?2 || ${index}`)).join(" + ");
 let code = null;
 startTime = Date.now();

@@ -43,7 +43,8 @@ process.exit(0);
 
 
 def run_upload_case(cluster: Cluster, is_control: bool) -> str:
-    server = start_cluster(cluster)[0]
+    # The first COMMIT travels behind 160 MB of requests, which can take more than the default of 5 s.
+    server = start_cluster(cluster, "--transaction-idle-timeout", "20s")[0]
     token = create_tenant(cluster, "acme")
     url = f"{'http' if is_control else 'ws'}://{server.host}:8080/t/acme/"
     result = run_client(build_node_command(cluster, PROGRAM), URL=url, TOKEN=token)

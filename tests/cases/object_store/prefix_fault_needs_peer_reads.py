@@ -14,7 +14,12 @@ from harness import BugFound, Case, RequestError, run_case
 CASES = [
     Case(bug=223),
     Case(bug=223, flags="--owner"),
-    Case(bug=223, flags="--owner --latency", expected_failure=r"expected a failover within 30 s"),
+    Case(
+        bug=223,
+        flags="--owner --latency",
+        expected_failure=r"expected a failover within 30 s",
+        intermittent="the failover takes about 13 s or about 43 s, and the cause is unknown",
+    ),
 ]
 
 DURATION = 70

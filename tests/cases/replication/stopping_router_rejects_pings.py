@@ -34,7 +34,9 @@ def run_scenario(cluster, is_control):
         return time.monotonic() - start
 
     calibration_seconds = min(measure_seconds(build_insert(3_000_000)) for _ in range(2))
-    statements = ["BEGIN", *[build_insert(int(3_000_000 / calibration_seconds))] * 25, "COMMIT"]
+    # Each statement takes about 1 s until the deadline, and no time after it, so the CPU's load may change meanwhile.
+    limit = f"(SELECT iif(unixepoch() < {time.time() + 25}, {int(3_000_000 / calibration_seconds)}, 1))"
+    statements = ["BEGIN", *[build_insert(limit)] * 200, "COMMIT"]
     early_durations, late_durations = [], []
     with ThreadPoolExecutor(1) as pool:
         transaction = pool.submit(cluster.execute_sql, "app", *statements, via=router)
