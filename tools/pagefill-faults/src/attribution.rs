@@ -1,12 +1,9 @@
 //! Attributes each error to a fault. An error that no fault explains is a violation.
 
-use std::{
-    ops::Range,
-    time::{Duration, Instant},
-};
+use std::{ops::Range, time::Instant};
 
-/// The longest recovery time in `docs/operations.md`.
-pub const MAX_RECOVERY_TIME: Duration = Duration::from_secs(11);
+pub use pagefill_checker::MAX_RECOVERY_TIME;
+
 pub(crate) const ROLLBACK_MESSAGE: &str = "rolled back by the client";
 pub(crate) const CLOSED_STREAM_MESSAGE: &str = "the server closed the stream";
 
@@ -71,6 +68,8 @@ impl FailedRequest {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

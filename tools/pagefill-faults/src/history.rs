@@ -1,7 +1,7 @@
 //! What the clients of one tenant sent and received. Times count from the start of the recording,
 //! on the one monotonic clock of the recording process.
 
-use std::{ops::Range, time::Duration};
+use std::{fmt, ops::Range, time::Duration};
 
 use pagefill_testkit::HranaError;
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::schema::AccessPath;
 
 /// One row appended to `event`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Write {
     /// Positive, and unique in the history.
     pub id: i64,
@@ -42,37 +42,55 @@ pub enum Outcome {
     Acknowledged { sequences: Vec<usize> },
     /// Definitely not committed: a definite error, a rollback, or no `COMMIT` sent.
     Refused { error: String },
-    /// A transport error or `OUTCOME_UNKNOWN`: the transaction may commit at any later time.
-    Unknown { error: String },
+    /// The transaction may commit: until the next read if it got `OUTCOME_UNKNOWN`, and at any later
+    /// time after a transport error, as a paused server may still have the request.
+    Unknown { error: String, has_response: bool },
 }
 
 impl Outcome {
     pub fn get_error(&self) -> Option<&str> {
         match self {
             Self::Acknowledged { .. } => None,
-            Self::Refused { error } | Self::Unknown { error } => Some(error),
+            Self::Refused { error } | Self::Unknown { error, .. } => Some(error),
         }
     }
 
     /// Classifies the error of a request. `may_commit` is whether its success would have been a commit.
     pub fn from_error(error: &HranaError, may_commit: bool) -> Self {
+        let has_response = !matches!(error, HranaError::Transport(_));
         match (may_commit && error.is_outcome_unknown(), error.to_string()) {
-            (true, error) => Self::Unknown { error },
+            (true, error) => Self::Unknown {
+                error,
+                has_response,
+            },
             (false, error) => Self::Refused { error },
         }
     }
 }
 
 /// One transaction.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Operation {
     /// The kind of request and the server, for diagnosis only.
     pub description: String,
     pub invoked_at: Duration,
     pub completed_at: Duration,
+    /// Whether it is a restore from the bucket.
+    pub is_backup_read: bool,
     pub reads: Vec<Read>,
     pub writes: Vec<Write>,
     pub outcome: Outcome,
+}
+
+/// It omits the reads, which can have thousands of rows.
+impl fmt::Debug for Operation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "[{}, {:?} to {:?}, {:?}, {:?}]",
+            self.description, self.invoked_at, self.completed_at, self.writes, self.outcome
+        )
+    }
 }
 
 /// Everything that the checker needs for one tenant.

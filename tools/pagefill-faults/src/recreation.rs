@@ -165,6 +165,7 @@ impl Name<'_> {
                 Err(error) => Outcome::from_error(&error, true),
             };
             self.writes.lock().push(Operation {
+                is_backup_read: false,
                 description: format!("write at server-{server_index}"),
                 invoked_at,
                 completed_at: self.started_at.elapsed(),

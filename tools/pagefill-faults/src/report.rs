@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::{
     attribution::{Cause, FailedRequest, classify_error},
-    checker::{Violation, ViolationKind, check_history, describe_operation},
+    checker::{Violation, ViolationKind, check_history},
     history::{History, Outcome},
 };
 
@@ -94,7 +94,7 @@ impl Report {
             if operation.outcome.get_error().map(classify_error) == Some(Cause::Fault) {
                 self.failed_requests.push(FailedRequest {
                     period: origin + operation.invoked_at..origin + operation.completed_at,
-                    description: describe_operation(operation),
+                    description: format!("{operation:?}"),
                 });
             }
         }
@@ -172,7 +172,7 @@ pub fn summarize_outcome(outcome: &Outcome) -> String {
     let (name, error) = match outcome {
         Outcome::Acknowledged { .. } => return "acknowledged".into(),
         Outcome::Refused { error } => ("refused", error),
-        Outcome::Unknown { error } => ("unknown", error),
+        Outcome::Unknown { error, .. } => ("unknown", error),
     };
     let is_code = |word: &&str| {
         word.len() > 4

@@ -115,6 +115,7 @@ pub fn record_registers(
         }
     };
     recorder.record_operation(Operation {
+        is_backup_read: true,
         description,
         invoked_at: period.start,
         completed_at: period.end,

@@ -106,6 +106,7 @@ pub async fn run_transaction(
     };
     let record_operation = |reads, writes, outcome| {
         recorder.record_operation(Operation {
+            is_backup_read: false,
             description: format!("{kind:?} over {transport} at {url}"),
             invoked_at,
             completed_at: recorder.read_clock(),

@@ -8,6 +8,7 @@ use pagefill_faults::{
     recreation::{Incarnation, check_incarnations},
     schema::{self, AccessPath},
 };
+use pagefill_testkit::HranaError;
 
 const KEY: i64 = 3;
 
@@ -16,6 +17,7 @@ fn build_operation(interval_ms: (u64, u64), write_ids: &[i64], outcome: Outcome)
         description: String::new(),
         invoked_at: Duration::from_millis(interval_ms.0),
         completed_at: Duration::from_millis(interval_ms.1),
+        is_backup_read: false,
         reads: Vec::new(),
         writes: write_ids.iter().map(|&id| Write { id, key: KEY }).collect(),
         outcome,
@@ -42,6 +44,7 @@ fn build_unknown(interval_ms: (u64, u64), write_ids: &[i64]) -> Operation {
         write_ids,
         Outcome::Unknown {
             error: "no response: timeout".into(),
+            has_response: false,
         },
     )
 }
@@ -104,7 +107,7 @@ fn concurrent_operations_may_take_either_order() {
 }
 
 #[test]
-fn unknown_write_may_be_absent_or_apply_after_its_error() {
+fn write_without_a_response_may_be_absent_or_apply_after_a_read() {
     let operations = [
         build_unknown((0, 1), &[1]),
         build_unknown((0, 1), &[2]),
@@ -112,6 +115,18 @@ fn unknown_write_may_be_absent_or_apply_after_its_error() {
         build_read((7, 8), &[2]),
     ];
     assert_violations(&operations, &[2], &[]);
+}
+
+#[test]
+fn read_after_outcome_unknown_settles_the_write() {
+    let error = HranaError::Status {
+        status: 500,
+        body: r#"{"code":"OUTCOME_UNKNOWN"}"#.into(),
+    };
+    let write = build_operation((0, 1), &[1], Outcome::from_error(&error, true));
+    let operations = [write, build_read((5, 6), &[])];
+    assert_violations(&operations, &[], &[]);
+    assert_violations(&operations, &[1], &[UnsettledWrite]);
 }
 
 #[test]

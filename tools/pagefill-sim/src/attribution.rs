@@ -3,14 +3,11 @@
 use std::{cell::RefCell, collections::BTreeMap, fmt::Debug, time::Duration};
 
 use anyhow::{Result, bail};
+pub use pagefill_checker::MAX_RECOVERY_TIME;
 use pagefill_cluster::{ErrorKind, RequestError};
 use pagefill_format::TenantName;
 
 use crate::{process::get_time, trace::record_maximum};
-
-/// A request that starts this long after the end of a fault may still fail from it. This is the
-/// longest recovery time in `docs/operations.md`.
-pub const MAX_RECOVERY_TIME: Duration = Duration::from_secs(11);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {

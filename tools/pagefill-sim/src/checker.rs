@@ -1,13 +1,10 @@
-//! Checks one tenant's history for linearizability and exactly-once writes.
-//!
-//! Every write appends its id to a table, so the final database gives the order of the writes and
-//! with it every state that the tenant has had. The history is linearizable if each operation can
-//! be given a state that explains its result and is no earlier than that of any operation that
-//! returned before it began. Taking the earliest such state for each is optimal, so no search is needed.
+//! Finds the states of a tenant that explain each read. `pagefill_checker` judges the order of the
+//! transactions.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
+use pagefill_checker::{Read, StateSet, Transaction};
 
 /// Positive, and unique in a schedule.
 pub type WriteId = i64;
@@ -43,9 +40,14 @@ pub struct Observation {
 #[derive(Clone, Debug)]
 pub enum Outcome {
     Succeeded(Observation),
+    /// A restore or a fork has read this from the backup.
+    Restored(Observation),
     /// The service said that nothing was applied.
     Failed,
-    Unknown,
+    /// A read that begins after `settled_from` settles it.
+    Unknown {
+        settled_from: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -57,123 +59,114 @@ pub struct Operation {
     pub outcome: Outcome,
 }
 
-/// Every state of a tenant. State `index` is the one after that many writes.
-struct States<'a> {
-    initial: &'a Contents,
-    writes: Vec<&'a Write>,
+impl Outcome {
+    /// That of a request that may still take effect at any time.
+    pub const PENDING: Self = Self::Unknown { settled_from: None };
 }
 
-impl States<'_> {
-    fn read_rows(&self, index: usize, keys: RangeInclusive<i64>) -> Rows {
-        let select_rows = |contents: &Contents| -> Rows {
-            (contents.rows.range(keys.clone()))
+impl Contents {
+    fn observe(&self, keys: &RangeInclusive<i64>) -> Observation {
+        Observation {
+            keys: keys.clone(),
+            rows: (self.rows.range(keys.clone()))
                 .map(|(key, id)| (*key, *id))
-                .collect()
-        };
-        let mut rows = select_rows(self.initial);
-        for write in &self.writes[..index] {
-            if let Some(contents) = &write.restored {
-                rows = select_rows(contents);
-            }
-            for key in *write.keys.start().max(keys.start())..=*write.keys.end().min(keys.end()) {
-                match write.is_deletion {
-                    true => rows.remove(&key),
-                    false => rows.insert(key, write.id),
-                };
-            }
+                .collect(),
+            latest_write_id: Some(self.write_ids.last().copied().unwrap_or(0)),
         }
-        rows
+    }
+}
+
+impl Observation {
+    /// Changes this to what the same transaction would read after `write`.
+    fn apply_write(&mut self, write: &Write) {
+        if let Some(contents) = &write.restored {
+            return *self = contents.observe(&self.keys);
+        }
+        self.latest_write_id = Some(write.id);
+        for key in write.keys.clone().filter(|key| self.keys.contains(key)) {
+            match write.is_deletion {
+                true => self.rows.remove(&key),
+                false => self.rows.insert(key, write.id),
+            };
+        }
     }
 
-    fn explains(&self, index: usize, observation: &Observation) -> bool {
-        let get_last_id = |contents: &Contents| contents.write_ids.last().copied().unwrap_or(0);
-        let latest_write_id = match self.writes[..index].last() {
-            Some(write) => write.restored.as_deref().map_or(write.id, get_last_id),
-            None => get_last_id(self.initial),
+    /// Returns the numbers of `writes` after which a transaction reads this.
+    fn find_states(&self, initial: &Contents, writes: &[&Write]) -> StateSet {
+        let mut expected = initial.observe(&self.keys);
+        let is_match = |&state: &usize| {
+            if let Some(index) = state.checked_sub(1) {
+                expected.apply_write(writes[index]);
+            }
+            (self.latest_write_id).is_none_or(|id| Some(id) == expected.latest_write_id)
+                && self.rows == expected.rows
         };
-        observation
-            .latest_write_id
-            .is_none_or(|id| id == latest_write_id)
-            && self.read_rows(index, observation.keys.clone()) == observation.rows
+        (0..=writes.len()).filter(is_match).collect()
     }
+}
 
-    /// Returns the earliest state, from `min_index` on, in which `operation` can have ended.
-    fn linearize(&self, operation: &Operation, min_index: usize) -> Result<usize> {
-        let write_index = (operation.write.as_ref()).map(|write| {
-            self.writes
-                .iter()
-                .position(|applied| applied.id == write.id)
-        });
-        match (write_index, &operation.outcome) {
-            (None, Outcome::Succeeded(observation)) => {
-                let is_explained = |index: &usize| self.explains(*index, observation);
-                match (
-                    (min_index..=self.writes.len()).find(is_explained),
-                    (0..min_index).rfind(is_explained),
-                ) {
-                    (Some(index), _) => Ok(index),
-                    (None, Some(index)) => bail!(
-                        "stale read: it saw state {index} after state {min_index} was reported"
-                    ),
-                    (None, None) => bail!("wrong read: the tenant never had that state"),
-                }
+fn convert_operation<'a>(
+    operation: &'a Operation,
+    initial: &Contents,
+    writes: &[&Write],
+) -> Transaction<'a, WriteId> {
+    let (completed_at, mut reads) = (operation.end, Vec::new());
+    let outcome = match &operation.outcome {
+        Outcome::Succeeded(observation) | Outcome::Restored(observation) => {
+            // A restore in place reads nothing.
+            if (operation.write.as_ref()).is_none_or(|write| write.restored.is_none()) {
+                let states = observation.find_states(initial, writes);
+                reads.push(Read {
+                    completed_at,
+                    states,
+                });
             }
-            (Some(None), Outcome::Succeeded(_)) => bail!("lost write: it was acknowledged"),
-            (Some(Some(_)), Outcome::Failed) => bail!("failed write was applied"),
-            (Some(Some(index)), outcome) => {
-                ensure!(
-                    index >= min_index,
-                    "reordered write: it follows state {index}, and began after state {min_index} was reported"
-                );
-                if let Outcome::Succeeded(observation) = outcome {
-                    ensure!(
-                        self.explains(index, observation),
-                        "wrong read in a write: it did not see state {index}"
-                    );
-                }
-                Ok(index + 1)
+            pagefill_checker::Outcome::Acknowledged {
+                completed_at,
+                sequences: None,
             }
-            (None | Some(None), _) => Ok(min_index),
         }
+        Outcome::Failed => pagefill_checker::Outcome::Refused,
+        &Outcome::Unknown { settled_from } => pagefill_checker::Outcome::Unknown { settled_from },
+    };
+    Transaction {
+        description: operation,
+        invoked_at: operation.start,
+        is_backup_read: matches!(operation.outcome, Outcome::Restored(_)),
+        reads,
+        writes: Vec::from_iter(operation.write.iter().map(|write| write.id)),
+        outcome,
     }
 }
 
 pub fn check_history(history: &[Operation], initial: &Contents, last: &Contents) -> Result<()> {
-    let applied_ids = last
-        .write_ids
-        .strip_prefix(&initial.write_ids[..])
-        .context("lost write: it preceded the fork")?;
-    let mut unapplied: BTreeMap<_, _> = history
-        .iter()
-        .flat_map(|operation| &operation.write)
-        .map(|write| (write.id, write))
-        .collect();
-    let take_write = |id| {
-        unapplied
-            .remove(id)
-            .with_context(|| format!("duplicate write: id {id} was applied more often than sent"))
+    let applied_ids = (last.write_ids.strip_prefix(&initial.write_ids[..]))
+        .context("LostWrite: it preceded the fork")?;
+    let sent_writes = history.iter().flat_map(|operation| &operation.write);
+    let sent_writes = BTreeMap::from_iter(sent_writes.map(|write| (write.id, write)));
+    let find_write = |id| {
+        let write = sent_writes.get(id).copied();
+        write.with_context(|| format!("UnsentWriteApplied: id {id}"))
     };
-    let writes = applied_ids.iter().map(take_write).collect::<Result<_>>()?;
-    let states = States { initial, writes };
-
-    let mut history: Vec<_> = history.iter().collect();
-    history.sort_by_key(|operation| operation.start);
-    let mut reported: Vec<(u64, usize)> = Vec::new();
-    for operation in history {
-        let earlier = reported.iter().filter(|(end, _)| *end < operation.start);
-        let min_index = earlier.map(|(_, index)| *index).max().unwrap_or(0);
-        match states.linearize(operation, min_index) {
-            Ok(index) if matches!(operation.outcome, Outcome::Succeeded(_)) => {
-                reported.push((operation.end, index))
-            }
-            Ok(_) => {}
-            Err(error) => bail!("{error}: {operation:?}"),
-        }
+    let writes: Vec<_> = applied_ids.iter().map(find_write).collect::<Result<_>>()?;
+    let convert = |operation| convert_operation(operation, initial, &writes);
+    let transactions = Vec::from_iter(history.iter().map(convert));
+    for transaction in &transactions {
+        let is_explained = transaction.reads.iter().all(|read| !read.states.is_empty());
+        ensure!(
+            is_explained,
+            "WrongRows: the tenant never had that state: {:?}",
+            transaction.description
+        );
     }
-    let expected_rows = states.read_rows(applied_ids.len(), i64::MIN..=i64::MAX);
+    if let Some(violation) = pagefill_checker::check_history(&transactions, applied_ids).first() {
+        bail!("{:?}: {}", violation.kind, violation.evidence);
+    }
+    let mut expected = initial.observe(&(i64::MIN..=i64::MAX));
+    writes.iter().for_each(|write| expected.apply_write(write));
     ensure!(
-        expected_rows == last.rows,
-        "wrong final rows: they are not the result of the applied writes"
+        expected.rows == last.rows,
+        "WrongRows: the final rows are not the result of the applied writes"
     );
     Ok(())
 }
@@ -222,41 +215,50 @@ mod tests {
         let write = || create_operation([1, 10], Some(7), 0);
         let read = |span, seen_id| create_operation(span, None, seen_id);
         let with_outcome = |outcome| Operation { outcome, ..write() };
-        let cases: [(&[Operation], &[WriteId], &str); 12] = [
+        let unknown = Outcome::Unknown {
+            settled_from: Some(10),
+        };
+        let cases: [(&[Operation], &[WriteId], &str); 14] = [
             (&[write(), read([2, 5], 7), read([3, 6], 0)], &[7], "valid"),
             (
-                &[with_outcome(Outcome::Unknown), read([11, 12], 0)],
+                &[with_outcome(Outcome::PENDING), read([11, 12], 0)],
                 &[7],
                 "valid",
             ),
-            (&[with_outcome(Outcome::Unknown)], &[], "valid"),
-            (&[write(), read([11, 12], 0)], &[7], "stale read"),
+            (
+                &[with_outcome(unknown.clone()), read([11, 12], 0)],
+                &[7],
+                "UnsettledWrite",
+            ),
+            (&[with_outcome(unknown), read([11, 12], 0)], &[], "valid"),
+            (&[with_outcome(Outcome::PENDING)], &[], "valid"),
+            (&[write(), read([11, 12], 0)], &[7], "RealTimeOrder"),
             (
                 &[write(), read([2, 3], 7), read([4, 5], 0)],
                 &[7],
-                "stale read",
+                "RealTimeOrder",
             ),
             (
-                &[with_outcome(Outcome::Unknown), read([2, 3], 7)],
+                &[with_outcome(Outcome::PENDING), read([2, 3], 7)],
                 &[],
-                "wrong read",
+                "WrongRows",
             ),
-            (&[write()], &[], "lost write"),
-            (&[write()], &[7, 7], "duplicate write"),
+            (&[write()], &[], "LostWrite"),
+            (&[write()], &[7, 7], "DuplicateWrite"),
             (
                 &[with_outcome(Outcome::Failed)],
                 &[7],
-                "failed write was applied",
+                "RefusedWriteApplied",
             ),
             (
                 &[read([1, 2], 8), create_operation([3, 4], Some(8), 0)],
                 &[8],
-                "reordered write",
+                "RealTimeOrder",
             ),
             (
                 &[write(), create_operation([2, 9], Some(8), 0)],
                 &[7, 8],
-                "wrong read in a write",
+                "BrokenIsolation",
             ),
             (
                 &[write(), create_operation([2, 9], Some(8), 7)],

@@ -94,8 +94,8 @@ impl Cluster {
         let contents = contents.context("no progress: no restore after accept-data-loss")??;
         let mut history = tenant.history.lock().clone();
         for operation in &mut history {
-            if let Outcome::Succeeded(_) = operation.outcome {
-                operation.outcome = Outcome::Unknown;
+            if let Outcome::Succeeded(_) | Outcome::Restored(_) = operation.outcome {
+                operation.outcome = Outcome::PENDING;
             }
         }
         check_history(&history, &tenant.initial_contents, &contents)

@@ -42,9 +42,12 @@ pub fn check_deleted_history(tenant: &Tenant, contents: &Contents) -> Result<()>
     let mut history = tenant.history.lock().clone();
     for operation in &mut history {
         if Some(&operation.end) > tenant.deletion_start.get()
-            && matches!(operation.outcome, Outcome::Succeeded(_))
+            && matches!(
+                operation.outcome,
+                Outcome::Succeeded(_) | Outcome::Restored(_)
+            )
         {
-            operation.outcome = Outcome::Unknown;
+            operation.outcome = Outcome::PENDING;
         }
     }
     check_history(&history, &tenant.initial_contents, contents)

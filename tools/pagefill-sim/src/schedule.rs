@@ -129,9 +129,12 @@ async fn run_rounds(cluster: &Arc<Cluster>, mix: Mix) -> Result<()> {
                 continue;
             }
             let history = tenant.history.lock();
-            let failure = history
-                .iter()
-                .find(|operation| !matches!(operation.outcome, Outcome::Succeeded(_)));
+            let failure = history.iter().find(|operation| {
+                !matches!(
+                    operation.outcome,
+                    Outcome::Succeeded(_) | Outcome::Restored(_)
+                )
+            });
             ensure!(failure.is_none(), "failure without a fault: {failure:?}");
         }
     }

@@ -70,7 +70,12 @@ impl Cluster {
             Some(Err(error)) if error.kind != ErrorKind::OutcomeUnknown => {
                 ("failed", Outcome::Failed)
             }
-            _ => ("unknown", Outcome::Unknown),
+            _ => (
+                "unknown",
+                Outcome::Unknown {
+                    settled_from: Some(advance_counter()),
+                },
+            ),
         };
         record_event(
             &format!("restore in place {kind}"),

@@ -92,7 +92,7 @@ impl Tenant {
     }
 
     pub fn record_full_read(&self, start: u64, end: u64, contents: &Contents) {
-        let outcome = Outcome::Succeeded(Observation {
+        let outcome = Outcome::Restored(Observation {
             keys: i64::MIN..=i64::MAX,
             rows: contents.rows.clone(),
             latest_write_id: Some(contents.write_ids.last().copied().unwrap_or(0)),
@@ -232,7 +232,7 @@ impl Tenant {
             start,
             end: u64::MAX,
             write,
-            outcome: Outcome::Unknown,
+            outcome: Outcome::PENDING,
         });
         let started_at = get_time();
         let result = transaction.execute(&mut Stream::new(server, name)).await;
@@ -249,7 +249,9 @@ impl Tenant {
         operation.end = advance_counter();
         operation.outcome = match result {
             Ok(observation) => Outcome::Succeeded(observation),
-            Err(failure) if failure.is_outcome_unknown() => Outcome::Unknown,
+            Err(failure) if failure.is_outcome_unknown() => Outcome::Unknown {
+                settled_from: Some(operation.end),
+            },
             Err(_) => Outcome::Failed,
         };
         is_successful
